@@ -1,0 +1,19 @@
+// Package wal is the segmented, append-only log under the Raft log, the bundle log, chunk packs and
+// the change journal.
+//
+// Invariants:
+//   - After a crash, Open replays a prefix of the appended records that includes every synced one,
+//     and everything that it replays is durable.
+//   - A segment is synced, with its final length in its header, before its successor exists. Only
+//     the last segment can therefore have a torn tail.
+//   - Each record carries the length of its segment that was durable when it was appended. An invalid
+//     record below such a length, or below the length in the header, is damage and is reported. Any
+//     other invalid record starts a torn tail, which is dropped.
+//   - Checksums are seeded with the segment number, a random salt and the record offset. Stale
+//     content of a recycled file never validates, even if a client chose that content.
+//   - Open starts a new segment, so a dropped tail is never overwritten in part and revived.
+//   - After a failed sync the log accepts nothing more.
+//
+// A device is assumed to write an aligned 512-byte sector atomically. No file I/O runs under a
+// sync.Mutex, so a stalled disk blocks goroutines durably in the sense of testing/synctest.
+package wal
