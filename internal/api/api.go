@@ -1,0 +1,42 @@
+// Package api declares the public schema as methods of the framed protocol. The Go client calls
+// them and a gateway handles them. A method's name is that of its RPC in proto/quire/v1.
+package api
+
+import (
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+
+	"github.com/palisade-docs/quire/internal/transport"
+)
+
+// MaxSmallCommitBytes is the largest encoded request for Commit. Larger ones use CommitBulk, so
+// that they do not delay small commits on the same connection.
+const MaxSmallCommitBytes = 256 << 10
+
+const (
+	storeService   = "quire.v1.StoreService/"
+	clusterService = "quire.v1.ClusterService/"
+)
+
+// The methods of StoreService.
+var (
+	Read           = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse](storeService+"Read", transport.LaneRead)
+	ReadBody       = transport.NewMethod[quirev1.ReadBodyRequest, quirev1.ReadBodyResponse](storeService+"ReadBody", transport.LaneBulk)
+	UploadPart     = transport.NewMethod[quirev1.UploadPartRequest, quirev1.UploadPartResponse](storeService+"UploadPart", transport.LaneBulk)
+	FinishUpload   = transport.NewMethod[quirev1.FinishUploadRequest, quirev1.FinishUploadResponse](storeService+"FinishUpload", transport.LaneRead)
+	RenewUpload    = transport.NewMethod[quirev1.RenewUploadRequest, quirev1.RenewUploadResponse](storeService+"RenewUpload", transport.LaneCommit)
+	Commit         = transport.NewMethod[quirev1.CommitRequest, quirev1.CommitResponse](storeService+"Commit", transport.LaneCommit)
+	GetOutcome     = transport.NewMethod[quirev1.GetOutcomeRequest, quirev1.GetOutcomeResponse](storeService+"GetOutcome", transport.LaneCommit)
+	ResolveOutcome = transport.NewMethod[quirev1.ResolveOutcomeRequest, quirev1.ResolveOutcomeResponse](storeService+"ResolveOutcome", transport.LaneCommit)
+	PinSnapshot    = transport.NewMethod[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse](storeService+"PinSnapshot", transport.LaneCommit)
+	UnpinSnapshot  = transport.NewMethod[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse](storeService+"UnpinSnapshot", transport.LaneCommit)
+
+	// CommitBulk is Commit on the bulk lane. The handler of Commit serves both.
+	CommitBulk = transport.NewMethod[quirev1.CommitRequest, quirev1.CommitResponse](storeService+"Commit", transport.LaneBulk)
+)
+
+// The methods of ClusterService.
+var (
+	InitCluster      = transport.NewMethod[quirev1.InitClusterRequest, quirev1.InitClusterResponse](clusterService+"InitCluster", transport.LaneRead)
+	GetEndpoints     = transport.NewMethod[quirev1.GetEndpointsRequest, quirev1.GetEndpointsResponse](clusterService+"GetEndpoints", transport.LaneRead)
+	GetClusterStatus = transport.NewMethod[quirev1.GetClusterStatusRequest, quirev1.GetClusterStatusResponse](clusterService+"GetClusterStatus", transport.LaneRead)
+)

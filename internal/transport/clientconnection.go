@@ -1,0 +1,257 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxQueuedRequestBytes = 128 << 20
+	maxFreeCallCount      = 512
+	// One-way requests that follow each other within sendBurstInterval are left to the writer
+	// goroutine, so that they share a system call.
+	sendBurstInterval = 20 * time.Microsecond
+)
+
+// clientConnection is the dialing side of one connection. Its one goroutine dials, then reads.
+// Lock order: clientConnection.mutex, then Peer.mutex or sendQueue.mutex.
+type clientConnection struct {
+	peer       *Peer
+	lane       Lane
+	queue      *sendQueue
+	cancelDial context.CancelFunc
+	// dialDone is closed once the connection is established or has failed.
+	dialDone      chan struct{}
+	isEstablished atomic.Bool
+	isSilent      atomic.Bool
+
+	creationTime time.Time
+	// lastSendTime is when the last one-way request was queued, in nanoseconds since creationTime.
+	lastSendTime atomic.Int64
+
+	mutex           sync.Mutex
+	socket          net.Conn // nil while dialing
+	serverClusterID string
+	closeCause      error // nil while open
+	lastCallID      uint64
+	// Whoever removes a call from calls, other than its caller, must send it one result.
+	calls     map[uint64]*outgoingCall
+	freeCalls []*outgoingCall
+	liveness  livenessState
+}
+
+type outgoingCall struct {
+	connection *clientConnection
+	id         uint64
+	result     chan callResult
+}
+
+type callResult struct {
+	reply frame
+	err   error
+}
+
+func newClientConnection(peer *Peer, lane Lane, cancelDial context.CancelFunc, isProbe bool) *clientConnection {
+	connection := &clientConnection{
+		peer:         peer,
+		lane:         lane,
+		queue:        newSendQueue(maxQueuedRequestBytes),
+		cancelDial:   cancelDial,
+		dialDone:     make(chan struct{}),
+		creationTime: time.Now(),
+		calls:        map[uint64]*outgoingCall{},
+	}
+	connection.isSilent.Store(isProbe)
+	return connection
+}
+
+func (c *clientConnection) run(dialContext context.Context) {
+	c.mutex.Lock()
+	c.expectBytesLocked()
+	c.mutex.Unlock()
+	socket, serverClusterID, err := c.peer.pool.dialAndUpgrade(dialContext, c.peer.target, c.lane)
+	if err == nil {
+		if err = c.establish(socket, serverClusterID); err != nil {
+			closeSocket(socket)
+		} else {
+			err = c.readReplies(socket)
+		}
+	}
+	c.close(err)
+	c.queue.waitForWriter()
+}
+
+func (c *clientConnection) establish(socket net.Conn, serverClusterID string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closeCause != nil {
+		return c.closeCause
+	}
+	// SetClusterID may have been called during the handshake.
+	if err := c.peer.pool.checkClusterID(serverClusterID); err != nil {
+		return err
+	}
+	c.socket, c.serverClusterID = socket, serverClusterID
+	c.peer.recordDialSuccess()
+	c.recordReceiveLocked()
+	c.expectBytesLocked() // one-way requests may have been queued during the handshake
+	c.queue.start(socket, c.close)
+	c.isEstablished.Store(true)
+	close(c.dialDone)
+	return nil
+}
+
+func (c *clientConnection) getServerClusterID() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.serverClusterID
+}
+
+func (c *clientConnection) readReplies(socket net.Conn) error {
+	reader := newFrameReader(socket, c.recordReceive)
+	for {
+		reply, err := reader.readFrame()
+		if err != nil {
+			return fmt.Errorf("read: %w", err)
+		}
+		switch reply.kind {
+		case kindResponse, kindError, kindRefusal:
+			if call := c.removeCall(reply.callID); call != nil {
+				call.result <- callResult{reply: reply}
+			}
+		case kindPong:
+		case kindFatal:
+			return fmt.Errorf("server closed the connection: %w", decodeError(reply.payload))
+		default:
+			return fmt.Errorf("unexpected frame kind %d", reply.kind)
+		}
+	}
+}
+
+// close fails the outstanding calls with cause. Only the first call has an effect.
+func (c *clientConnection) close(cause error) {
+	c.mutex.Lock()
+	socket := c.closeLocked(cause)
+	c.mutex.Unlock()
+	if socket != nil {
+		closeSocket(socket)
+	}
+}
+
+// closeLocked returns the socket, if any, that the caller must close after releasing the mutex.
+func (c *clientConnection) closeLocked(cause error) net.Conn {
+	if c.closeCause != nil {
+		return nil
+	}
+	c.closeCause = cause
+	c.peer.removeConnection(c, cause)
+	c.stopLivenessTimerLocked()
+	c.cancelDial()
+	c.queue.close()
+	for _, call := range c.calls {
+		call.result <- callResult{err: cause}
+	}
+	c.calls = nil
+	if c.socket == nil {
+		close(c.dialDone)
+	}
+	return c.socket
+}
+
+// waitUntilDialed returns nil if the connection was established, even if it has closed since.
+func (c *clientConnection) waitUntilDialed(ctx context.Context) error {
+	if c.isEstablished.Load() {
+		return nil
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-c.dialDone:
+	}
+	if c.isEstablished.Load() {
+		return nil
+	}
+	return c.closeCause // immutable once dialDone is closed by a failure
+}
+
+// startCall queues a request. After an error nothing was queued.
+func (c *clientConnection) startCall(methodID uint32, request encoder, requestBytes int) (*outgoingCall, error) {
+	c.mutex.Lock()
+	if c.closeCause != nil {
+		c.mutex.Unlock()
+		return nil, errConnectionClosed
+	}
+	call := c.allocateCallLocked()
+	c.calls[call.id] = call
+	mode := selectFlushMode(len(c.calls))
+	c.expectBytesLocked()
+	c.mutex.Unlock()
+
+	header := frameHeader{kind: kindRequest, callID: call.id, methodID: methodID}
+	if err := c.queue.enqueue(header, request, requestBytes, overflowFail, mode); err != nil {
+		c.removeCall(call.id)
+		return nil, err
+	}
+	return call, nil
+}
+
+func (c *clientConnection) allocateCallLocked() *outgoingCall {
+	var call *outgoingCall
+	if last := len(c.freeCalls) - 1; last >= 0 {
+		call, c.freeCalls = c.freeCalls[last], c.freeCalls[:last]
+	} else {
+		call = &outgoingCall{connection: c, result: make(chan callResult, 1)}
+	}
+	c.lastCallID++
+	call.id = c.lastCallID
+	return call
+}
+
+// removeCall returns nil if the call is no longer outstanding.
+func (c *clientConnection) removeCall(id uint64) *outgoingCall {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	call := c.calls[id]
+	delete(c.calls, id)
+	return call
+}
+
+// waitForReply returns the server's reply, or the reason why none will be delivered.
+func (o *outgoingCall) waitForReply(ctx context.Context) (frame, error) {
+	connection := o.connection
+	var result callResult
+	select {
+	case result = <-o.result:
+	case <-ctx.Done():
+		if connection.removeCall(o.id) == nil {
+			result = <-o.result
+			break
+		}
+		connection.queue.enqueueControl(kindCancel, o.id)
+		result.err = ctx.Err()
+	}
+	connection.mutex.Lock()
+	if len(connection.freeCalls) < maxFreeCallCount {
+		connection.freeCalls = append(connection.freeCalls, o)
+	}
+	connection.mutex.Unlock()
+	return result.reply, result.err
+}
+
+// sendOneWay queues a one-way request, also while the connection is dialing.
+func (c *clientConnection) sendOneWay(methodID uint32, request encoder, requestBytes int) error {
+	c.mutex.Lock()
+	c.expectBytesLocked()
+	c.mutex.Unlock()
+	mode := flushDirect
+	if time.Since(c.creationTime)-time.Duration(c.lastSendTime.Load()) < sendBurstInterval {
+		mode = flushAsync
+	}
+	err := c.queue.enqueue(frameHeader{kind: kindOneWay, methodID: methodID}, request, requestBytes, overflowFail, mode)
+	c.lastSendTime.Store(int64(time.Since(c.creationTime)))
+	return err
+}

@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// The dialing side detects failures. While it expects bytes it ticks; the first tick without any
+// sends a ping. Silence is counted in ticks, not elapsed time, so a process that was itself paused
+// does not blame its peers. A ping may queue behind a large request, so the server also sends a
+// pong unasked whenever it has been receiving for a tick without sending.
+const (
+	tickInterval = 250 * time.Millisecond
+	// After unhealthyTickCount silent ticks the peer is not healthy. After closeTickCount the
+	// connection closes; this is also the dial timeout.
+	unhealthyTickCount = 4
+	closeTickCount     = 12
+	// idleTimeout is how long the dialing side keeps an unused connection.
+	idleTimeout = 2 * time.Minute
+	// A connection in use pings at least every keepaliveTickCount ticks, so that a server may drop
+	// any connection that sends nothing for serverReadTimeout.
+	keepaliveTickCount = 240
+	serverReadTimeout  = 5 * time.Minute
+)
+
+var (
+	errSilent = fmt.Errorf("nothing received for %v", closeTickCount*tickInterval)
+	errIdle   = errors.New("connection idle")
+)
+
+type livenessState struct {
+	// timer fires after tickInterval if isTicking, and otherwise at idleDeadline.
+	timer        *time.Timer
+	isTicking    bool
+	idleDeadline time.Time
+	// isExpectingBytes is true if something was sent after the last receive.
+	isExpectingBytes bool
+	// hasReceived is true if something was received after the last tick.
+	hasReceived     bool
+	silentTickCount int
+	tickCount       int
+}
+
+// expectBytesLocked records that the peer must show a sign of life.
+func (c *clientConnection) expectBytesLocked() {
+	state := &c.liveness
+	state.isExpectingBytes = true
+	if state.isTicking || c.closeCause != nil {
+		return
+	}
+	state.isTicking, state.hasReceived = true, false
+	if state.timer == nil {
+		state.timer = time.AfterFunc(tickInterval, c.handleLivenessTimer)
+	} else {
+		state.timer.Reset(tickInterval)
+	}
+}
+
+func (c *clientConnection) stopLivenessTimerLocked() {
+	if c.liveness.timer != nil {
+		c.liveness.timer.Stop()
+	}
+}
+
+func (c *clientConnection) recordReceive() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recordReceiveLocked()
+}
+
+func (c *clientConnection) recordReceiveLocked() {
+	c.liveness.hasReceived, c.liveness.isExpectingBytes, c.liveness.silentTickCount = true, false, 0
+	c.isSilent.Store(false)
+}
+
+func (c *clientConnection) handleLivenessTimer() {
+	c.mutex.Lock()
+	shouldPing, closeCause := c.advanceLivenessLocked()
+	if closeCause != nil {
+		socket := c.closeLocked(closeCause)
+		c.mutex.Unlock()
+		if socket != nil {
+			closeSocket(socket)
+		}
+		return
+	}
+	c.mutex.Unlock()
+	if shouldPing {
+		c.queue.enqueueControl(kindPing, 0)
+	}
+}
+
+// advanceLivenessLocked handles one expiry of the timer, and rearms it unless it returns a cause.
+func (c *clientConnection) advanceLivenessLocked() (shouldPing bool, closeCause error) {
+	state := &c.liveness
+	if c.closeCause != nil {
+		return false, c.closeCause
+	}
+	if !state.isExpectingBytes && len(c.calls) == 0 {
+		if state.isTicking {
+			state.isTicking, state.idleDeadline = false, time.Now().Add(idleTimeout)
+		}
+		remaining := time.Until(state.idleDeadline)
+		if remaining <= 0 {
+			return false, errIdle
+		}
+		state.timer.Reset(remaining)
+		return false, nil
+	}
+	if !state.hasReceived {
+		state.silentTickCount++
+	}
+	state.hasReceived = false
+	if state.silentTickCount >= closeTickCount {
+		return false, errSilent
+	}
+	if state.silentTickCount >= unhealthyTickCount {
+		c.isSilent.Store(true)
+	}
+	state.timer.Reset(tickInterval)
+	state.tickCount++
+	shouldPing = c.socket != nil && (state.silentTickCount == 1 || state.tickCount%keepaliveTickCount == 0)
+	state.isExpectingBytes = state.isExpectingBytes || shouldPing
+	return shouldPing, nil
+}
