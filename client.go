@@ -1,0 +1,126 @@
+package quire
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/auth"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/transport"
+)
+
+const (
+	defaultTimeout  = 10 * time.Second
+	defaultPinDelay = 20 * time.Second
+)
+
+// Config describes how to reach a cluster.
+type Config struct {
+	// Endpoints holds the HOST:PORT addresses of one or more nodes.
+	Endpoints []string
+	// Token is the credential. It is empty for a cluster without authentication.
+	Token string
+	// CACertificate is the cluster's certificate in PEM form. Setting it enables TLS.
+	CACertificate []byte
+	// Timeout fails a call after this long without progress. The default is 10 s.
+	Timeout time.Duration
+	// PinDelay is the age at which a snapshot in use is pinned. It must be well below the cluster's
+	// read window. The default is 20 s.
+	PinDelay time.Duration
+	// DisableDiscovery restricts the client to Endpoints.
+	DisableDiscovery bool
+	// Dial opens connections. The default uses TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use, and a process needs only one.
+// Each of its read methods takes a fresh snapshot, which includes every acknowledged commit.
+type Client struct {
+	reader
+	timeout  time.Duration
+	pinDelay time.Duration
+	pool     *transport.Pool
+	tasks    *lifetime.Group
+	gateways *gatewaySet
+	versions versionTracker
+}
+
+// Connect returns a Client once one of config.Endpoints has answered. It fails with ErrUnavailable
+// if none does within config.Timeout, and with ErrUnauthenticated if config.Token is refused.
+// ctx limits only this call.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	client, err := newClient(config)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.fetchEndpoints(ctx)
+	if err != nil {
+		_ = client.Close()
+		failure := convertError(err)
+		failure.Message = "cannot connect to the cluster: " + failure.Message
+		return nil, failure
+	}
+	client.pool.SetClusterID(response.ClusterId)
+	if !config.DisableDiscovery {
+		client.gateways.setEndpoints(response.Endpoints)
+		client.tasks.Start(client.runDiscovery)
+	}
+	return client, nil
+}
+
+// newClient returns a Client that has not contacted any node.
+func newClient(config Config) (*Client, error) {
+	if err := validateConfig(config); err != nil {
+		return nil, err
+	}
+	poolConfig := transport.PoolConfig{Dial: config.Dial, Path: transport.ClientPath}
+	if config.Token != "" {
+		poolConfig.Header = http.Header{"Authorization": {"Bearer " + config.Token}}
+	}
+	if len(config.CACertificate) > 0 {
+		var err error
+		if poolConfig.TLS, err = auth.NewClientTLS(config.CACertificate); err != nil {
+			return nil, newError(CodeInvalidArgument, "Config.CACertificate is invalid: %s", convertError(err).Message)
+		}
+	}
+	client := &Client{
+		timeout:  cmp.Or(config.Timeout, defaultTimeout),
+		pinDelay: cmp.Or(config.PinDelay, defaultPinDelay),
+		pool:     transport.NewPool(poolConfig),
+		tasks:    lifetime.NewGroup(),
+	}
+	client.source = client
+	client.gateways = newGatewaySet(client.pool, config.Endpoints)
+	return client, nil
+}
+
+func validateConfig(config Config) error {
+	if len(config.Endpoints) == 0 {
+		return newError(CodeInvalidArgument, "Config.Endpoints is empty; it needs the HOST:PORT of at least one node")
+	}
+	for _, endpoint := range config.Endpoints {
+		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" {
+			return newError(CodeInvalidArgument, "endpoint %q does not have the form HOST:PORT", endpoint)
+		}
+	}
+	if config.Timeout < 0 || config.PinDelay < 0 {
+		return newError(CodeInvalidArgument, "Config.Timeout (%v) and Config.PinDelay (%v) must not be negative", config.Timeout, config.PinDelay)
+	}
+	return nil
+}
+
+// Close fails the calls in progress, closes the connections and stops all renewals. The pins and
+// uploads that are still held expire on the server.
+func (c *Client) Close() error {
+	// The pool closes first, because a task may be waiting for a reply under a caller's context.
+	c.pool.Close()
+	c.tasks.Stop()
+	return nil
+}
+
+func (c *Client) isClosed() bool { return c.tasks.GetContext().Err() != nil }
+
+func (c *Client) openSession(context.Context) (*session, error) { return &session{client: c}, nil }

@@ -1,0 +1,206 @@
+package quire
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/api"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	minDiscoveryInterval = time.Second
+	maxDiscoveryInterval = 30 * time.Second
+	minProbeInterval     = time.Second
+	maxProbeInterval     = 8 * time.Second
+	probeTimeout         = time.Second
+)
+
+// gatewayRank orders gateways by preference. Calls are spread over the gateways of the lowest rank.
+type gatewayRank = int32
+
+const (
+	rankCommitGateway gatewayRank = iota
+	// rankOther is any other member, or a configured endpoint that no member advertises.
+	rankOther
+	rankReportedDown
+	rankAvoided
+	rankUnhealthy
+)
+
+// gateway is one address that serves the public API.
+type gateway struct {
+	address        string
+	peer           *transport.Peer
+	discoveredRank atomic.Int32
+	// isAvoided is set from a failover until a probe succeeds.
+	isAvoided atomic.Bool
+	// successCount distinguishes a busy gateway from a stalled one.
+	successCount atomic.Uint64
+}
+
+func (g *gateway) getRank() gatewayRank {
+	switch {
+	case !g.peer.IsHealthy():
+		return rankUnhealthy
+	case g.isAvoided.Load():
+		return rankAvoided
+	default:
+		return g.discoveredRank.Load()
+	}
+}
+
+// gatewayList is immutable.
+type gatewayList struct {
+	all []*gateway
+	// preferred holds the gateways of rankCommitGateway.
+	preferred []*gateway
+}
+
+// gatewaySet holds the configured and the discovered gateways.
+type gatewaySet struct {
+	pool            *transport.Pool
+	seeds           []string
+	list            atomic.Pointer[gatewayList]
+	refreshRequests chan struct{}
+}
+
+func newGatewaySet(pool *transport.Pool, seeds []string) *gatewaySet {
+	set := &gatewaySet{pool: pool, seeds: slices.Clone(seeds), refreshRequests: make(chan struct{}, 1)}
+	set.list.Store(&gatewayList{})
+	set.setEndpoints(nil)
+	return set
+}
+
+// setEndpoints replaces the discovered gateways. It must not run concurrently with itself.
+func (s *gatewaySet) setEndpoints(endpoints []*quirev1.Endpoint) {
+	existing := map[string]*gateway{}
+	for _, target := range s.list.Load().all {
+		existing[target.address] = target
+	}
+	list, isAdded := &gatewayList{}, map[string]bool{}
+	addGateway := func(address string, rank gatewayRank) {
+		if isAdded[address] {
+			return
+		}
+		isAdded[address] = true
+		target := existing[address]
+		if target == nil {
+			target = &gateway{address: address, peer: s.pool.GetPeer(transport.Target{Address: address})}
+		}
+		target.discoveredRank.Store(rank)
+		list.all = append(list.all, target)
+		if rank == rankCommitGateway {
+			list.preferred = append(list.preferred, target)
+		}
+	}
+	for _, endpoint := range endpoints {
+		switch {
+		case endpoint.IsDown:
+			addGateway(endpoint.Address, rankReportedDown)
+		case endpoint.IsCommitGateway:
+			addGateway(endpoint.Address, rankCommitGateway)
+		default:
+			addGateway(endpoint.Address, rankOther)
+		}
+	}
+	seedRank := rankOther
+	if len(endpoints) == 0 {
+		seedRank = rankCommitGateway
+	}
+	for _, address := range s.seeds {
+		addGateway(address, seedRank)
+	}
+	s.list.Store(list)
+}
+
+// pickFirst returns the gateway for the first attempt of a call: previous, if it is set and usable.
+func (s *gatewaySet) pickFirst(previous *gateway) *gateway {
+	if previous != nil && previous.getRank() < rankAvoided {
+		return previous
+	}
+	if preferred := s.list.Load().preferred; len(preferred) > 0 {
+		if target := preferred[rand.IntN(len(preferred))]; target.getRank() == rankCommitGateway {
+			return target
+		}
+	}
+	return s.pickBest(func(*gateway) bool { return true })
+}
+
+// pickBest returns a random gateway of the lowest rank among the eligible ones, or nil.
+func (s *gatewaySet) pickBest(isEligible func(*gateway) bool) *gateway {
+	var best *gateway
+	bestRank, tieCount := rankUnhealthy+1, 0
+	for _, target := range s.list.Load().all {
+		if target.discoveredRank.Load() > bestRank || !isEligible(target) {
+			continue
+		}
+		switch rank := target.getRank(); {
+		case rank < bestRank:
+			best, bestRank, tieCount = target, rank, 1
+		case rank == bestRank:
+			if tieCount++; rand.IntN(tieCount) == 0 {
+				best = target
+			}
+		}
+	}
+	return best
+}
+
+func (s *gatewaySet) requestRefresh() {
+	select {
+	case s.refreshRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) fetchEndpoints(ctx context.Context) (*quirev1.GetEndpointsResponse, error) {
+	return invoke(ctx, c, &callOptions{}, api.GetEndpoints.Call, &quirev1.GetEndpointsRequest{})
+}
+
+// runDiscovery refreshes the gateways periodically and on request, until ctx ends.
+func (c *Client) runDiscovery(ctx context.Context) {
+	for lifetime.Sleep(ctx, minDiscoveryInterval) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.gateways.refreshRequests:
+		case <-time.After(addJitter(maxDiscoveryInterval)):
+		}
+		if response, err := c.fetchEndpoints(ctx); err == nil {
+			c.gateways.setEndpoints(response.Endpoints)
+		}
+	}
+}
+
+// avoidGateway ranks target below the other gateways until it can take a fresh snapshot, which a
+// node that is paused or cut off from the quorum cannot.
+func (c *Client) avoidGateway(target *gateway) {
+	if target.isAvoided.Swap(true) {
+		return
+	}
+	c.gateways.requestRefresh()
+	c.tasks.Start(func(ctx context.Context) {
+		defer target.isAvoided.Store(false)
+		for interval := minProbeInterval; lifetime.Sleep(ctx, addJitter(interval)); interval = min(2*interval, maxProbeInterval) {
+			if !slices.Contains(c.gateways.list.Load().all, target) || probeGateway(ctx, target) {
+				return
+			}
+		}
+	})
+}
+
+func probeGateway(ctx context.Context, target *gateway) (isUsable bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := api.Read.Call(ctx, target.peer, &quirev1.ReadRequest{})
+	return err == nil
+}
+
+// addJitter returns a random duration from half of duration to duration.
+func addJitter(duration time.Duration) time.Duration { return duration/2 + rand.N(duration/2+1) }

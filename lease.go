@@ -1,0 +1,101 @@
+package quire
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+	"weak"
+)
+
+const (
+	leaseRetryDelay = time.Second
+	minRenewalDelay = 10 * time.Millisecond
+)
+
+// renewFunc extends a lease on the server and returns its new duration. It must not reference the
+// lease, which could then never be garbage collected.
+type renewFunc func(ctx context.Context) (time.Duration, error)
+
+// lease renews a pin or an upload until it is stopped or garbage collected, or the server refuses.
+// Between renewals it is only a timer.
+type lease struct {
+	renewer *leaseRenewer
+}
+
+// leaseRenewer is the part of a lease that the timer keeps reachable.
+type leaseRenewer struct {
+	client *Client
+	owner  weak.Pointer[lease]
+	renew  renewFunc
+
+	mutex     sync.Mutex
+	timer     *time.Timer
+	isStopped bool
+	// cancelRenewal cancels the latest renewal. It is nil until the first one starts.
+	cancelRenewal context.CancelFunc
+}
+
+// startLease calls renew after delay, and again whenever a third of the lease has passed.
+func (c *Client) startLease(delay time.Duration, renew renewFunc) *lease {
+	renewer := &leaseRenewer{client: c, renew: renew}
+	owner := &lease{renewer: renewer}
+	renewer.owner = weak.Make(owner)
+	renewer.mutex.Lock()
+	defer renewer.mutex.Unlock()
+	renewer.timer = time.AfterFunc(delay, func() { c.tasks.Start(renewer.runRenewal) })
+	return owner
+}
+
+// stopRenewal ends the renewals and reports whether any was started. A nil lease is allowed.
+func (l *lease) stopRenewal() (wasRenewed bool) {
+	if l == nil {
+		return false
+	}
+	renewer := l.renewer
+	renewer.mutex.Lock()
+	defer renewer.mutex.Unlock()
+	renewer.isStopped = true
+	renewer.timer.Stop()
+	if renewer.cancelRenewal != nil {
+		renewer.cancelRenewal()
+	}
+	return renewer.cancelRenewal != nil
+}
+
+func (r *leaseRenewer) runRenewal(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.mutex.Lock()
+	isNeeded := !r.isStopped && r.owner.Value() != nil
+	if isNeeded {
+		r.cancelRenewal = cancel
+	}
+	r.mutex.Unlock()
+	if !isNeeded {
+		return
+	}
+
+	duration, err := r.renew(ctx)
+	delay := getRenewalDelay(duration)
+	if err != nil {
+		// After a final refusal, the read or the commit that needs the lease reports the loss.
+		if errors.Is(err, ErrUploadExpired) || errors.Is(err, ErrSnapshotTooOld) || errors.Is(err, ErrInvalidArgument) || errors.Is(err, ErrPermissionDenied) {
+			return
+		}
+		delay = leaseRetryDelay
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if ctx.Err() == nil {
+		r.timer.Reset(delay)
+	}
+}
+
+func getRenewalDelay(leaseDuration time.Duration) time.Duration {
+	return max(leaseDuration/3, minRenewalDelay)
+}
+
+func convertMilliseconds(milliseconds uint64) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}

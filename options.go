@@ -1,0 +1,116 @@
+package quire
+
+import "crypto/sha256"
+
+// ListOption modifies List and Scan.
+type ListOption func(*listQuery)
+
+// Recursive lists every key under the prefix, without grouping keys into child prefixes.
+func Recursive() ListOption { return func(query *listQuery) { query.isRecursive = true } }
+
+// WithLimit ends the listing after limit entries and child prefixes together. 0 means no limit.
+func WithLimit(limit int) ListOption { return func(query *listQuery) { query.limit = limit } }
+
+// StartingAt skips the keys below start, which is a key or a Listing.NextStart.
+func StartingAt(start string) ListOption { return func(query *listQuery) { query.start = start } }
+
+// PutOption modifies a put.
+type PutOption func(*putOptions)
+
+type putOptions struct {
+	contentType    string
+	metadata       map[string]string
+	expectedSHA256 []byte
+}
+
+// WithContentType sets the content type. Without it, the server detects one from the body.
+func WithContentType(contentType string) PutOption {
+	return func(options *putOptions) { options.contentType = contentType }
+}
+
+// WithMetadata sets the user metadata, of at most MaxMetadataBytes.
+func WithMetadata(metadata map[string]string) PutOption {
+	return func(options *putOptions) { options.metadata = metadata }
+}
+
+// WithSHA256 refuses a body that has a different digest with ErrChecksumMismatch.
+func WithSHA256(digest [sha256.Size]byte) PutOption {
+	return func(options *putOptions) { options.expectedSHA256 = digest[:] }
+}
+
+// TransferOption modifies a move or a copy.
+type TransferOption func(*transferOptions)
+
+type transferOptions struct {
+	overwrite bool
+}
+
+// Overwrite replaces an occupied destination instead of failing with ErrAlreadyExists.
+func Overwrite() TransferOption { return func(options *transferOptions) { options.overwrite = true } }
+
+// UploadOption modifies Upload.
+type UploadOption func(*uploadOptions)
+
+type uploadOptions struct {
+	expectedSize   *int64
+	expectedSHA256 []byte
+}
+
+// ExpectSize refuses a body that has a different size with ErrChecksumMismatch.
+func ExpectSize(size int64) UploadOption {
+	return func(options *uploadOptions) { options.expectedSize = &size }
+}
+
+// ExpectSHA256 refuses a body that has a different digest with ErrChecksumMismatch.
+func ExpectSHA256(digest [sha256.Size]byte) UploadOption {
+	return func(options *uploadOptions) { options.expectedSHA256 = digest[:] }
+}
+
+// SnapshotOption modifies Snapshot and SnapshotAt.
+type SnapshotOption func(*snapshotOptions)
+
+type snapshotOptions struct {
+	pinPrefix string
+}
+
+// PinOnlyPrefix keeps only the keys under prefix readable beyond the cluster's read window, so that
+// the history of all other keys can be reclaimed.
+func PinOnlyPrefix(prefix string) SnapshotOption {
+	return func(options *snapshotOptions) { options.pinPrefix = prefix }
+}
+
+// TxOption modifies Begin.
+type TxOption func(*Tx)
+
+// WithID sets the transaction id, of 1 to 128 bytes. One id has one outcome: a later commit with
+// the same id and the same writes returns it, and one with other writes fails with ErrIDReused.
+func WithID(id string) TxOption { return func(tx *Tx) { tx.setCallerID(id) } }
+
+// AtSnapshot makes the transaction read at version instead of a fresh snapshot.
+func AtSnapshot(version Version) TxOption { return func(tx *Tx) { tx.setSnapshot(version) } }
+
+// TransactOption modifies Transact.
+type TransactOption func(*transactOptions)
+
+type transactOptions struct {
+	idempotencyKey *string
+}
+
+// WithIdempotencyKey makes all calls of Transact with this key, from any process of the same
+// principal, commit at most once. The later calls return the Result of the one that committed. The
+// guarantee lasts for the cluster's outcome retention, counted from the first call.
+func WithIdempotencyKey(key string) TransactOption {
+	return func(options *transactOptions) { options.idempotencyKey = &key }
+}
+
+// applyOptions returns the settings that options describe. It allocates only if there are options.
+func applyOptions[Settings any, Option ~func(*Settings)](options []Option) (defaults Settings) {
+	if len(options) == 0 {
+		return defaults
+	}
+	settings := new(Settings)
+	for _, option := range options {
+		option(settings)
+	}
+	return *settings
+}

@@ -1,0 +1,117 @@
+package quire
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// Limits on the put bodies that travel in the commit request. The others are uploaded first.
+	maxEmbeddedBodyBytes  = 256 << 10
+	maxEmbeddedTotalBytes = 8 << 20
+	// minUploadedBodyBytes is about the size of a handle. Uploading a smaller body saves nothing.
+	minUploadedBodyBytes = 256
+	// Limits on the concurrent uploads of one commit.
+	maxParallelUploadCount = 128
+	maxParallelUploadBytes = (parallelPartCount + 1) * partBytes
+)
+
+// uploadedBodies holds the put bodies that were uploaded for a transaction, by SHA-256. The attempts
+// of one Transact share it, so a retry uploads nothing again.
+type uploadedBodies struct {
+	mutex   sync.Mutex
+	uploads map[[sha256.Size]byte]*Upload
+}
+
+// releaseUploads allows a nil receiver.
+func (b *uploadedBodies) releaseUploads() {
+	if b == nil {
+		return
+	}
+	for _, upload := range b.uploads {
+		upload.Release()
+	}
+}
+
+func (b *uploadedBodies) uploadOnce(ctx context.Context, client *Client, body []byte) (*Upload, error) {
+	digest := sha256.Sum256(body)
+	b.mutex.Lock()
+	upload := b.uploads[digest]
+	b.mutex.Unlock()
+	if upload != nil {
+		return upload, nil
+	}
+	upload, err := client.Upload(ctx, bytes.NewReader(body), ExpectSize(int64(len(body))))
+	if err != nil {
+		return nil, err
+	}
+	upload.body = nil
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if concurrent := b.uploads[digest]; concurrent != nil {
+		upload.Release()
+		return concurrent, nil
+	}
+	b.uploads[digest] = upload
+	return upload, nil
+}
+
+// selectUploads returns the puts whose bodies do not fit the commit request, largest first.
+func selectUploads(writes []write) []*putWrite {
+	totalBytes := 0
+	for _, next := range writes {
+		if next.put != nil && next.put.upload == nil {
+			totalBytes += len(next.put.body)
+		}
+	}
+	if totalBytes <= maxEmbeddedBodyBytes {
+		return nil
+	}
+	var puts []*putWrite
+	for _, next := range writes {
+		if next.put != nil && next.put.upload == nil && len(next.put.body) >= minUploadedBodyBytes {
+			puts = append(puts, next.put)
+		}
+	}
+	slices.SortStableFunc(puts, func(a, b *putWrite) int { return cmp.Compare(len(b.body), len(a.body)) })
+	for index, put := range puts {
+		if len(put.body) <= maxEmbeddedBodyBytes && totalBytes <= maxEmbeddedTotalBytes {
+			return puts[:index]
+		}
+		totalBytes -= len(put.body)
+	}
+	return puts
+}
+
+// uploadLargeBodies sets the upload of each put that selectUploads returns.
+func (t *Tx) uploadLargeBodies(ctx context.Context) error {
+	puts := selectUploads(t.writes)
+	if len(puts) == 0 {
+		return nil
+	}
+	if t.bodies == nil {
+		t.bodies = &uploadedBodies{uploads: map[[sha256.Size]byte]*Upload{}}
+	}
+	uploaders, uploadersCtx := errgroup.WithContext(ctx)
+	budget := semaphore.NewWeighted(maxParallelUploadBytes)
+	for _, put := range puts {
+		weight := int64(min(max(len(put.body), maxParallelUploadBytes/maxParallelUploadCount), maxParallelUploadBytes))
+		if budget.Acquire(uploadersCtx, weight) != nil {
+			uploaders.Go(func() error { return newContextError(uploadersCtx) })
+			break
+		}
+		uploaders.Go(func() (err error) {
+			defer budget.Release(weight)
+			put.upload, err = t.bodies.uploadOnce(uploadersCtx, t.session.client, put.body)
+			return err
+		})
+	}
+	return uploaders.Wait()
+}

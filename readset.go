@@ -1,0 +1,98 @@
+package quire
+
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/keyspace"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// readSet holds what a transaction has read from its snapshot. A nil readSet records nothing.
+type readSet struct {
+	keys  []string
+	scans []*scanRecord
+}
+
+// scanRecord is the part of one listing that a transaction has seen. A nil one records nothing.
+type scanRecord struct {
+	reads         *readSet
+	prefix, start string
+	// lastKey is the last item seen, or "". The record ends after it unless isComplete is set.
+	lastKey      string
+	isLastPrefix bool
+	isComplete   bool
+	// children holds the child prefixes seen. The record excludes the keys under them.
+	children []string
+}
+
+func (r *readSet) addKey(key string) {
+	if r != nil {
+		r.keys = append(r.keys, key)
+	}
+}
+
+func (r *readSet) beginScan(query listQuery) *scanRecord {
+	if r == nil {
+		return nil
+	}
+	record := &scanRecord{reads: r, prefix: query.prefix, start: query.start}
+	r.scans = append(r.scans, record)
+	return record
+}
+
+// addItem extends the record through item. witness is the stored key that proves item, or "".
+func (s *scanRecord) addItem(item *ListItem, witness string) {
+	if s == nil {
+		return
+	}
+	s.lastKey, s.isLastPrefix = item.Key, item.IsPrefix
+	if item.IsPrefix {
+		s.children = append(s.children, item.Key)
+	}
+	if witness != "" {
+		s.reads.addKey(witness)
+	}
+}
+
+// markComplete extends the record to the end of its prefix.
+func (s *scanRecord) markComplete() {
+	if s != nil {
+		s.isComplete = true
+	}
+}
+
+func (s *scanRecord) appendRanges(ranges []keyspace.Range) []keyspace.Range {
+	scanned := keyspace.Range{Start: s.start}
+	switch {
+	case s.isComplete:
+		scanned.End = keyspace.NewPrefixRange(s.prefix).End
+	case s.lastKey != "":
+		scanned.End = getItemEnd(s.lastKey, s.isLastPrefix)
+	}
+	if len(s.children) == 0 {
+		return append(ranges, scanned)
+	}
+	// A child prefix selects the same subtree as its witness does.
+	return append(ranges, keyspace.GetListingGaps(s.prefix, scanned, s.children)...)
+}
+
+// buildDependencies returns the read set without duplicates.
+func (r *readSet) buildDependencies() []*quirev1.ReadDependency {
+	var ranges []keyspace.Range
+	for _, scan := range r.scans {
+		ranges = scan.appendRanges(ranges)
+	}
+	rangeSet := keyspace.NewRangeSet(ranges...)
+	slices.Sort(r.keys)
+	r.keys = slices.Compact(r.keys)
+
+	dependencies := make([]*quirev1.ReadDependency, 0, len(r.keys)+len(rangeSet))
+	for _, key := range r.keys {
+		dependencies = append(dependencies, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Key{Key: key}})
+	}
+	for _, scanned := range rangeSet {
+		keyRange := &quirev1.KeyRange{Start: []byte(scanned.Start), End: []byte(scanned.End)}
+		dependencies = append(dependencies, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Range{Range: keyRange}})
+	}
+	return dependencies
+}

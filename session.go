@@ -1,0 +1,149 @@
+package quire
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// maxReadOperationCount is the server's limit on the gets and listings of one request.
+const maxReadOperationCount = 1000
+
+// session is a sequence of reads at one version, by one goroutine.
+type session struct {
+	client *Client
+	// version is 0 until the first read takes a fresh snapshot.
+	version Version
+	// currentTime is a time before which version was not superseded, or zero if none is known.
+	currentTime time.Time
+	// isVerified is set once a node has accepted version.
+	isVerified bool
+	// isTooOld is set once a node has refused version for its age.
+	isTooOld bool
+	// gateway answered the last call and receives the next one.
+	gateway *gateway
+	// pin is set for the sessions of a Snapshot.
+	pin *pin
+	// reads is set for a transaction, and overlay once it has read after a write.
+	reads   *readSet
+	overlay *overlay
+}
+
+// sendRead sends request at the session's version. It records no dependency.
+func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*readResponse, error) {
+	request.Snapshot = s.version
+	options, requestTime := callOptions{gateway: s.gateway}, time.Now()
+	response, err := invoke(ctx, s.client, &options, readMethod.Call, request)
+	if err != nil {
+		return nil, s.noteReadError(err)
+	}
+	if len(response.gets) != len(request.Gets) || len(response.pages) != len(request.Lists) {
+		return nil, newError(CodeInternal, "%s answered %d gets and %d listings, expected %d and %d",
+			options.gateway.address, len(response.gets), len(response.pages), len(request.Gets), len(request.Lists))
+	}
+	if s.version == 0 {
+		s.version, s.currentTime = response.snapshot, requestTime
+		s.client.versions.observeVersion(s.version, requestTime)
+	}
+	s.gateway, s.isVerified = options.gateway, true
+	return response, nil
+}
+
+func (s *session) noteReadError(err error) error {
+	s.isTooOld = s.isTooOld || errors.Is(err, ErrSnapshotTooOld)
+	return err
+}
+
+// sendReads is sendRead for any number of operations. With none, it only verifies the version.
+func (s *session) sendReads(ctx context.Context, gets []*quirev1.Get, lists []*quirev1.List) (*readResponse, error) {
+	combined := &readResponse{}
+	for len(gets)+len(lists) > 0 || !s.isVerified {
+		getCount := min(len(gets), maxReadOperationCount)
+		listCount := min(len(lists), maxReadOperationCount-getCount)
+		response, err := s.sendRead(ctx, &quirev1.ReadRequest{Gets: gets[:getCount], Lists: lists[:listCount]})
+		if err != nil {
+			return nil, err
+		}
+		if len(combined.gets)+len(combined.pages) == 0 {
+			combined = response
+		} else {
+			combined.gets = append(combined.gets, response.gets...)
+			combined.pages = append(combined.pages, response.pages...)
+		}
+		gets, lists = gets[getCount:], lists[listCount:]
+	}
+	return combined, nil
+}
+
+// value is the state of one key as a session sees it. The zero value is an absent key.
+type value struct {
+	info ObjectInfo
+	// body is the whole body if its length equals info.Size.
+	body []byte
+	// storedKey is the key that has this body at the snapshot. It is empty for a transaction's put.
+	storedKey string
+}
+
+func (v *value) isPresent() bool { return v.info.Key != "" }
+
+func (v *value) hasWholeBody() bool { return int64(len(v.body)) == v.info.Size }
+
+// lookup is one key to read.
+type lookup struct {
+	key      string
+	withBody bool
+}
+
+// readValues returns the value of each lookup and the first stored page of each listing, in one
+// round trip where the limits allow. It records the stored keys that it read. The caller owns the
+// returned bodies and maps.
+func (s *session) readValues(ctx context.Context, lookups []lookup, lists []*quirev1.List) ([]value, []listPage, error) {
+	values := make([]value, len(lookups))
+	gets, indexes := make([]*quirev1.Get, 0, len(lookups)), make([]int, 0, len(lookups))
+	for index, lookup := range lookups {
+		storedKey := lookup.key
+		if own, isWritten := s.overlay.getValue(lookup.key); isWritten {
+			values[index] = value{info: own.info, storedKey: own.storedKey}
+			values[index].info.Metadata = maps.Clone(own.info.Metadata)
+			if !lookup.withBody {
+				continue
+			}
+			if own.storedKey == "" {
+				values[index].body = slices.Clone(own.body)
+				continue
+			}
+			storedKey = own.storedKey
+		}
+		gets, indexes = append(gets, &quirev1.Get{Key: storedKey, WithBody: lookup.withBody}), append(indexes, index)
+	}
+	response, err := s.sendReads(ctx, gets, lists)
+	if err != nil {
+		return nil, nil, err
+	}
+	for getIndex, stored := range response.gets {
+		s.reads.addKey(gets[getIndex].Key)
+		if gets[getIndex].WithBody && stored.isPresent() && stored.hasWholeBody() {
+			if err := verifyBodyDigest(&stored.info, sha256.Sum256(stored.body)); err != nil {
+				return nil, nil, err
+			}
+		}
+		if result := &values[indexes[getIndex]]; result.isPresent() {
+			result.body = stored.body
+		} else {
+			*result = stored
+		}
+	}
+	return values, response.pages, nil
+}
+
+func verifyBodyDigest(info *ObjectInfo, digest [sha256.Size]byte) error {
+	if digest != info.SHA256 {
+		return newError(CodeChecksumMismatch, "the body read for key %q has SHA-256 %x, expected %x", info.Key, digest, info.SHA256)
+	}
+	return nil
+}

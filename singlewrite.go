@@ -1,0 +1,75 @@
+package quire
+
+import (
+	"bytes"
+	"context"
+	"io"
+)
+
+// Put commits a transaction with one Tx.Put.
+func (c *Client) Put(ctx context.Context, key string, body []byte, options ...PutOption) (Result, error) {
+	return c.commitWrite(ctx, newPutWrite(key, body, nil, options))
+}
+
+// PutStream reads body to its end, in bounded memory, and commits it at key. To verify the size or
+// to combine the put with other writes, use Upload and Tx.PutUpload.
+func (c *Client) PutStream(ctx context.Context, key string, body io.Reader, options ...PutOption) (Result, error) {
+	put := newPutWrite(key, nil, nil, options)
+	if err := put.validateWrite(); err != nil {
+		return Result{}, err
+	}
+	if body == nil {
+		return Result{}, newError(CodeInvalidArgument, "body is nil")
+	}
+	head, isEnd, err := readUpTo(body, nil, maxEmbeddedBodyBytes)
+	if err != nil {
+		return Result{}, err
+	}
+	if isEnd {
+		put.put.body = head
+		return c.commitWrite(ctx, put)
+	}
+	put.put.upload, err = c.uploadBody(ctx, io.MultiReader(bytes.NewReader(head), body), uploadOptions{expectedSHA256: put.put.expectedSHA256})
+	if err != nil {
+		return Result{}, err
+	}
+	defer put.put.upload.Release()
+	return c.commitWrite(ctx, put)
+}
+
+// Delete commits a transaction with one Tx.Delete.
+func (c *Client) Delete(ctx context.Context, key string) (Result, error) {
+	return c.commitWrite(ctx, write{kind: writeDelete, key: key})
+}
+
+// DeletePrefix commits a transaction with one Tx.DeletePrefix.
+func (c *Client) DeletePrefix(ctx context.Context, prefix string) (Result, error) {
+	return c.commitWrite(ctx, write{kind: writeDelete, key: prefix, isRecursive: true})
+}
+
+// Move commits a transaction with one Tx.Move.
+func (c *Client) Move(ctx context.Context, from, to string, options ...TransferOption) (Result, error) {
+	return c.commitWrite(ctx, newTransferWrite(writeMove, false, from, to, options))
+}
+
+// Copy commits a transaction with one Tx.Copy.
+func (c *Client) Copy(ctx context.Context, from, to string, options ...TransferOption) (Result, error) {
+	return c.commitWrite(ctx, newTransferWrite(writeCopy, false, from, to, options))
+}
+
+// MovePrefix commits a transaction with one Tx.MovePrefix.
+func (c *Client) MovePrefix(ctx context.Context, from, to string, options ...TransferOption) (Result, error) {
+	return c.commitWrite(ctx, newTransferWrite(writeMove, true, from, to, options))
+}
+
+// CopyPrefix commits a transaction with one Tx.CopyPrefix.
+func (c *Client) CopyPrefix(ctx context.Context, from, to string, options ...TransferOption) (Result, error) {
+	return c.commitWrite(ctx, newTransferWrite(writeCopy, true, from, to, options))
+}
+
+func (c *Client) commitWrite(ctx context.Context, only write) (Result, error) {
+	return c.Transact(ctx, func(tx *Tx) error {
+		tx.addWrite(only)
+		return nil
+	})
+}

@@ -1,0 +1,137 @@
+package quire
+
+import (
+	"context"
+	"crypto/rand"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/api"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	// minPinDelay applies to a snapshot that is old or of unknown age. It spares a single short read
+	// the two log entries of a pin.
+	minPinDelay  = 100 * time.Millisecond
+	unpinTimeout = time.Second
+)
+
+// Snapshot reads at one version. It is safe for concurrent use. A Snapshot that stays open beyond
+// Config.PinDelay is pinned, so it remains readable until Close.
+type Snapshot struct {
+	reader
+	// template is copied for each read.
+	template session
+	isClosed atomic.Bool
+}
+
+// Snapshot returns a fresh snapshot, which includes every commit acknowledged before the call.
+func (c *Client) Snapshot(ctx context.Context, options ...SnapshotOption) (*Snapshot, error) {
+	return c.openSnapshot(ctx, 0, options)
+}
+
+// SnapshotAt returns the snapshot at version. It fails with ErrSnapshotTooOld if version has left
+// the read window, and with ErrInvalidArgument if version is 0 or in the future.
+func (c *Client) SnapshotAt(ctx context.Context, version Version, options ...SnapshotOption) (*Snapshot, error) {
+	if version == 0 {
+		return nil, newZeroVersionError()
+	}
+	return c.openSnapshot(ctx, version, options)
+}
+
+func newZeroVersionError() *Error {
+	return newError(CodeInvalidArgument, "snapshot version is 0; the first version is %d", keyspace.InitialVersion)
+}
+
+func (c *Client) openSnapshot(ctx context.Context, version Version, options []SnapshotOption) (*Snapshot, error) {
+	prefix := applyOptions(options).pinPrefix
+	if err := keyspace.ValidatePrefix(prefix); err != nil {
+		return nil, convertError(err)
+	}
+	snapshot := &Snapshot{template: session{client: c, version: version}}
+	snapshot.source = snapshot
+	request := &quirev1.ReadRequest{}
+	if version != 0 {
+		// Only a replica knows whether it still holds the version, so the validation reads from one.
+		request.Lists = []*quirev1.List{{Prefix: prefix, Limit: 1}}
+	}
+	if _, err := snapshot.template.sendRead(ctx, request); err != nil {
+		return nil, err
+	}
+	snapshot.template.gateway = nil
+	snapshot.template.pin = snapshot.template.acquirePin(prefix)
+	return snapshot, nil
+}
+
+// Version returns the version at which s reads.
+func (s *Snapshot) Version() Version { return s.template.version }
+
+// Close releases the snapshot. The scans and body readers that are open continue to work.
+func (s *Snapshot) Close() error {
+	if !s.isClosed.Swap(true) {
+		s.template.pin.releaseReference()
+	}
+	return nil
+}
+
+func (s *Snapshot) openSession(context.Context) (*session, error) {
+	if s.isClosed.Load() {
+		return nil, newError(CodeInvalidArgument, "the snapshot at version %d is closed", s.Version())
+	}
+	opened := s.template
+	return &opened, nil
+}
+
+// pin keeps a version readable under a prefix. The server learns of it only if it is still held
+// when the version reaches the age of Config.PinDelay.
+type pin struct {
+	client         *Client
+	id             string
+	keyRange       keyspace.Range
+	lease          *lease
+	referenceCount atomic.Int32
+}
+
+// acquirePin returns a reference to a pin of the session's version that covers prefix.
+func (s *session) acquirePin(prefix string) *pin {
+	keyRange := keyspace.NewPrefixRange(prefix)
+	if s.pin != nil && s.pin.keyRange.Covers(keyRange) && s.pin.addReference() {
+		return s.pin
+	}
+	client, currentTime := s.client, s.currentTime
+	if currentTime.IsZero() {
+		currentTime = client.versions.getCurrentTime(s.version)
+	}
+	request := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: s.version, Prefix: prefix}
+	acquired := &pin{client: client, id: request.PinId, keyRange: keyRange}
+	acquired.referenceCount.Store(1)
+	delay := max(client.pinDelay-time.Since(currentTime), minPinDelay)
+	acquired.lease = client.startLease(delay, func(ctx context.Context) (time.Duration, error) {
+		response, err := invoke(ctx, client, &callOptions{}, api.PinSnapshot.Call, request)
+		return convertMilliseconds(response.GetLeaseMs()), err
+	})
+	return acquired
+}
+
+// addReference fails if the last reference was released.
+func (p *pin) addReference() bool {
+	for count := p.referenceCount.Load(); count > 0; count = p.referenceCount.Load() {
+		if p.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+// releaseReference removes the pin with its last reference. A nil pin is allowed.
+func (p *pin) releaseReference() {
+	if p == nil || p.referenceCount.Add(-1) > 0 || !p.lease.stopRenewal() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(p.client.tasks.GetContext(), unpinTimeout)
+	defer cancel()
+	// A pin that is not removed expires.
+	_, _ = invoke(ctx, p.client, &callOptions{}, api.UnpinSnapshot.Call, &quirev1.UnpinSnapshotRequest{PinId: p.id})
+}

@@ -1,0 +1,106 @@
+package quire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/lifetime"
+)
+
+const (
+	// immediateRetryCount is the number of retries that use the snapshot returned with the abort.
+	immediateRetryCount = 2
+	minConflictBackoff  = 2 * time.Millisecond
+	maxConflictBackoff  = 128 * time.Millisecond
+)
+
+// Transact runs function in a transaction and commits it. After a conflict, or when the snapshot has
+// become too old, it runs function again with a new Tx, until ctx ends; function should therefore
+// have no effect outside the Tx. Any other error, including one of function, ends the call. The
+// errors of the commit are those of Tx.Commit.
+//
+// A transaction without writes commits nothing, and its Result.Version is its snapshot.
+func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options ...TransactOption) (Result, error) {
+	run := transaction{client: c, function: function}
+	defer func() { run.bodies.releaseUploads() }()
+	if key := applyOptions(options).idempotencyKey; key != nil {
+		return run.runIdempotently(ctx, *key)
+	}
+	return run.runAttempts(ctx)
+}
+
+// transaction is the state of one call of Transact.
+type transaction struct {
+	client   *Client
+	function func(*Tx) error
+	// ids is nil without an idempotency key.
+	ids          *idSequence
+	attemptCount int
+	// The previous attempt hands these to the next one. A nextSnapshot of 0 takes a fresh snapshot.
+	bodies       *uploadedBodies
+	gateway      *gateway
+	nextSnapshot Version
+}
+
+func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
+	backoff := minConflictBackoff
+	for {
+		result, isRetryable, err := t.runAttempt(ctx)
+		if !isRetryable {
+			return result, err
+		}
+		if t.attemptCount > immediateRetryCount {
+			lifetime.Sleep(ctx, rand.N(backoff))
+			t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
+		}
+		if ctx.Err() != nil {
+			failure := convertError(err)
+			failure.Message = fmt.Sprintf("%s (%v after %d attempts)", failure.Message, ctx.Err(), t.attemptCount)
+			failure.cause = ctx.Err()
+			return Result{}, failure
+		}
+	}
+}
+
+func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryable bool, err error) {
+	t.attemptCount++
+	tx := t.client.Begin()
+	tx.canRetry, tx.bodies = true, t.bodies
+	tx.session.gateway, tx.session.version, tx.session.isVerified = t.gateway, t.nextSnapshot, t.nextSnapshot != 0
+	if t.ids != nil {
+		tx.id = t.ids.getID()
+	}
+	functionErr := t.function(tx)
+	if functionErr == nil {
+		tx.isLogRequired = false
+		result, err = tx.Commit(ctx)
+	}
+	tx.isSealed = true
+	t.bodies, t.gateway, t.nextSnapshot = tx.bodies, tx.session.gateway, 0
+	if functionErr != nil {
+		return Result{}, tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld), functionErr
+	}
+	if err == nil {
+		result.Attempts = t.attemptCount
+		return result, false, nil
+	}
+
+	failure := convertError(err)
+	isRetryable = errors.Is(err, ErrConflict) || errors.Is(err, ErrSnapshotTooOld)
+	if next := tx.decision.GetNextSnapshot(); next > tx.session.version {
+		t.nextSnapshot = next
+	}
+	if t.ids == nil || failure.Outcome == nil {
+		return Result{}, isRetryable, err
+	}
+	if failure.Outcome.Committed {
+		return t.buildEarlierResult(*failure.Outcome), false, nil
+	}
+	t.ids.number++
+	// These two decisions were made for another call with the same key.
+	isForeign := failure.Code == CodeIDReused || failure.Code == CodeAborted && failure.Outcome.Reason == ReasonResolved
+	return Result{}, isRetryable || isForeign, err
+}

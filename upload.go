@@ -1,0 +1,251 @@
+package quire
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding"
+	"hash"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/api"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	partBytes         = keyspace.MaxChunkBytes
+	parallelPartCount = 3
+	// minBufferBytes is the first buffer for a body of unknown size.
+	minBufferBytes     = 4 << 10
+	bufferGrowthFactor = 4
+	// maxEmptyReadCount bounds the consecutive calls of Read that return neither bytes nor an error.
+	maxEmptyReadCount = 100
+)
+
+// Upload is a stored body that any attempt of any transaction can put with Tx.PutUpload. The client
+// renews its lease until it is committed, released or garbage collected.
+type Upload struct {
+	Size   int64
+	SHA256 [sha256.Size]byte
+
+	handle []byte
+	// body is kept if it has at most maxEmbeddedBodyBytes, for the reads of a transaction that puts it.
+	body  []byte
+	lease *lease
+}
+
+// Release stops renewing the lease. The server reclaims the body unless a transaction has put it.
+func (u *Upload) Release() {
+	if u != nil {
+		u.lease.stopRenewal()
+	}
+}
+
+// Upload reads body to its end and stores it, in bounded memory. An error of body is returned as
+// ErrInvalidArgument, which wraps it.
+func (c *Client) Upload(ctx context.Context, body io.Reader, options ...UploadOption) (*Upload, error) {
+	return c.uploadBody(ctx, body, applyOptions(options))
+}
+
+func (c *Client) uploadBody(ctx context.Context, body io.Reader, options uploadOptions) (*Upload, error) {
+	switch size := options.expectedSize; {
+	case body == nil:
+		return nil, newError(CodeInvalidArgument, "body is nil")
+	case size != nil && *size < 0:
+		return nil, newError(CodeInvalidArgument, "expected size %d is negative", *size)
+	case size != nil && *size > MaxObjectBytes:
+		return nil, newError(CodeTooLarge, "expected size %d exceeds the limit of %d bytes", *size, int64(MaxObjectBytes))
+	}
+	state := &uploader{client: c, options: options, upload: &Upload{}, digest: sha256.New()}
+	err := state.sendParts(ctx, body)
+	if err == nil {
+		err = state.finishUpload(ctx)
+	}
+	if err != nil {
+		state.upload.Release()
+		return nil, err
+	}
+	return state.upload, nil
+}
+
+// uploader is the state of one call of Upload.
+type uploader struct {
+	client  *Client
+	options uploadOptions
+	upload  *Upload
+	digest  hash.Hash
+	// parts is in body order. Each element is filled by the goroutine that sends the part.
+	parts    []*uploadedPart
+	progress atomic.Uint64
+}
+
+// uploadedPart is one UploadPart call. Closing done publishes the other fields.
+type uploadedPart struct {
+	done    chan struct{}
+	token   []byte
+	gateway *gateway
+}
+
+// sendParts reads and hashes on the caller's goroutine while earlier parts are in flight.
+func (u *uploader) sendParts(ctx context.Context, body io.Reader) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	senders, sendersCtx := errgroup.WithContext(ctx)
+	senders.SetLimit(parallelPartCount)
+	freeBuffers := make(chan []byte, parallelPartCount+1)
+	for isEnd := false; !isEnd && sendersCtx.Err() == nil; {
+		var data []byte
+		select {
+		case data = <-freeBuffers:
+		default:
+			data = make([]byte, 0, u.getBufferBytes())
+		}
+		var err error
+		if data, isEnd, err = readUpTo(body, data[:0], partBytes); err == nil {
+			err = u.addBytes(len(data), isEnd)
+		}
+		if err != nil {
+			cancel()
+			_ = senders.Wait()
+			return err
+		}
+		if len(data) > 0 {
+			send := u.preparePart(data)
+			senders.Go(func() error {
+				defer func() { freeBuffers <- data }()
+				return send(sendersCtx)
+			})
+		}
+		if isEnd && u.upload.Size <= maxEmbeddedBodyBytes {
+			u.upload.body = data
+		}
+	}
+	if err := senders.Wait(); err != nil {
+		return err
+	}
+	if ctx.Err() != nil {
+		return newContextError(ctx)
+	}
+	return nil
+}
+
+// getBufferBytes returns the capacity of a new buffer. One spare byte detects the end of the body.
+func (u *uploader) getBufferBytes() int64 {
+	switch {
+	case u.options.expectedSize != nil:
+		return min(*u.options.expectedSize-u.upload.Size+1, partBytes)
+	case len(u.parts) > 0:
+		return partBytes
+	default:
+		return minBufferBytes
+	}
+}
+
+// addBytes counts bytes of the body, and checks the size before they are sent.
+func (u *uploader) addBytes(byteCount int, isEnd bool) error {
+	u.upload.Size += int64(byteCount)
+	switch size, expected := u.upload.Size, u.options.expectedSize; {
+	case expected != nil && size > *expected:
+		return newError(CodeChecksumMismatch, "body is longer than the expected size of %d bytes", *expected)
+	case expected != nil && isEnd && size < *expected:
+		return newError(CodeChecksumMismatch, "body ended after %d bytes, expected %d", size, *expected)
+	case size > MaxObjectBytes:
+		return newError(CodeTooLarge, "body exceeds the limit of %d bytes", int64(MaxObjectBytes))
+	}
+	return nil
+}
+
+// preparePart hashes data and returns the function that sends it. Every later part names the first
+// one, whose lease covers the whole upload.
+func (u *uploader) preparePart(data []byte) func(context.Context) error {
+	request, part := &quirev1.UploadPartRequest{Data: data}, &uploadedPart{done: make(chan struct{})}
+	u.parts = append(u.parts, part)
+	first := u.parts[0]
+	if part != first {
+		// The marshaling of a SHA-256 state cannot fail.
+		request.Sha256State, _ = u.digest.(encoding.BinaryMarshaler).MarshalBinary()
+	}
+	u.digest.Write(data)
+	return func(ctx context.Context) error {
+		options := callOptions{hedgeDelay: transferHedgeDelay, progress: &u.progress}
+		if part != first {
+			select {
+			case <-first.done:
+			case <-ctx.Done():
+				return newContextError(ctx)
+			}
+			request.PreviousPart, options.gateway = first.token, first.gateway
+		}
+		response, err := invoke(ctx, u.client, &options, api.UploadPart.Call, request)
+		if err != nil {
+			return err
+		}
+		part.token, part.gateway = response.Part, options.gateway
+		if part == first {
+			u.upload.lease = u.client.startUploadLease(response)
+		}
+		close(part.done)
+		return nil
+	}
+}
+
+func (c *Client) startUploadLease(firstPart *quirev1.UploadPartResponse) *lease {
+	request := &quirev1.RenewUploadRequest{HandleOrPart: bytes.Clone(firstPart.Part)}
+	return c.startLease(getRenewalDelay(convertMilliseconds(firstPart.LeaseMs)), func(ctx context.Context) (time.Duration, error) {
+		response, err := invoke(ctx, c, &callOptions{}, api.RenewUpload.Call, request)
+		return convertMilliseconds(response.GetLeaseMs()), err
+	})
+}
+
+func (u *uploader) finishUpload(ctx context.Context) error {
+	upload := u.upload
+	u.digest.Sum(upload.SHA256[:0])
+	if err := verifyExpectedDigest(upload.SHA256, u.options.expectedSHA256); err != nil {
+		return err
+	}
+	request := &quirev1.FinishUploadRequest{ExpectedSize: new(uint64(upload.Size)), ExpectedSha256: upload.SHA256[:]}
+	var options callOptions
+	for _, part := range u.parts {
+		request.Parts, options.gateway = append(request.Parts, part.token), part.gateway
+	}
+	response, err := invoke(ctx, u.client, &options, api.FinishUpload.Call, request)
+	upload.handle = response.GetHandle()
+	return err
+}
+
+// verifyExpectedDigest accepts any digest if expected is nil.
+func verifyExpectedDigest(digest [sha256.Size]byte, expected []byte) error {
+	if expected != nil && !bytes.Equal(digest[:], expected) {
+		return newError(CodeChecksumMismatch, "body has SHA-256 %x, expected %x", digest, expected)
+	}
+	return nil
+}
+
+// readUpTo appends to buffer until it has limit bytes or body ends. Only io.EOF ends a body:
+// io.ReadFull would confuse it with the io.ErrUnexpectedEOF of a truncated source.
+func readUpTo(body io.Reader, buffer []byte, limit int) (data []byte, isEnd bool, err error) {
+	for emptyReadCount := 0; len(buffer) < limit; {
+		if len(buffer) == cap(buffer) {
+			buffer = append(make([]byte, 0, min(max(bufferGrowthFactor*len(buffer), minBufferBytes), limit)), buffer...)
+		}
+		count, err := body.Read(buffer[len(buffer):min(cap(buffer), limit)])
+		buffer = buffer[:len(buffer)+count]
+		if count > 0 {
+			emptyReadCount = 0
+		} else if emptyReadCount++; err == nil && emptyReadCount == maxEmptyReadCount {
+			err = io.ErrNoProgress
+		}
+		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure, not the end of a stream.
+			return buffer, true, nil
+		}
+		if err != nil {
+			return nil, false, &Error{Code: CodeInvalidArgument, Message: "cannot read the body: " + err.Error(), cause: err}
+		}
+	}
+	return buffer, false, nil
+}

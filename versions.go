@@ -1,0 +1,58 @@
+package quire
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// observationInterval limits how often concurrent calls write the tracker.
+	observationInterval = 100 * time.Millisecond
+	// maxRecentVersionAge is the age up to which a version serves as the snapshot of a blind write.
+	maxRecentVersionAge = 2 * time.Second
+	// olderObservationInterval is the period at which the older observation is replaced.
+	olderObservationInterval = 10 * time.Second
+)
+
+// versionObservation states that no version from version on was superseded before time. The windows
+// of the cluster count from the moment at which a snapshot is superseded.
+type versionObservation struct {
+	version Version
+	time    time.Time
+}
+
+// versionTracker remembers two observations. It only saves round trips and pins: no answer depends
+// on it.
+type versionTracker struct {
+	recent, older atomic.Pointer[versionObservation]
+}
+
+// observeVersion records that version was the newest at some moment after requestTime.
+func (t *versionTracker) observeVersion(version Version, requestTime time.Time) {
+	if recent := t.recent.Load(); recent != nil && requestTime.Sub(recent.time) < observationInterval {
+		return
+	}
+	observation := &versionObservation{version: version, time: requestTime}
+	t.recent.Store(observation)
+	if older := t.older.Load(); older == nil || requestTime.Sub(older.time) > olderObservationInterval {
+		t.older.Store(observation)
+	}
+}
+
+// getRecentVersion returns a version that was the newest a short time ago, or 0.
+func (t *versionTracker) getRecentVersion() Version {
+	if recent := t.recent.Load(); recent != nil && time.Since(recent.time) < maxRecentVersionAge {
+		return recent.version
+	}
+	return 0
+}
+
+// getCurrentTime returns a time before which version was not superseded, or the zero Time.
+func (t *versionTracker) getCurrentTime(version Version) time.Time {
+	for _, observation := range []*versionObservation{t.recent.Load(), t.older.Load()} {
+		if observation != nil && observation.version <= version {
+			return observation.time
+		}
+	}
+	return time.Time{}
+}

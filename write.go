@@ -1,0 +1,132 @@
+package quire
+
+import (
+	"maps"
+	"unicode/utf8"
+
+	"github.com/palisade-docs/quire/internal/keyspace"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+type writeKind uint8
+
+const (
+	writePut writeKind = iota
+	writeDelete
+	writeMove
+	writeCopy
+)
+
+// write is one buffered operation of a transaction.
+type write struct {
+	kind writeKind
+	// isRecursive makes key and destination prefixes.
+	isRecursive bool
+	overwrite   bool
+	// key is the source of a transfer.
+	key, destination string
+	put              *putWrite
+}
+
+// putWrite is the content of a put: upload if that is set, and otherwise body.
+type putWrite struct {
+	putOptions
+	body   []byte
+	upload *Upload
+}
+
+func newPutWrite(key string, body []byte, upload *Upload, options []PutOption) write {
+	put := &putWrite{putOptions: applyOptions(options), body: body, upload: upload}
+	put.metadata = maps.Clone(put.metadata)
+	return write{kind: writePut, key: key, put: put}
+}
+
+func newTransferWrite(kind writeKind, isRecursive bool, from, to string, options []TransferOption) write {
+	return write{kind: kind, isRecursive: isRecursive, key: from, destination: to, overwrite: applyOptions(options).overwrite}
+}
+
+func (w *write) validateWrite() error {
+	validateKey := keyspace.ValidateKey
+	if w.isRecursive {
+		validateKey = keyspace.ValidatePrefix
+	}
+	if err := validateKey(w.key); err != nil {
+		return convertError(err)
+	}
+	switch w.kind {
+	case writePut:
+		return w.put.validatePut(w.key)
+	case writeMove, writeCopy:
+		if err := validateKey(w.destination); err != nil {
+			return convertError(err)
+		}
+	}
+	return nil
+}
+
+func (p *putWrite) validatePut(key string) error {
+	metadataBytes := 0
+	for name, text := range p.metadata {
+		if !utf8.ValidString(name) || !utf8.ValidString(text) {
+			return newError(CodeInvalidArgument, "metadata %q of key %q is not valid UTF-8", name, key)
+		}
+		metadataBytes += len(name) + len(text)
+	}
+	switch {
+	case metadataBytes > MaxMetadataBytes:
+		return newError(CodeTooLarge, "metadata of key %q has %d bytes; the limit is %d", key, metadataBytes, MaxMetadataBytes)
+	case !utf8.ValidString(p.contentType):
+		return newError(CodeInvalidArgument, "content type %q of key %q is not valid UTF-8", p.contentType, key)
+	case p.expectedSHA256 != nil && (p.upload != nil || len(p.body) > maxEmbeddedBodyBytes):
+		return verifyExpectedDigest(p.buildValue().info.SHA256, p.expectedSHA256)
+	}
+	return nil
+}
+
+// validateWriteCount checks the keys that writes name. The server counts those under prefixes.
+func validateWriteCount(writes []write) error {
+	if 2*len(writes) <= MaxWriteCount {
+		return nil
+	}
+	keys := make(map[string]struct{}, len(writes))
+	for _, next := range writes {
+		if next.isRecursive {
+			continue
+		}
+		if next.kind != writeCopy {
+			keys[next.key] = struct{}{}
+		}
+		if next.destination != "" {
+			keys[next.destination] = struct{}{}
+		}
+	}
+	if len(keys) > MaxWriteCount {
+		return newError(CodeTooLarge, "transaction writes %d keys; the limit is %d", len(keys), MaxWriteCount)
+	}
+	return nil
+}
+
+// isBlind reports whether the effect of w is independent of the snapshot.
+func (w *write) isBlind() bool {
+	return w.kind == writePut || w.kind == writeDelete && !w.isRecursive
+}
+
+func (w *write) buildMessage() *quirev1.Write {
+	switch w.kind {
+	case writePut:
+		put := &quirev1.Put{Key: w.key, ContentType: w.put.contentType, Metadata: w.put.metadata, ExpectedSha256: w.put.expectedSHA256}
+		if w.put.upload != nil {
+			put.UploadHandle = w.put.upload.handle
+		} else {
+			put.Body = w.put.body
+		}
+		return &quirev1.Write{Operation: &quirev1.Write_Put{Put: put}}
+	case writeDelete:
+		return &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: w.key, Recursive: w.isRecursive}}}
+	}
+	transfer := &quirev1.Transfer{From: w.key, To: w.destination, Overwrite: w.overwrite, Recursive: w.isRecursive}
+	if w.kind == writeMove {
+		return &quirev1.Write{Operation: &quirev1.Write_Move{Move: transfer}}
+	}
+	return &quirev1.Write{Operation: &quirev1.Write_Copy{Copy: transfer}}
+}
