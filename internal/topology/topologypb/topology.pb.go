@@ -314,7 +314,9 @@ type Node struct {
 	// The node may hold shards, chunks and index partitions.
 	IsStorage bool `protobuf:"varint,8,opt,name=is_storage,json=isStorage,proto3" json:"is_storage,omitempty"`
 	// The node's roles and data are moving to other nodes.
-	IsDraining    bool `protobuf:"varint,9,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsDraining bool `protobuf:"varint,9,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The one role that the operator gave the node: voter, gateway or storage. Empty for any.
+	DeclaredRole  string `protobuf:"bytes,10,opt,name=declared_role,json=declaredRole,proto3" json:"declared_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +412,13 @@ func (x *Node) GetIsDraining() bool {
 		return x.IsDraining
 	}
 	return false
+}
+
+func (x *Node) GetDeclaredRole() string {
+	if x != nil {
+		return x.DeclaredRole
+	}
+	return ""
 }
 
 type Shard struct {
@@ -1066,7 +1075,7 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0eread_window_ms\x18\x03 \x01(\x04R\freadWindowMs\x120\n" +
 	"\x14outcome_retention_ms\x18\x04 \x01(\x04R\x12outcomeRetentionMs\x120\n" +
 	"\x14journal_retention_ms\x18\x05 \x01(\x04R\x12journalRetentionMs\x12&\n" +
-	"\x0fupload_lease_ms\x18\x06 \x01(\x04R\ruploadLeaseMs\"\xf8\x01\n" +
+	"\x0fupload_lease_ms\x18\x06 \x01(\x04R\ruploadLeaseMs\"\x9d\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1078,7 +1087,9 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\n" +
 	"is_storage\x18\b \x01(\bR\tisStorage\x12\x1f\n" +
 	"\vis_draining\x18\t \x01(\bR\n" +
-	"isDraining\"\x86\x01\n" +
+	"isDraining\x12#\n" +
+	"\rdeclared_role\x18\n" +
+	" \x01(\tR\fdeclaredRole\"\x86\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1a\n" +

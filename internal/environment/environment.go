@@ -1,0 +1,30 @@
+// Package environment bundles what a node passes to each of its components. The file system and
+// the network are passed in, so that a whole cluster can run inside one test.
+package environment
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/palisade-docs/quire/internal/throttle"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/transport"
+)
+
+// Environment is the shared context of one node's components.
+type Environment struct {
+	NodeID topology.NodeID
+	FS     vfs.FS
+	View   *topology.View
+	Peers  *topology.Peers
+	// Server serves the calls of other nodes.
+	Server *transport.Server
+	Logger *slog.Logger
+	// Metrics may be nil.
+	Metrics    prometheus.Registerer
+	Background *throttle.Limiter
+	// OnFatal reports a failure after which the node must stop. It does not block.
+	OnFatal func(error)
+}

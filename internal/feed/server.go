@@ -1,0 +1,169 @@
+package feed
+
+import (
+	"context"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/certifier"
+	"github.com/palisade-docs/quire/internal/feed/feedpb"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/transport"
+)
+
+const (
+	// maxCachedEntryBytes bounds the log entries kept in memory. Older ones are read from the log.
+	maxCachedEntryBytes = 32 << 20
+	maxPageBytes        = 2048 * minCommitBytes
+	maxPollDuration     = 10 * time.Second
+	// idleScanInterval keeps a poll that matches nothing from waking for every log entry. A read
+	// never waits for it, because a poll with a wanted version does not pause.
+	idleScanInterval = 2 * time.Millisecond
+)
+
+// EntryReader reads applied entries from the log.
+type EntryReader interface {
+	ReadEntry(index uint64) ([]byte, error)
+}
+
+// Server is a voter's side of the feed. It implements certifier.Listener.
+type Server struct {
+	mutex sync.Mutex
+	// batches holds exactly the commits in (floor, version], in order. Elements are never
+	// overwritten, so a poll scans a copy of the slice without the mutex.
+	batches        []*decidedBatch
+	floor, version keyspace.Version
+	// batches[firstCached:] have their entries in memory, cachedBytes in all.
+	firstCached, cachedBytes int
+	// advanced is closed when version changes. It is nil while no poll waits.
+	advanced chan struct{}
+}
+
+// NewServer returns a Server that has no commits yet.
+func NewServer() *Server { return &Server{} }
+
+// Reset discards all commits. The next published one is version + 1.
+func (s *Server) Reset(version keyspace.Version) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.batches, s.firstCached, s.cachedBytes = nil, 0, 0
+	s.floor = version
+	s.advanceTo(version)
+}
+
+// Publish appends the commits of one log entry.
+func (s *Server) Publish(decision certifier.Decision, entry []byte) {
+	batch := newDecidedBatch(decision, entry)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.batches = append(s.batches, batch)
+	s.cachedBytes += batch.entryBytes
+	for s.cachedBytes > maxCachedEntryBytes {
+		s.evictOldest()
+	}
+	s.advanceTo(batch.getLastVersion())
+}
+
+// Trim drops the batches whose commits are all at or below floor.
+func (s *Server) Trim(floor keyspace.Version) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	dropCount := findFirstAbove(s.batches, floor)
+	if dropCount == 0 {
+		return
+	}
+	for s.firstCached < dropCount {
+		s.evictOldest()
+	}
+	s.floor = s.batches[dropCount-1].getLastVersion()
+	s.batches = s.batches[dropCount:]
+	s.firstCached -= dropCount
+}
+
+func (s *Server) evictOldest() {
+	batch := s.batches[s.firstCached]
+	batch.cached.Store(nil)
+	s.cachedBytes -= batch.entryBytes
+	s.firstCached++
+}
+
+func (s *Server) advanceTo(version keyspace.Version) {
+	s.version = version
+	if s.advanced != nil {
+		close(s.advanced)
+		s.advanced = nil
+	}
+}
+
+func findFirstAbove(batches []*decidedBatch, version keyspace.Version) int {
+	return sort.Search(len(batches), func(index int) bool { return batches[index].getLastVersion() > version })
+}
+
+// Serve answers polls on server, and reads entries that have left memory from log.
+func (s *Server) Serve(server *transport.Server, log EntryReader) {
+	fetchMethod.Handle(server, func(ctx context.Context, request *feedpb.FetchRequest) (*feedpb.FetchResponse, error) {
+		return s.poll(ctx, request, log)
+	})
+}
+
+func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, log EntryReader) (*feedpb.FetchResponse, error) {
+	ranges := topology.DecodeRangeSet(request.Ranges)
+	response := &feedpb.FetchResponse{Through: request.After}
+	hasWanted := request.Wanted > request.After
+	var timeout *time.Timer
+	for {
+		previous := response.Through
+		advanced, err := s.scan(response, ranges, log)
+		if err != nil {
+			return nil, err
+		}
+		if response.IsTruncated || len(response.Commits) > 0 || hasWanted && response.Through >= request.Wanted {
+			return response, nil
+		}
+		if timeout == nil {
+			timeout = time.NewTimer(min(time.Duration(request.MaxWaitMs)*time.Millisecond, maxPollDuration))
+			defer timeout.Stop()
+		}
+		if !hasWanted && response.Through > previous {
+			lifetime.Sleep(ctx, idleScanInterval)
+		}
+		select {
+		case <-advanced:
+		case <-timeout.C:
+			_, err := s.scan(response, ranges, log)
+			return response, err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// scan extends response past response.Through. The channel is closed once there is more to scan.
+func (s *Server) scan(response *feedpb.FetchResponse, ranges keyspace.RangeSet, log EntryReader) (<-chan struct{}, error) {
+	s.mutex.Lock()
+	batches, floor, version := s.batches, s.floor, s.version
+	if s.advanced == nil {
+		s.advanced = make(chan struct{})
+	}
+	advanced := s.advanced
+	s.mutex.Unlock()
+
+	if response.Through < floor {
+		response.IsTruncated, response.Through = true, version
+		return advanced, nil
+	}
+	for _, batch := range batches[findFirstAbove(batches, response.Through):] {
+		var err error
+		if response.Commits, err = batch.appendMatches(response.Commits, ranges, response.Through, log); err != nil {
+			return nil, err
+		}
+		response.Through = batch.getLastVersion()
+		if len(response.Commits) >= maxPageBytes {
+			break
+		}
+	}
+	return advanced, nil
+}

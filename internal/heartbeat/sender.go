@@ -1,0 +1,138 @@
+package heartbeat
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/heartbeat/heartbeatpb"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/transport"
+)
+
+const (
+	// The interval grows with the member count between these bounds, which caps a voter's load.
+	minInterval       = 200 * time.Millisecond
+	maxInterval       = 500 * time.Millisecond
+	intervalPerMember = 2 * time.Millisecond
+	callTimeout       = 2 * time.Second
+)
+
+type mapMethod = transport.Method[heartbeatpb.GetMapRequest, heartbeatpb.GetMapResponse, *heartbeatpb.GetMapRequest, *heartbeatpb.GetMapResponse]
+
+func serveMap(server *transport.Server, method mapMethod, getMap func() *topologypb.ClusterMap) {
+	method.Handle(server, func(_ context.Context, request *heartbeatpb.GetMapRequest) (*heartbeatpb.GetMapResponse, error) {
+		if clusterMap := getMap(); clusterMap.Epoch > request.KnownEpoch {
+			return &heartbeatpb.GetMapResponse{Map: clusterMap}, nil
+		}
+		return &heartbeatpb.GetMapResponse{}, nil
+	})
+}
+
+// Sender is every node's side of the heartbeats.
+type Sender struct {
+	env        environment.Environment
+	fillReport func(*topologypb.NodeReport)
+	saveMap    func(*topologypb.ClusterMap) error
+	tasks      *lifetime.Group
+	// mapFetchSlot admits one map fetch at a time.
+	mapFetchSlot chan struct{}
+
+	mutex sync.Mutex
+	// busyVoters have a heartbeat in flight, and get no second one.
+	busyVoters    map[topology.NodeID]bool
+	leaderHeardAt time.Time
+}
+
+// StartSender starts reporting. saveMap must make a map durable before it returns.
+func StartSender(env environment.Environment, fillReport func(*topologypb.NodeReport), saveMap func(*topologypb.ClusterMap) error) *Sender {
+	s := &Sender{
+		env: env, fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(),
+		mapFetchSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
+	}
+	serveMap(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap })
+	s.tasks.Start(func(ctx context.Context) {
+		for {
+			memberCount := s.sendRound()
+			if !lifetime.Sleep(ctx, min(max(minInterval, time.Duration(memberCount)*intervalPerMember), maxInterval)) {
+				return
+			}
+		}
+	})
+	return s
+}
+
+// Close stops reporting.
+func (s *Sender) Close() { s.tasks.Stop() }
+
+func (s *Sender) sendRound() (memberCount int) {
+	state := s.env.View.GetState()
+	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: state.Map.Epoch}
+	s.fillReport(report)
+	request := &heartbeatpb.BeatRequest{Report: report, LogIndex: state.Watermarks.LogIndex}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, voter := range state.Map.GetVoterIDs() {
+		if !s.busyVoters[voter] {
+			s.busyVoters[voter] = true
+			s.tasks.Start(func(ctx context.Context) { s.sendBeat(ctx, voter, request) })
+		}
+	}
+	if time.Since(s.leaderHeardAt) > silenceLimit {
+		// The voters of this node's map may all have been replaced, and any member may know that.
+		// The old leader's opinion of who is down has expired too.
+		s.env.View.SetDownNodes(nil)
+		s.startMapFetch(getMapMethod, state.Map.Nodes[rand.IntN(len(state.Map.Nodes))].Id)
+	}
+	return len(state.Map.Nodes)
+}
+
+func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *heartbeatpb.BeatRequest) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := beatMethod.Call(ctx, s.env.Peers.GetPeer(voter), request)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.busyVoters, voter)
+	if err != nil {
+		return
+	}
+	if response.MapEpoch > s.env.View.GetState().Map.Epoch {
+		s.startMapFetch(getLogMapMethod, voter)
+	}
+	if response.Watermarks != nil {
+		s.env.View.SetWatermarks(response.Watermarks)
+	}
+	if response.IsLeader {
+		s.leaderHeardAt = time.Now()
+		s.env.View.SetDownNodes(response.DownNodes)
+	}
+}
+
+func (s *Sender) startMapFetch(method mapMethod, source topology.NodeID) {
+	select {
+	case s.mapFetchSlot <- struct{}{}:
+	default:
+		return
+	}
+	s.tasks.Start(func(ctx context.Context) {
+		defer func() { <-s.mapFetchSlot }()
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		request := &heartbeatpb.GetMapRequest{KnownEpoch: s.env.View.GetState().Map.Epoch}
+		response, err := method.Call(ctx, s.env.Peers.GetPeer(source), request)
+		if err != nil || response.Map == nil {
+			return
+		}
+		if err := s.saveMap(response.Map); err != nil {
+			s.env.OnFatal(err)
+			return
+		}
+		s.env.View.SetMap(topology.NewMap(response.Map))
+	})
+}

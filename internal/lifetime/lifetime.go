@@ -1,0 +1,65 @@
+// Package lifetime ties goroutines to the component that owns them.
+package lifetime
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Group owns goroutines and the context that stops them.
+type Group struct {
+	ctx       context.Context
+	cancel    context.CancelFunc
+	mutex     sync.RWMutex
+	waitGroup sync.WaitGroup
+}
+
+// NewGroup returns an empty Group.
+func NewGroup() *Group {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Group{ctx: ctx, cancel: cancel}
+}
+
+// GetContext returns the context that ends when Stop is called.
+func (g *Group) GetContext() context.Context { return g.ctx }
+
+// Start runs task in a goroutine. After Stop it does nothing and returns false.
+func (g *Group) Start(task func(ctx context.Context)) bool {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	if g.ctx.Err() != nil {
+		return false
+	}
+	g.waitGroup.Go(func() { task(g.ctx) })
+	return true
+}
+
+// StartPeriodic runs task in a goroutine, at once and then interval after each run.
+func (g *Group) StartPeriodic(interval time.Duration, task func(ctx context.Context)) {
+	g.Start(func(ctx context.Context) {
+		for isRunning := true; isRunning; isRunning = Sleep(ctx, interval) {
+			task(ctx)
+		}
+	})
+}
+
+// Stop ends the context and waits for every goroutine.
+func (g *Group) Stop() {
+	g.mutex.Lock()
+	g.cancel()
+	g.mutex.Unlock()
+	g.waitGroup.Wait()
+}
+
+// Sleep waits for duration, and returns false if ctx ended first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

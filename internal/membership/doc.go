@@ -1,0 +1,9 @@
+// Package membership gives a data directory its identity: a cluster and a node id.
+//
+// Invariants:
+//   - Only InitCluster creates a cluster id.
+//   - A process that starts on an empty data directory draws a random disk id and keeps it in
+//     memory. It accepts only an identity whose map contains that disk id. An emptied directory can
+//     therefore never regain its former node id, and the process that stores an identity knows that
+//     no earlier process has acted under it.
+package membership
