@@ -1,0 +1,90 @@
+package object
+
+import (
+	"bytes"
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func drawDescriptor(t *rapid.T) Descriptor {
+	descriptor := Descriptor{
+		SHA256:      HashBundle([]byte(rapid.String().Draw(t, "content"))),
+		ContentType: rapid.OneOf(rapid.SampledFrom(commonContentTypes), rapid.String()).Draw(t, "type"),
+		IsText:      rapid.Bool().Draw(t, "isText"),
+	}
+	if metadata := rapid.MapOf(rapid.String(), rapid.String()).Draw(t, "metadata"); len(metadata) > 0 {
+		descriptor.Metadata = metadata
+	}
+	for range rapid.IntRange(0, 3).Draw(t, "chunkCount") {
+		chunk := rapid.Make[ChunkRef]().Draw(t, "chunk")
+		descriptor.Chunks = append(descriptor.Chunks, chunk)
+		descriptor.Size += uint64(chunk.Size)
+	}
+	if descriptor.Chunks == nil {
+		descriptor.Inline = []byte(rapid.String().Draw(t, "inline"))
+		descriptor.Size = uint64(len(descriptor.Inline))
+	}
+	return descriptor
+}
+
+func TestDescriptorRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		expected := drawDescriptor(t)
+		var decoded Descriptor
+		if err := decoded.Decode(expected.Append(nil)); err != nil || !reflect.DeepEqual(decoded, expected) {
+			t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, expected)
+		}
+	})
+}
+
+func isEqualMutation(a, b Mutation) bool {
+	return a.Key == b.Key && bytes.Equal(a.Descriptor, b.Descriptor)
+}
+
+func TestBundleRoundTripAndTruncation(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		writes := rapid.MapOf(rapid.StringMatching(`[ab/]{1,20}`), rapid.SliceOf(rapid.Byte())).Draw(t, "writes")
+		var expected []Mutation
+		for _, key := range slices.Sorted(maps.Keys(writes)) {
+			expected = append(expected, Mutation{Key: key, Descriptor: writes[key]})
+		}
+		bundle := AppendBundle(nil, expected)
+		if decoded, err := DecodeBundle(nil, bundle); err != nil || !slices.EqualFunc(decoded, expected, isEqualMutation) {
+			t.Fatalf("decoded %v with error %v, expected %v", decoded, err, expected)
+		}
+		if _, err := DecodeBundle(nil, bundle[:rapid.IntRange(0, len(bundle)-1).Draw(t, "length")]); err == nil {
+			t.Fatal("a truncated bundle was accepted")
+		}
+	})
+}
+
+func FuzzDecodeDescriptor(f *testing.F) {
+	f.Add((&Descriptor{Size: 2, Inline: []byte("ab"), Metadata: map[string]string{"k": "v"}}).Append(nil))
+	f.Add((&Descriptor{Size: 9, Chunks: []ChunkRef{{GroupID: 1, Size: 9}}}).Append(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var first, second Descriptor
+		if first.Decode(encoded) != nil {
+			return
+		}
+		if err := second.Decode(first.Append(nil)); err != nil || second.Size != first.Size || second.SHA256 != first.SHA256 {
+			t.Fatalf("descriptor %+v became %+v with error %v", first, second, err)
+		}
+	})
+}
+
+func FuzzDecodeBundle(f *testing.F) {
+	f.Add(AppendBundle(nil, []Mutation{{Key: "a/b", Descriptor: []byte("d")}, {Key: "a/c"}}))
+	f.Fuzz(func(t *testing.T, bundle []byte) {
+		first, err := DecodeBundle(nil, bundle)
+		if err != nil {
+			return
+		}
+		if second, err := DecodeBundle(nil, AppendBundle(nil, first)); err != nil || !slices.EqualFunc(first, second, isEqualMutation) {
+			t.Fatalf("mutations %v became %v with error %v", first, second, err)
+		}
+	})
+}
