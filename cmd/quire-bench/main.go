@@ -1,0 +1,47 @@
+// Command quire-bench loads, runs and audits the standard benchmark on a Quire cluster.
+// docs/benchmark.md describes the method.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/pflag"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/clientflags"
+	"github.com/palisade-docs/quire/internal/workload"
+	"github.com/palisade-docs/quire/internal/workload/command"
+	"github.com/palisade-docs/quire/internal/workload/quirebackend"
+)
+
+func main() {
+	var connection *clientflags.Flags
+	program := command.Program{
+		Name:          "quire-bench",
+		RegisterFlags: func(flags *pflag.FlagSet) { connection = clientflags.Register(flags) },
+		Connect: func(ctx context.Context) (workload.Backend, func() error, error) {
+			config, err := connection.BuildConfig()
+			if errors.Is(err, clientflags.ErrInvalidValue) {
+				err = fmt.Errorf("%w: %w", command.ErrUsage, err)
+			}
+			if err != nil {
+				return nil, nil, err
+			}
+			client, err := quire.Connect(ctx, config)
+			if err != nil {
+				return nil, nil, err
+			}
+			return quirebackend.New(client), client.Close, nil
+		},
+	}
+	command.ReduceGarbageCollection()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal ends the process without waiting for the operations in flight.
+	context.AfterFunc(ctx, stop)
+	os.Exit(program.Run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}

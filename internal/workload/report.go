@@ -1,0 +1,229 @@
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Milliseconds is a latency in a report.
+type Milliseconds float64
+
+// InfiniteLatency is the latency of a failure. JSON has no infinity, and null would pass a
+// comparison such as jq's `.p99_ms <= 25`.
+const InfiniteLatency Milliseconds = math.MaxFloat64
+
+// LatencyLimit is the p99 at or below which a rate is sustained.
+const LatencyLimit Milliseconds = 25
+
+func toMilliseconds(duration time.Duration) Milliseconds {
+	return Milliseconds(duration.Microseconds()) / 1000
+}
+
+func (m Milliseconds) String() string {
+	if m == InfiniteLatency {
+		return "inf"
+	}
+	return strconv.FormatFloat(float64(m), 'f', 2, 64)
+}
+
+// OperationCounts count the arrivals scheduled in the measured interval, except AcknowledgedCount.
+type OperationCounts struct {
+	SucceededCount int64 `json:"succeeded_count"`
+	FailedCount    int64 `json:"failed_count"`
+	// ShortCount counts the transactions that listed too few files and committed nothing.
+	ShortCount int64 `json:"short_count"`
+	// NotFoundCount counts the successful reads of a key that a concurrent commit had moved.
+	NotFoundCount int64 `json:"not_found_count"`
+	AttemptCount  int64 `json:"attempt_count"`
+	AbortCount    int64 `json:"abort_count"`
+	// AcknowledgedCount counts the successes acknowledged in the measured interval.
+	AcknowledgedCount int64  `json:"acknowledged_count"`
+	FirstError        string `json:"first_error,omitempty"`
+}
+
+// OperationReport holds the results of one operation.
+type OperationReport struct {
+	P50       Milliseconds `json:"p50_ms"`
+	P99       Milliseconds `json:"p99_ms"`
+	P999      Milliseconds `json:"p999_ms"`
+	Max       Milliseconds `json:"max_ms"`
+	AbortRate float64      `json:"abort_rate"`
+	OperationCounts
+	// Histogram is the compressed HdrHistogram of the successes, in microseconds, in a split run.
+	Histogram string `json:"histogram,omitempty"`
+}
+
+// Report is the result of a run. A nil pointer is a figure that could not be measured.
+type Report struct {
+	Mix             string  `json:"mix"`
+	Scenario        string  `json:"scenario,omitempty"`
+	Tree            string  `json:"tree,omitempty"`
+	Part            string  `json:"part"`
+	Seed            uint64  `json:"seed"`
+	OfferedRate     float64 `json:"offered_per_second"`
+	ClientCount     int     `json:"client_count"`
+	DurationSeconds float64 `json:"duration_seconds"`
+	ObjectCount     int     `json:"object_count"`
+	ObjectBytes     *int    `json:"object_size"`
+	ManifestBytes   int     `json:"manifest_size"`
+	FolderRateCap   float64 `json:"folder_rate_cap"`
+	// IsFolderRateCapExceeded is set if the namespace has too few folders for the rate.
+	IsFolderRateCapExceeded bool `json:"folder_rate_cap_exceeded"`
+
+	CommittedPerSecond float64 `json:"committed_per_second"`
+	// OperationReport describes the folder transactions.
+	OperationReport
+	LongestCommitGap Milliseconds  `json:"longest_commit_gap_ms"`
+	DispatchDelayP99 *Milliseconds `json:"dispatch_delay_p99_ms"`
+	// SubstitutedCount and UnknownOutcomeCount include the warmup.
+	SubstitutedCount    int64 `json:"substituted_count"`
+	UnknownOutcomeCount int   `json:"unknown_outcome_count"`
+	AuditReport
+
+	IndexLagP99                    *Milliseconds `json:"index_lag_p99_ms"`
+	ApplyLagP99                    *Milliseconds `json:"apply_lag_p99_ms"`
+	IsLagGrowing                   bool          `json:"lag_growing"`
+	ServerCPUMicrosecondsPerCommit *float64      `json:"server_cpu_us_per_commit"`
+	ClientCPUMicrosecondsPerCommit *float64      `json:"client_cpu_us_per_commit"`
+	DiskBytesPerCommit             *float64      `json:"disk_bytes_per_commit"`
+	LogBytesPerCommit              *float64      `json:"log_bytes_per_commit"`
+	// IsSustained is set if p99 is within LatencyLimit, no lag grows and the audit passed.
+	IsSustained bool `json:"sustained"`
+
+	// Operations describes every other operation that had an arrival.
+	Operations   map[string]OperationReport `json:"operations"`
+	OldSnapshots *OldSnapshotsReport        `json:"old_snapshots,omitempty"`
+	HotFolder    *HotFolderReport           `json:"hot_folder,omitempty"`
+	Overload     *OverloadReport            `json:"overload,omitempty"`
+	Timeline     []TimelineSecond           `json:"timeline,omitempty"`
+}
+
+// TimelineSecond describes the folder transactions of one measured second: the commits
+// acknowledged in it, and the failures and latencies of the arrivals scheduled in it.
+type TimelineSecond struct {
+	Second         int           `json:"second"`
+	CommittedCount int64         `json:"committed_count"`
+	FailedCount    int64         `json:"failed_count"`
+	P50            *Milliseconds `json:"p50_ms"`
+	P99            *Milliseconds `json:"p99_ms"`
+	Max            *Milliseconds `json:"max_ms"`
+	ApplyLag       *Milliseconds `json:"apply_lag_ms"`
+}
+
+func (s *statistics) buildReport(includesHistogram bool) (OperationReport, error) {
+	report := OperationReport{
+		P50: s.getPercentile(0.5), P99: s.getPercentile(0.99), P999: s.getPercentile(0.999), Max: s.getPercentile(1),
+		AbortRate: divide(float64(s.counts.AbortCount), float64(s.counts.AttemptCount)), OperationCounts: s.counts,
+	}
+	if !includesHistogram {
+		return report, nil
+	}
+	encoded, err := s.latencies.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+	report.Histogram = string(encoded)
+	return report, err
+}
+
+// addReport adds the results of one part of a split run.
+func (s *statistics) addReport(report OperationReport) error {
+	if report.Histogram == "" {
+		return errors.New("the report has no histogram")
+	}
+	latencies, err := hdrhistogram.Decode([]byte(report.Histogram))
+	if err != nil {
+		return fmt.Errorf("decode histogram: %w", err)
+	}
+	s.latencies.Merge(latencies)
+	s.counts.SucceededCount += report.SucceededCount
+	s.counts.FailedCount += report.FailedCount
+	s.counts.ShortCount += report.ShortCount
+	s.counts.NotFoundCount += report.NotFoundCount
+	s.counts.AttemptCount += report.AttemptCount
+	s.counts.AbortCount += report.AbortCount
+	s.counts.AcknowledgedCount += report.AcknowledgedCount
+	s.counts.FirstError = cmp.Or(s.counts.FirstError, report.FirstError)
+	return nil
+}
+
+// fillResults sets the fields that derive from the statistics, after the audit and lag fields.
+func (r *Report) fillResults(headline *statistics, others map[string]*statistics, includesHistograms bool) (err error) {
+	if r.OperationReport, err = headline.buildReport(includesHistograms); err != nil {
+		return err
+	}
+	r.CommittedPerSecond = divide(float64(r.AcknowledgedCount), r.DurationSeconds)
+	r.IsSustained = r.P99 <= LatencyLimit && !r.IsLagGrowing && r.AuditOK
+	r.Operations = map[string]OperationReport{}
+	for name, other := range others {
+		if other.counts == (OperationCounts{}) {
+			continue
+		}
+		if r.Operations[name], err = other.buildReport(includesHistograms); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *runner) buildReport(audit AuditReport) (*Report, error) {
+	options := r.options
+	r.recorder.closeCommitGap(r.end)
+	report := &Report{
+		Mix: options.Mix, Scenario: options.Scenario, Tree: options.Tree, Part: options.Part.String(), Seed: options.Seed,
+		OfferedRate: options.Rate, ClientCount: options.ClientCount, DurationSeconds: options.Duration.Seconds(),
+		ManifestBytes: r.layout.manifestBytes, FolderRateCap: options.Skew.FolderRateCap,
+		LongestCommitGap: toMilliseconds(r.recorder.longestCommitGap), SubstitutedCount: r.substitutedCount.Load(),
+		UnknownOutcomeCount: len(r.ledger.unknownOutcomes), AuditReport: audit,
+	}
+	for _, folder := range r.layout.folders {
+		report.ObjectCount += int(folder.targetSize)
+	}
+	if r.layout.generated != nil {
+		report.ObjectBytes = &r.layout.generated.Parameters.ObjectBytes
+	}
+	if r.recorder.dispatchDelays.counts.SucceededCount > 0 {
+		report.DispatchDelayP99 = new(r.recorder.dispatchDelays.getPercentile(0.99))
+	}
+	r.costs.fillReport(report, options.Part.Count > 1)
+	if err := report.fillResults(r.recorder.headline, r.otherStatistics, options.Part.Count > 1); err != nil {
+		return nil, err
+	}
+	capacityWithinCap := options.Skew.FolderRateCap * float64(len(r.skew.rankedFolders))
+	report.IsFolderRateCapExceeded = capacityWithinCap > 0 && cmp.Or(options.Rate, report.CommittedPerSecond) > capacityWithinCap
+	if r.scenario != nil {
+		r.scenario.fillReport(report)
+	}
+	if options.IncludesTimeline {
+		report.Timeline = r.buildTimeline()
+	}
+	return report, nil
+}
+
+func (r *runner) buildTimeline() []TimelineSecond {
+	timeline := make([]TimelineSecond, len(r.recorder.seconds))
+	for index, second := range r.recorder.seconds {
+		point := &timeline[index]
+		point.Second, point.CommittedCount, point.FailedCount = index, second.counts.AcknowledgedCount, second.counts.FailedCount
+		if second.counts.SucceededCount+second.counts.FailedCount > 0 {
+			point.P50, point.P99, point.Max = new(second.getPercentile(0.5)), new(second.getPercentile(0.99)), new(second.getPercentile(1))
+		}
+	}
+	for _, sample := range r.costs.lags {
+		// A sample belongs to the second that it ends.
+		index := int((sample.offset-r.options.Warmup)/time.Second) - 1
+		timeline[min(max(index, 0), len(timeline)-1)].ApplyLag = new(sample.lag)
+	}
+	return timeline
+}
+
+// divide returns 0 for a denominator of 0, because JSON cannot hold NaN or infinity.
+func divide(numerator, denominator float64) float64 {
+	if denominator == 0 {
+		return 0
+	}
+	return numerator / denominator
+}
