@@ -21,7 +21,7 @@ const maxRequestBytes = keyspace.MaxBundleBytes + maxEmbeddedTotalBytes
 func (t *Tx) Commit(ctx context.Context) (Result, error) {
 	t.isSealed = true
 	if t.err == nil && t.decision == nil && len(t.writes) == 0 && !t.isLogRequired {
-		if _, err := t.session.sendReads(ctx, nil, nil); err != nil {
+		if err := t.session.verifyVersion(ctx); err != nil {
 			return Result{}, err
 		}
 		return Result{Version: t.session.version, Snapshot: t.session.version, Attempts: 1}, nil

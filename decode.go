@@ -151,8 +151,16 @@ type fieldReader struct {
 
 // readField advances to the next field. It returns false at the end and on malformed input.
 func (r *fieldReader) readField() bool {
-	if len(r.remaining) == 0 {
+	encoded := r.remaining
+	if len(encoded) == 0 {
 		return false
+	}
+	// Most fields are strings whose tag and length take one byte each.
+	if len(encoded) >= 2 && (encoded[0]|encoded[1]) < 0x80 && protowire.Type(encoded[0]&7) == protowire.BytesType {
+		if end := 2 + int(encoded[1]); end <= len(encoded) {
+			r.number, r.integer, r.bytes, r.remaining = uint64(encoded[0]>>3), 0, encoded[2:end], encoded[end:]
+			return true
+		}
 	}
 	tag, length := protowire.ConsumeVarint(r.remaining)
 	if length > 0 {

@@ -29,7 +29,7 @@ func (t *transaction) runIdempotently(ctx context.Context, key string) (Result, 
 	}
 
 	result, err := t.runAttempts(ctx)
-	if result.ID != "" || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrOutcomeExpired) {
+	if result.ID != "" || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrOutcomeExpired) || errors.Is(err, ErrUnavailable) {
 		return result, err
 	}
 	// This call has not committed, but the request of a caller that crashed may be in flight, or may
@@ -67,7 +67,7 @@ func (t *transaction) resolveCurrentID(ctx context.Context) (Outcome, error) {
 		return outcome, err
 	}
 	fresh := session{client: t.client}
-	if _, err := fresh.sendReads(ctx, nil, nil); err != nil {
+	if err := fresh.verifyVersion(ctx); err != nil {
 		return Outcome{}, err
 	}
 	return t.client.ResolveOutcome(ctx, t.ids.getID(), fresh.version)

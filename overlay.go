@@ -1,8 +1,10 @@
 package quire
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"net/http"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
@@ -146,12 +148,13 @@ func (s *session) applyWrites(ctx context.Context, writes []write) (appliedCount
 }
 
 func (p *putWrite) buildValue() value {
-	own := value{info: ObjectInfo{ContentType: p.contentType, Metadata: p.metadata}, body: p.body}
-	if p.upload != nil {
-		own.info.Size, own.info.SHA256, own.body = p.upload.Size, p.upload.SHA256, p.upload.body
+	var own value
+	if upload := p.upload; upload != nil {
+		own = value{info: ObjectInfo{Size: upload.Size, SHA256: upload.SHA256, ContentType: upload.detectedType}, body: upload.body}
 	} else {
-		own.info.Size, own.info.SHA256 = int64(len(p.body)), sha256.Sum256(p.body)
+		own = value{info: ObjectInfo{Size: int64(len(p.body)), SHA256: sha256.Sum256(p.body), ContentType: http.DetectContentType(p.body)}, body: p.body}
 	}
+	own.info.ContentType, own.info.Metadata = cmp.Or(p.contentType, own.info.ContentType), p.metadata
 	return own
 }
 

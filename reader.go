@@ -182,6 +182,9 @@ func (r reader) prepareListing(ctx context.Context, prefix string, options []Lis
 	if err := keyspace.ValidatePrefix(prefix); err != nil {
 		return nil, query, convertError(err)
 	}
+	if len(query.start) > MaxKeyBytes+1 {
+		return nil, query, newError(CodeInvalidArgument, "listing start has %d bytes; the limit is %d", len(query.start), MaxKeyBytes+1)
+	}
 	if query.limit < 0 {
 		return nil, query, newError(CodeInvalidArgument, "limit %d is negative", query.limit)
 	}

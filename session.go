@@ -59,6 +59,15 @@ func (s *session) noteReadError(err error) error {
 	return err
 }
 
+// verifyVersion takes a fresh snapshot, or has a node accept the given one, unless that is done.
+func (s *session) verifyVersion(ctx context.Context) error {
+	if s.isVerified {
+		return nil
+	}
+	_, err := s.sendRead(ctx, &quirev1.ReadRequest{})
+	return err
+}
+
 // sendReads is sendRead for any number of operations. With none, it only verifies the version.
 func (s *session) sendReads(ctx context.Context, gets []*quirev1.Get, lists []*quirev1.List) (*readResponse, error) {
 	combined := &readResponse{}

@@ -52,12 +52,7 @@ func (c *Client) openSnapshot(ctx context.Context, version Version, options []Sn
 	}
 	snapshot := &Snapshot{template: session{client: c, version: version}}
 	snapshot.source = snapshot
-	request := &quirev1.ReadRequest{}
-	if version != 0 {
-		// Only a replica knows whether it still holds the version, so the validation reads from one.
-		request.Lists = []*quirev1.List{{Prefix: prefix, Limit: 1}}
-	}
-	if _, err := snapshot.template.sendRead(ctx, request); err != nil {
+	if err := snapshot.template.verifyVersion(ctx); err != nil {
 		return nil, err
 	}
 	snapshot.template.gateway = nil

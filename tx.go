@@ -91,7 +91,7 @@ func (t *Tx) ID() string {
 // GetSnapshot returns the version at which t reads, and takes a fresh snapshot if it has none.
 func (t *Tx) GetSnapshot(ctx context.Context) (Version, error) {
 	if t.session.version == 0 {
-		if _, err := t.session.sendReads(ctx, nil, nil); err != nil {
+		if err := t.session.verifyVersion(ctx); err != nil {
 			return 0, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding"
 	"hash"
 	"io"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -34,9 +35,11 @@ type Upload struct {
 	SHA256 [sha256.Size]byte
 
 	handle []byte
-	// body is kept if it has at most maxEmbeddedBodyBytes, for the reads of a transaction that puts it.
-	body  []byte
-	lease *lease
+	lease  *lease
+	// These serve the reads of a transaction that puts the upload. body is kept only if it has at
+	// most maxEmbeddedBodyBytes.
+	detectedType string
+	body         []byte
 }
 
 // Release stops renewing the lease. The server reclaims the body unless a transaction has put it.
@@ -113,6 +116,9 @@ func (u *uploader) sendParts(ctx context.Context, body io.Reader) error {
 			cancel()
 			_ = senders.Wait()
 			return err
+		}
+		if len(u.parts) == 0 {
+			u.upload.detectedType = http.DetectContentType(data)
 		}
 		if len(data) > 0 {
 			send := u.preparePart(data)

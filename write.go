@@ -8,6 +8,11 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
+const (
+	maxContentTypeBytes    = 256
+	maxRecursiveWriteCount = 1000
+)
+
 type writeKind uint8
 
 const (
@@ -60,6 +65,9 @@ func (w *write) validateWrite() error {
 		if err := validateKey(w.destination); err != nil {
 			return convertError(err)
 		}
+		if w.key == w.destination {
+			return newError(CodeInvalidArgument, "source and destination are both %q", w.key)
+		}
 	}
 	return nil
 }
@@ -67,16 +75,16 @@ func (w *write) validateWrite() error {
 func (p *putWrite) validatePut(key string) error {
 	metadataBytes := 0
 	for name, text := range p.metadata {
-		if !utf8.ValidString(name) || !utf8.ValidString(text) {
-			return newError(CodeInvalidArgument, "metadata %q of key %q is not valid UTF-8", name, key)
+		if name == "" || !utf8.ValidString(name) || !utf8.ValidString(text) {
+			return newError(CodeInvalidArgument, "metadata entry %.40q of key %q has an empty name or is not valid UTF-8", name, key)
 		}
 		metadataBytes += len(name) + len(text)
 	}
 	switch {
 	case metadataBytes > MaxMetadataBytes:
 		return newError(CodeTooLarge, "metadata of key %q has %d bytes; the limit is %d", key, metadataBytes, MaxMetadataBytes)
-	case !utf8.ValidString(p.contentType):
-		return newError(CodeInvalidArgument, "content type %q of key %q is not valid UTF-8", p.contentType, key)
+	case len(p.contentType) > maxContentTypeBytes || !utf8.ValidString(p.contentType):
+		return newError(CodeInvalidArgument, "content type %.40q of key %q is not UTF-8 of at most %d bytes", p.contentType, key, maxContentTypeBytes)
 	case p.expectedSHA256 != nil && (p.upload != nil || len(p.body) > maxEmbeddedBodyBytes):
 		return verifyExpectedDigest(p.buildValue().info.SHA256, p.expectedSHA256)
 	}
@@ -85,12 +93,16 @@ func (p *putWrite) validatePut(key string) error {
 
 // validateWriteCount checks the keys that writes name. The server counts those under prefixes.
 func validateWriteCount(writes []write) error {
-	if 2*len(writes) <= MaxWriteCount {
+	if len(writes) <= maxRecursiveWriteCount {
 		return nil
 	}
-	keys := make(map[string]struct{}, len(writes))
+	if len(writes) > MaxWriteCount {
+		return newError(CodeTooLarge, "transaction has %d writes; the limit is %d", len(writes), MaxWriteCount)
+	}
+	keys, recursiveCount := make(map[string]struct{}, len(writes)), 0
 	for _, next := range writes {
 		if next.isRecursive {
+			recursiveCount++
 			continue
 		}
 		if next.kind != writeCopy {
@@ -99,6 +111,9 @@ func validateWriteCount(writes []write) error {
 		if next.destination != "" {
 			keys[next.destination] = struct{}{}
 		}
+	}
+	if recursiveCount > maxRecursiveWriteCount {
+		return newError(CodeTooLarge, "transaction has %d writes of prefixes; the limit is %d", recursiveCount, maxRecursiveWriteCount)
 	}
 	if len(keys) > MaxWriteCount {
 		return newError(CodeTooLarge, "transaction writes %d keys; the limit is %d", len(keys), MaxWriteCount)
