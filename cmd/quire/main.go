@@ -1,0 +1,13 @@
+// Command quire is the Quire server, the local development cluster and the command-line client.
+// docs/cli.md is its reference.
+package main
+
+import (
+	"os"
+
+	"github.com/palisade-docs/quire/internal/cli"
+)
+
+func main() {
+	os.Exit(cli.Run(cli.NewSignalContext(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire"
+)
+
+func (inv *invocation) newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes and how many failures the cluster tolerates now",
+		Args:  expectArguments(),
+	}
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
+		status, err := client.GetClusterStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if inv.isJSON {
+			return inv.printJSON(status)
+		}
+		return printStatus(inv.stdout, status)
+	})
+	return command
+}
+
+func printStatus(writer io.Writer, status *quire.ClusterStatus) error {
+	health := "healthy"
+	if !status.Healthy {
+		health = "not healthy"
+	}
+	tolerance := "the loss of " + formatCount(status.ToleratedFailures, "node")
+	if status.ToleratedFailures < 0 {
+		tolerance = "nothing; some data is unavailable"
+	}
+	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Cluster:\t%s (%s)\n", status.ClusterID, health)
+	fmt.Fprintf(table, "Version:\t%d\n", status.Version)
+	fmt.Fprintf(table, "Leader:\tnode %d\n", status.Leader)
+	fmt.Fprintf(table, "Fault tolerance:\t%d\n", status.FaultTolerance)
+	fmt.Fprintf(table, "Tolerates now:\t%s\n", tolerance)
+	for _, problem := range status.Problems {
+		fmt.Fprintf(table, "Problem:\t%s\n", escapeText(problem))
+	}
+	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tROLES")
+	for _, node := range status.Nodes {
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
+			escapeText(node.Host), escapeText(node.Zone), node.AppliedVersion, strings.Join(node.Roles, ","))
+	}
+	return table.Flush()
+}
