@@ -12,6 +12,8 @@ const (
 	segmentFormatVersion = 1
 	segmentHeaderBytes   = 32
 
+	// SegmentOverheadBytes is the size of a segment without records.
+	SegmentOverheadBytes = segmentHeaderBytes
 	// RecordOverheadBytes is the disk space that a record takes besides its payload.
 	RecordOverheadBytes = 16
 	// MaxRecordBytes bounds the payload of one record.

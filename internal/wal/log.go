@@ -43,6 +43,9 @@ type Position struct {
 type SegmentInfo struct {
 	Number uint64
 	Bytes  int64
+	// IsDamaged says that Open found an invalid header, or a file shorter than Bytes. Open checks
+	// these even in a segment that it does not replay.
+	IsDamaged bool
 }
 
 // Options configure a Log.
@@ -295,7 +298,7 @@ func (l *Log) ListSegments() []SegmentInfo {
 	defer l.mutex.Unlock()
 	infos := make([]SegmentInfo, len(l.segments))
 	for index, segment := range l.segments {
-		infos[index] = SegmentInfo{Number: segment.header.number, Bytes: int64(segment.length)}
+		infos[index] = SegmentInfo{Number: segment.header.number, Bytes: int64(segment.length), IsDamaged: segment.headerErr != nil || segment.isTruncated}
 	}
 	return infos
 }

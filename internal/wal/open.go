@@ -129,7 +129,7 @@ func loadSegment(file vfs.File, number uint64, isLast bool) (*segment, error) {
 			return nil, fmt.Errorf("recover segment %d: %w", number, err)
 		}
 	}
-	return &segment{header: header, seed: header.getChecksumSeed(), length: header.length}, nil
+	return &segment{header: header, seed: header.getChecksumSeed(), length: header.length, isTruncated: fileLength < header.length}, nil
 }
 
 // closeSegment makes the records of the last segment durable, and then its final length.

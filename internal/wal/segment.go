@@ -30,7 +30,8 @@ type segment struct {
 	header segmentHeader
 	seed   uint32
 	// headerErr is set if the header is damaged, which makes every record unreadable.
-	headerErr error
+	headerErr   error
+	isTruncated bool
 
 	length         uint32
 	file           vfs.File

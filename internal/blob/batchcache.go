@@ -1,0 +1,63 @@
+package blob
+
+import "sync"
+
+const (
+	// batchCacheBytes holds about 200 ms of bundles at 60,000 transactions per second.
+	batchCacheBytes     = 16 << 20
+	maxCachedBatchBytes = batchCacheBytes / 4
+	// cacheEntryBytes is charged for each entry besides its batch.
+	cacheEntryBytes = 128
+)
+
+// batchCache holds the most recent encoded batches by id. Readers verify bundle hashes, so an entry
+// may be partial or may belong to a write that failed.
+type batchCache struct {
+	mutex   sync.Mutex
+	batches map[uint64][]byte
+	// insertionOrder has the ids of batches, oldest first.
+	insertionOrder []uint64
+	byteCount      int
+	// inserted, if not nil, is closed by the next insertion.
+	inserted chan struct{}
+}
+
+func newBatchCache() *batchCache { return &batchCache{batches: map[uint64][]byte{}} }
+
+// insertBatch keeps the first batch that it gets for an id.
+func (c *batchCache) insertBatch(batchID uint64, batch []byte) {
+	if len(batch) > maxCachedBatchBytes {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, exists := c.batches[batchID]; exists {
+		return
+	}
+	c.batches[batchID] = batch
+	c.insertionOrder = append(c.insertionOrder, batchID)
+	c.byteCount += len(batch) + cacheEntryBytes
+	for c.byteCount > batchCacheBytes {
+		oldestID := c.insertionOrder[0]
+		c.byteCount -= len(c.batches[oldestID]) + cacheEntryBytes
+		delete(c.batches, oldestID)
+		c.insertionOrder = c.insertionOrder[1:]
+	}
+	if c.inserted != nil {
+		close(c.inserted)
+		c.inserted = nil
+	}
+}
+
+// findBatch returns the batch, or nil and a channel that the next insertion closes.
+func (c *batchCache) findBatch(batchID uint64) ([]byte, <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if batch, exists := c.batches[batchID]; exists {
+		return batch, nil
+	}
+	if c.inserted == nil {
+		c.inserted = make(chan struct{})
+	}
+	return nil, c.inserted
+}

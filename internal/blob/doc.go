@@ -1,0 +1,17 @@
+// Package blob stores immutable items, which are object chunks and bundle batches, on the members of
+// a blob group. A Holder keeps one node's copies, and a Client writes and reads them on any node.
+//
+// Invariants:
+//   - A write succeeds only when write_quorum members of one group have verified and synced it.
+//   - A holder acknowledges a write only if the item is in its inventory while its map still has the
+//     writer's group epoch. An inventory taken at a later epoch therefore has every write that the
+//     holder acknowledged, or will acknowledge, at an earlier one.
+//   - Any len(members)-write_quorum+1 members have every acknowledged item between them. A joining
+//     node copies at least that many inventories at its own epoch before it reports the group.
+//   - Every read verifies a checksum. A damaged copy is dropped and fetched again, and never sent.
+//     One holder's "missing" is never final.
+//   - An item is deleted only by a sweep, by the bundle floor, or when its holder has left the group.
+//     Compaction makes a copy and its index entry durable before it removes the original.
+//   - Chunks and batches use separate logs, so the sync of a chunk never delays that of a batch. The
+//     chunk index is derived from the packs and can always be rebuilt.
+package blob

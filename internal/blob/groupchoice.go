@@ -1,0 +1,137 @@
+package blob
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+)
+
+const (
+	// A write is hedged after minHedgeDelay plus the time that its bytes take at hedgeBytesPerSecond.
+	// When all writes are slow the delay follows their latency, since a hedge would only add load.
+	minHedgeDelay       = 40 * time.Millisecond
+	maxHedgeDelay       = 2 * time.Second
+	hedgeBytesPerSecond = 100 << 20
+	// failurePenalty is how long writes avoid a member after one has failed on it.
+	failurePenalty = time.Second
+)
+
+// groupChoices lists the writable groups of one map.
+type groupChoices struct {
+	clusterMap *topology.Map
+	all        []*topologypb.BlobGroup
+	// local are those with this node as a member.
+	local []*topologypb.BlobGroup
+}
+
+// memberState is what the writes on one lane have shown about a member.
+type memberState struct {
+	// overdueCount counts the running calls that have passed the hedge delay.
+	overdueCount int
+	// stragglerBytes is the memory of the running calls that no write waits for any more.
+	stragglerBytes int
+	avoidUntil     time.Time
+}
+
+// writeLane is the state of the writes on one transport lane.
+type writeLane struct {
+	method putMethod
+	// maxStragglerBytes bounds memberState.stragglerBytes: past it, writes skip the member.
+	maxStragglerBytes int
+	// meanLatency is a moving average over successful attempts, in nanoseconds.
+	meanLatency atomic.Int64
+
+	// mutex guards members, and the mutable fields of the lane's memberCalls.
+	mutex   sync.Mutex
+	members map[topology.NodeID]*memberState
+}
+
+// getMember creates the state if needed. The caller holds l.mutex.
+func (l *writeLane) getMember(id topology.NodeID) *memberState {
+	member := l.members[id]
+	if member == nil {
+		member = &memberState{}
+		l.members[id] = member
+	}
+	return member
+}
+
+func (l *writeLane) isResponsive(id topology.NodeID, now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	member := l.getMember(id)
+	return member.overdueCount == 0 && member.stragglerBytes < l.maxStragglerBytes && !now.Before(member.avoidUntil)
+}
+
+func (l *writeLane) getHedgeDelay(byteCount int) time.Duration {
+	transferTime := time.Duration(byteCount) * time.Second / hedgeBytesPerSecond
+	return min(max(minHedgeDelay+transferTime, 3*time.Duration(l.meanLatency.Load())), maxHedgeDelay)
+}
+
+// recordLatency caps the sample, so that one stall does not delay later hedges. Concurrent calls may
+// lose a sample.
+func (l *writeLane) recordLatency(latency, hedgeDelay time.Duration) {
+	mean := l.meanLatency.Load()
+	l.meanLatency.Store(mean + (int64(min(latency, hedgeDelay))-mean)/8)
+}
+
+func (c *Client) getGroupChoices() *groupChoices {
+	clusterMap := c.env.View.GetState().Map
+	if choices := c.groupChoices.Load(); choices != nil && choices.clusterMap == clusterMap {
+		return choices
+	}
+	choices := &groupChoices{clusterMap: clusterMap}
+	for _, group := range clusterMap.BlobGroups {
+		if len(group.Joining) == 0 && group.WriteQuorum > 0 && len(group.Members) >= int(group.WriteQuorum) {
+			choices.all = append(choices.all, group)
+			if slices.Contains(group.Members, c.env.NodeID) {
+				choices.local = append(choices.local, group)
+			}
+		}
+	}
+	c.groupChoices.Store(choices)
+	return choices
+}
+
+// chooseGroup returns a random writable group outside excludedIDs with as few unhealthy members as it
+// can find, and whether the healthy ones make a write quorum. It returns nil if there is no group.
+func (c *Client) chooseGroup(lane *writeLane, preferLocal bool, excludedIDs []uint64) (best *topologypb.BlobGroup, hasQuorum bool) {
+	choices, now := c.getGroupChoices(), time.Now()
+	candidateLists := [2][]*topologypb.BlobGroup{nil, choices.all}
+	if preferLocal {
+		candidateLists[0] = choices.local
+	}
+	bestSlack := 0
+	for _, groups := range candidateLists {
+		// The first probes are independent, which keeps the choice even when some groups are unhealthy.
+		// The scan after them finds any group that is left.
+		randomProbeCount := min(2*len(groups)-2, 16)
+		for probe, index := 0, 0; len(groups) > 0 && probe < randomProbeCount+len(groups); probe++ {
+			if index = (index + 1) % len(groups); probe <= randomProbeCount {
+				index = rand.N(len(groups))
+			}
+			group := groups[index]
+			if slices.Contains(excludedIDs, group.Id) {
+				continue
+			}
+			healthyCount := 0
+			for _, member := range group.Members {
+				if lane.isResponsive(member, now) && (member == c.env.NodeID || c.env.Peers.IsHealthy(member)) {
+					healthyCount++
+				}
+			}
+			if healthyCount == len(group.Members) {
+				return group, true
+			}
+			if slack := healthyCount - int(group.WriteQuorum); best == nil || slack > bestSlack {
+				best, bestSlack = group, slack
+			}
+		}
+	}
+	return best, best != nil && bestSlack >= 0
+}

@@ -1,0 +1,139 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/palisade-docs/quire/internal/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/object"
+)
+
+const (
+	// tombstoneSeconds of log time pass before a sweep removes a tombstone. Until then, a member that
+	// missed the sweep cannot bring the chunk back; if it does so later, the next sweep deletes it again.
+	tombstoneSeconds = 24 * 60 * 60
+	sweepPageIDs     = 1 << 16
+)
+
+// Sweep deletes this node's chunks of the group that have a lease epoch below leaseFloor and are not
+// live, and compacts sparse packs. isLive must be true for every such chunk that any readable
+// version references.
+func (h *Holder) Sweep(ctx context.Context, groupID, leaseFloor uint64, isLive func(object.ChunkID) bool) error {
+	return h.sweepRange(ctx, groupID, leaseFloor, itemID{}, maxItemID, func(id itemID) bool {
+		return isLive(object.ChunkID{LeaseEpoch: id.epoch, Sequence: id.sequence})
+	})
+}
+
+// sweepRange sweeps the ids in [start, end). The last range, which ends at maxItemID, also compacts.
+func (h *Holder) sweepRange(ctx context.Context, groupID, leaseFloor uint64, start, end itemID, isLive func(itemID) bool) error {
+	ctx, cancel := h.limitToLifetime(ctx)
+	defer cancel()
+	return h.useChunks(func(chunks *chunkStore) error {
+		boundedEnd := slices.MinFunc([]itemID{end, {epoch: leaseFloor}}, compareItemIDs)
+		sweptCount, err := chunks.sweepRange(ctx, groupID, leaseFloor, start, boundedEnd, isLive)
+		h.metrics.sweptChunks.Add(float64(sweptCount))
+		if err != nil || end != maxItemID {
+			return err
+		}
+		return chunks.compactPacks(ctx)
+	})
+}
+
+// sweepRange replaces the dead chunks in [start, end) with tombstones, and deletes old tombstones.
+func (s *chunkStore) sweepRange(ctx context.Context, groupID, leaseFloor uint64, start, end itemID, isLive func(itemID) bool) (sweptCount int, err error) {
+	for scannedCount := listPageItems; scannedCount == listPageItems; {
+		scannedCount = 0
+		var expired []chunkEntry
+		err = s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
+			if (entry.isTombstone() && entry.sweptAt+tombstoneSeconds < leaseFloor) || (!entry.isTombstone() && !isLive(entry.id)) {
+				expired = append(expired, entry)
+			}
+			start = entry.id.getSuccessor()
+			scannedCount++
+			return scannedCount < listPageItems
+		})
+		if err != nil {
+			return sweptCount, err
+		}
+		for entries := range slices.Chunk(expired, indexBatchEntries) {
+			_, err = s.index.replaceEntries(entries, func(index int) (chunkEntry, bool) {
+				if entries[index].isTombstone() {
+					return chunkEntry{}, false
+				}
+				sweptCount++
+				return chunkEntry{groupID: groupID, id: entries[index].id, sweptAt: leaseFloor}, true
+			})
+			s.invalidateDigests(entries)
+			s.mayHaveGarbage.Store(true)
+			if err != nil {
+				return sweptCount, err
+			}
+		}
+		if err := s.env.Background.WaitForBytes(ctx, scannedCount*chunkKeyBytes); err != nil {
+			return sweptCount, err
+		}
+	}
+	return sweptCount, nil
+}
+
+func (h *Holder) handleSweep(ctx context.Context, request *blobpb.SweepRequest) (*blobpb.Empty, error) {
+	bounds, boundsErr := decodeItemIDs(request.Bounds)
+	liveIDs, err := decodeItemIDs(request.LiveIds)
+	if boundsErr != nil || err != nil || len(bounds) != 2 || !slices.IsSortedFunc(liveIDs, compareItemIDs) {
+		return nil, errcode.New(errcode.InvalidArgument, "sweep of blob group %d needs two bounds and live ids in ascending order", request.GroupId)
+	}
+	return &blobpb.Empty{}, h.sweepRange(ctx, request.GroupId, request.LeaseFloor, bounds[0], bounds[1], func(id itemID) bool {
+		_, isLive := slices.BinarySearchFunc(liveIDs, id, compareItemIDs)
+		return isLive
+	})
+}
+
+// CompareChunkIDs is the order of the live ids that Client.Sweep takes.
+func CompareChunkIDs(a, b object.ChunkID) int {
+	return compareItemIDs(convertChunkID(a), convertChunkID(b))
+}
+
+// Sweep runs Holder.Sweep on every member and joining node of the group. liveIDs is sorted by
+// CompareChunkIDs. An error names the nodes that did not finish; the others did.
+func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs []object.ChunkID) error {
+	if !slices.IsSortedFunc(liveIDs, CompareChunkIDs) {
+		return errcode.New(errcode.InvalidArgument, "live ids of blob group %d are not in ascending order", groupID)
+	}
+	holders, err := c.listHolders(ctx, groupID)
+	if err != nil {
+		return err
+	}
+	errs := make([]error, len(holders))
+	var waitGroup sync.WaitGroup
+	for index, holder := range holders {
+		waitGroup.Go(func() {
+			if err := c.sweepHolder(ctx, holder, groupID, leaseFloor, liveIDs); err != nil {
+				errs[index] = fmt.Errorf("sweep blob group %d on node %d: %w", groupID, holder, err)
+			}
+		})
+	}
+	waitGroup.Wait()
+	return errors.Join(errs...)
+}
+
+func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor uint64, liveIDs []object.ChunkID) error {
+	for start := (itemID{}); start != maxItemID; {
+		page, end := liveIDs, maxItemID
+		if len(liveIDs) > sweepPageIDs {
+			page, end = liveIDs[:sweepPageIDs], convertChunkID(liveIDs[sweepPageIDs])
+		}
+		request := &blobpb.SweepRequest{GroupId: groupID, LeaseFloor: leaseFloor, Bounds: appendItemIDs(nil, start, end)}
+		for _, id := range page {
+			request.LiveIds = appendItemIDs(request.LiveIds, convertChunkID(id))
+		}
+		if _, err := sweepMethod.Call(ctx, c.env.Peers.GetPeer(holder), request); err != nil {
+			return err
+		}
+		start, liveIDs = end, liveIDs[len(page):]
+	}
+	return nil
+}
