@@ -23,6 +23,7 @@ const (
 	UploadExpired    Code = "upload_expired"
 	JournalTruncated Code = "journal_truncated"
 	Unavailable      Code = "unavailable"
+	IndexUnavailable Code = "index_unavailable"
 	Overloaded       Code = "overloaded"
 	NoSpace          Code = "no_space"
 	Unauthenticated  Code = "unauthenticated"

@@ -1,0 +1,6 @@
+// Package controller manages the cluster from the leader.
+//
+// It keeps no state. Each pass reads the replicated map and the nodes' reports, asks package
+// placement what should change, and proposes that through the log. A map change applies only on
+// top of the epoch that it was computed from, so a deposed leader's proposal changes nothing.
+package controller

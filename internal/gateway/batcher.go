@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/blob"
+	"github.com/palisade-docs/quire/internal/certifier"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/sequencer"
+	"github.com/palisade-docs/quire/internal/topology"
+)
+
+const (
+	// storeDepth is how many batches may be on their way to blob groups at once. Commits that
+	// arrive meanwhile join the next batch, so batches grow with the load and no timer is needed.
+	storeDepth = 2
+	// A commit above maxBatchBytes is a batch of its own, and only one such is stored at a time.
+	maxBatchBytes = 1 << 20
+	// storeTimeout bounds queueing and storing a batch, plus storeTimeoutPerMiB for its size.
+	storeTimeout       = 2 * time.Second
+	storeTimeoutPerMiB = 250 * time.Millisecond
+)
+
+// batchItem is one encoded transaction.
+type batchItem struct {
+	snapshot       keyspace.Version
+	record, bundle []byte
+	recipients     []topology.NodeID
+}
+
+// commitBatch is the transactions that share one bundle batch and one log entry.
+type commitBatch struct {
+	bundles   blob.Batch
+	records   [][]byte
+	byteCount int
+
+	// The results are set when done is closed.
+	done     chan struct{}
+	outcomes []certifier.Outcome
+	version  keyspace.Version
+	err      error
+}
+
+// batcher groups commits. The goroutine that opens a batch also stores and proposes it.
+type batcher struct {
+	blobs                *blob.Client
+	sequencer            *sequencer.Client
+	metrics              *metrics
+	storeSlots, bulkSlot chan struct{}
+
+	mutex sync.Mutex
+	// open is the batch that still accepts commits, or nil.
+	open *commitBatch
+}
+
+func newBatcher(blobs *blob.Client, sequencerClient *sequencer.Client, metrics *metrics) *batcher {
+	return &batcher{
+		blobs: blobs, sequencer: sequencerClient, metrics: metrics,
+		storeSlots: make(chan struct{}, storeDepth), bulkSlot: make(chan struct{}, 1),
+	}
+}
+
+// submit returns the outcome of item and the version after its batch. It takes no context: a batch
+// serves many callers, and every step of it has a timeout.
+func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, error) {
+	byteCount := len(item.record) + len(item.bundle)
+	b.mutex.Lock()
+	batch := b.open
+	isOwner := batch == nil || batch.byteCount+byteCount > maxBatchBytes
+	if isOwner {
+		batch = &commitBatch{done: make(chan struct{})}
+		if byteCount <= maxBatchBytes {
+			b.open = batch
+		}
+	}
+	index := len(batch.records)
+	batch.records = append(batch.records, item.record)
+	batch.bundles.Bundles = append(batch.bundles.Bundles, item.bundle)
+	batch.bundles.Recipients = append(batch.bundles.Recipients, item.recipients)
+	batch.bundles.NewestSnapshot = max(batch.bundles.NewestSnapshot, item.snapshot)
+	batch.byteCount += byteCount
+	b.mutex.Unlock()
+
+	if isOwner {
+		batch.err = b.runBatch(batch, byteCount)
+		close(batch.done)
+	}
+	<-batch.done
+	if batch.err != nil {
+		return certifier.Outcome{}, 0, batch.err
+	}
+	return batch.outcomes[index], batch.version, nil
+}
+
+func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) error {
+	ref, err := b.storeBundles(batch, firstItemBytes)
+	if err != nil {
+		return err
+	}
+	b.metrics.batchRecords.Observe(float64(len(batch.records)))
+	defer startStage(b.metrics.certifySeconds).stop()
+	batch.outcomes, batch.version, err = b.sequencer.Certify(context.Background(), certifier.EncodeBatch(ref, batch.records))
+	return err
+}
+
+// storeBundles waits for a slot, closes the batch and syncs its bundles on a write quorum.
+func (b *batcher) storeBundles(batch *commitBatch, firstItemBytes int) (object.BatchRef, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), storeTimeout+time.Duration(firstItemBytes>>20)*storeTimeoutPerMiB)
+	defer cancel()
+	slots := b.storeSlots
+	if firstItemBytes > maxBatchBytes {
+		slots = b.bulkSlot
+	}
+	timer := startStage(b.metrics.queueSeconds)
+	var err error
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+	case <-ctx.Done():
+		err = errcode.New(errcode.Unavailable, "earlier commits have been waiting for blob holders for %v", storeTimeout)
+	}
+	timer.stop()
+	b.mutex.Lock()
+	if b.open == batch {
+		b.open = nil
+	}
+	b.mutex.Unlock()
+	if err != nil {
+		return object.BatchRef{}, err
+	}
+	defer startStage(b.metrics.bundleSeconds).stop()
+	ref, err := b.blobs.PutBatch(ctx, batch.bundles)
+	if err != nil && !errcode.Has(err, errcode.NoSpace) {
+		// No record was proposed, so whatever went wrong, the request had no effect.
+		err = errcode.New(errcode.Unavailable, "no blob group stored the transaction's writes: %s", errcode.From(err).Message)
+	}
+	return ref, err
+}
+
+// findRecipients returns the nodes that will apply mutations.
+func findRecipients(clusterMap *topology.Map, mutations []object.Mutation) []topology.NodeID {
+	var recipients []topology.NodeID
+	var coveredEnd string
+	for _, mutation := range mutations {
+		if mutation.Key >= coveredEnd {
+			keyShard, shardRange := clusterMap.FindShard(mutation.Key)
+			recipients = append(append(recipients, keyShard.Replicas...), keyShard.Joining...)
+			coveredEnd = shardRange.End
+		}
+	}
+	slices.Sort(recipients)
+	return slices.Compact(recipients)
+}

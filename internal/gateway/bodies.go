@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/certifier"
+	"github.com/palisade-docs/quire/internal/object"
+)
+
+const (
+	// A body up to maxTinyBodyBytes is always inline: a chunk for it would cost more than it saves.
+	maxTinyBodyBytes = 64
+	// A larger body is inline only if the transaction also read its key, as it does a manifest.
+	// Other bodies go by reference, so that moving them is cheap.
+	maxInlineBodyBytes        = 32 << 10
+	maxInlineTransactionBytes = 256 << 10
+)
+
+// placeBodies puts each new body inline or into a chunk, encodes its descriptor, and makes record
+// depend on the leases of the new chunks.
+func (g *Gateway) placeBodies(ctx context.Context, record *certifier.Record, written []keyState, clientReadKeys []string) error {
+	var chunked []*newBody
+	var contents [][]byte
+	inlineBytes := 0
+	for _, state := range written {
+		body := state.body
+		if body == nil || body.content == nil {
+			continue
+		}
+		size := len(body.content)
+		_, wasRead := slices.BinarySearch(clientReadKeys, state.key)
+		switch {
+		case size <= maxTinyBodyBytes:
+			body.descriptor.Inline = body.content
+		case wasRead && size <= maxInlineBodyBytes && inlineBytes+size <= maxInlineTransactionBytes:
+			body.descriptor.Inline = body.content
+			inlineBytes += size
+		default:
+			chunked, contents = append(chunked, body), append(contents, body.content)
+		}
+		// A copy within the transaction shares the body, which is placed once.
+		body.content = nil
+	}
+	if len(chunked) > 0 {
+		defer startStage(g.metrics.chunkSeconds).stop()
+		epoch, err := g.getLeaseEpoch(ctx)
+		if err != nil {
+			return err
+		}
+		chunks, err := g.config.Blobs.PutChunks(ctx, epoch, contents)
+		if err != nil {
+			return err
+		}
+		for index, body := range chunked {
+			body.descriptor.Chunks = []object.ChunkRef{chunks[index]}
+		}
+	}
+	for _, state := range written {
+		if body := state.body; body != nil && body.encoded == nil {
+			body.encoded = body.descriptor.Append(make([]byte, 0, len(body.descriptor.Inline)+96))
+			for _, chunk := range body.descriptor.Chunks {
+				if !record.HasUploads || chunk.ID.LeaseEpoch < record.OldestLeaseEpoch {
+					record.HasUploads, record.OldestLeaseEpoch = true, chunk.ID.LeaseEpoch
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/palisade-docs/quire/internal/certifier"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// commitAttempt is the state of one Commit call.
+type commitAttempt struct {
+	id           string
+	record       certifier.Record
+	outcome      certifier.Outcome
+	nextSnapshot keyspace.Version
+}
+
+// Commit decides a transaction.
+func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
+	defer startStage(g.metrics.commitSeconds).stop()
+	response, err := g.decideRequest(ctx, request)
+	switch {
+	case err != nil:
+		g.metrics.undecidedCount.Inc()
+	case response.Outcome.Committed:
+		g.metrics.committedCount.Inc()
+	default:
+		g.metrics.abortedCount.Inc()
+	}
+	return response, err
+}
+
+func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
+	if request.Id != "" {
+		if err := validateID("id", request.Id); err != nil {
+			return nil, err
+		}
+	}
+	requestBytes := request.SizeVT()
+	if err := g.admission.admitRequest(requestBytes); err != nil {
+		return nil, err
+	}
+	defer g.admission.releaseRequest(requestBytes)
+
+	attempt := &commitAttempt{id: request.Id}
+	err := g.certifyRequest(ctx, request, attempt)
+	if err != nil && request.Id != "" && isRejection(err) {
+		// An earlier send may have been decided, and its own effect may be what fails this one.
+		outcome, lookupErr := g.config.Sequencer.LookupOutcome(ctx, certifier.NewTransactionID(getPrincipalName(ctx), request.Id))
+		if lookupErr != nil {
+			return nil, lookupErr
+		}
+		if outcome.Status != certifier.StatusUnknown {
+			attempt.outcome, attempt.nextSnapshot, err = outcome, 0, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return attempt.buildResponse()
+}
+
+// isRejection reports whether err is due to the content or age of a request.
+func isRejection(err error) bool {
+	switch errcode.From(err).Code {
+	case errcode.InvalidArgument, errcode.NotFound, errcode.AlreadyExists, errcode.TooLarge,
+		errcode.ChecksumMismatch, errcode.SnapshotTooOld, errcode.UploadExpired:
+		return true
+	default:
+		return false
+	}
+}
+
+func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitRequest, attempt *commitAttempt) error {
+	record := &attempt.record
+	writes, err := g.parseWrites(ctx, request.Writes)
+	if err != nil {
+		return err
+	}
+	record.WritesDigest = digestWrites(writes)
+	reads, err := parseReads(request.Reads)
+	if err != nil {
+		return err
+	}
+	snapshot, err := reconcileSnapshot(request.Id, request.Snapshot)
+	if err != nil {
+		return err
+	}
+	if snapshot == 0 && len(request.Reads) > 0 {
+		return errcode.New(errcode.InvalidArgument, "snapshot is required when the transaction has reads")
+	}
+	if record.Snapshot, err = g.ChooseSnapshot(ctx, snapshot); err != nil {
+		return err
+	}
+	if attempt.id == "" {
+		attempt.id = keyspace.FormatGeneratedID(record.Snapshot, rand.Uint32(), rand.Uint64())
+	}
+	record.ID = certifier.NewTransactionID(getPrincipalName(ctx), attempt.id)
+
+	if record.Snapshot < g.config.View.GetState().Watermarks.ConflictFloor {
+		// The floor never falls, so the certifier cannot commit this record, whatever its keys.
+		attempt.outcome, attempt.nextSnapshot, err = g.certifyWithoutBundle(ctx, record)
+		return err
+	}
+	mutations, err := g.planCommit(ctx, record, reads, writes)
+	if err != nil {
+		return err
+	}
+	item, err := g.encodeCommit(record, mutations)
+	if err != nil {
+		return err
+	}
+	attempt.outcome, attempt.nextSnapshot, err = g.batcher.submit(item)
+	return err
+}
+
+func (g *Gateway) encodeCommit(record *certifier.Record, mutations []object.Mutation) (batchItem, error) {
+	// These sizes are upper bounds for all but the longest keys and descriptors.
+	keyBytes, descriptorBytes := 0, 0
+	for _, mutation := range mutations {
+		keyBytes += len(mutation.Key) + 6
+		descriptorBytes += len(mutation.Descriptor)
+	}
+	if descriptorBytes > keyspace.MaxBundleBytes {
+		return batchItem{}, newBundleLimitError(descriptorBytes)
+	}
+	item := batchItem{
+		snapshot:   record.Snapshot,
+		bundle:     object.AppendBundle(make([]byte, 0, keyBytes/2+descriptorBytes+128), mutations),
+		recipients: findRecipients(g.config.View.GetState().Map, mutations),
+	}
+	if len(item.bundle) > keyspace.MaxBundleBytes {
+		return batchItem{}, newBundleLimitError(len(item.bundle))
+	}
+	record.BundleHash = object.HashBundle(item.bundle)
+	item.record = certifier.AppendRecord(make([]byte, 0, keyBytes/2+384), record)
+	if len(item.record) > keyspace.MaxRecordBytes {
+		return batchItem{}, errcode.New(errcode.TooLarge, "the transaction's keys and ranges take %d bytes after prefix compression; the limit is %d",
+			len(item.record), keyspace.MaxRecordBytes)
+	}
+	return item, nil
+}
+
+func newBundleLimitError(byteCount int) error {
+	return errcode.New(errcode.TooLarge, "the transaction's keys and descriptors take at least %d bytes; the limit is %d", byteCount, keyspace.MaxBundleBytes)
+}
+
+func (a *commitAttempt) buildResponse() (*quirev1.CommitResponse, error) {
+	outcome, err := encodeOutcome(a.id, a.outcome)
+	if err != nil {
+		return nil, err
+	}
+	wasResolved := a.outcome.Status == certifier.StatusAborted && a.outcome.Reason == certifier.ReasonResolved
+	response := &quirev1.CommitResponse{
+		Outcome:      outcome,
+		IdReused:     a.outcome.WritesDigest != a.record.WritesDigest && !wasResolved,
+		Snapshot:     a.record.Snapshot,
+		ConflictKey:  a.outcome.ConflictKey,
+		NextSnapshot: a.nextSnapshot,
+	}
+	if conflict := a.outcome.ConflictRange; !conflict.IsEmpty() {
+		response.ConflictRange = &quirev1.KeyRange{Start: []byte(conflict.Start), End: []byte(conflict.End)}
+	}
+	return response, nil
+}

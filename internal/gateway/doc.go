@@ -1,0 +1,14 @@
+// Package gateway serves the public store API. It holds no state that must survive: any gateway
+// can continue what another one began.
+//
+// A commit passes through these files in order: commit.go (identity and snapshot), writes.go
+// (validation), plan.go (moves and copies resolved at the snapshot), readset.go, and batcher.go
+// (bundles to a blob group, then records to the log).
+//
+// Invariants:
+//   - No record is proposed before its bundle, and every chunk that it references, is synced on a
+//     write quorum. Records hold keys and hashes only.
+//   - Descriptors come from the shards or from tokens that a gateway sealed, never from a client.
+//   - A request is rejected for its content or age only after its id was looked up and had no
+//     decision.
+package gateway

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/palisade-docs/quire/internal/auth"
+	"github.com/palisade-docs/quire/internal/blob"
+	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/sequencer"
+	"github.com/palisade-docs/quire/internal/shard"
+)
+
+// Config holds the collaborators of a Gateway.
+type Config struct {
+	environment.Environment
+	Sequencer *sequencer.Client
+	Shards    *shard.Router
+	Blobs     *blob.Client
+	// TokenSecret authenticates upload tokens. It is the same on every node.
+	TokenSecret []byte
+}
+
+// Gateway implements the public StoreService.
+type Gateway struct {
+	config    Config
+	metrics   *metrics
+	batcher   *batcher
+	admission *admission
+}
+
+// New returns a Gateway. It starts no goroutine that outlives a call.
+func New(config Config) *Gateway {
+	metrics := newMetrics(config.Metrics)
+	return &Gateway{
+		config: config, metrics: metrics, admission: &admission{},
+		batcher: newBatcher(config.Blobs, config.Sequencer, metrics),
+	}
+}
+
+func getPrincipalName(ctx context.Context) string {
+	principal, _ := auth.GetPrincipal(ctx)
+	return principal.Name
+}
+
+// ChooseSnapshot returns a fresh snapshot for 0, and otherwise requested if it is not in the future.
+func (g *Gateway) ChooseSnapshot(ctx context.Context, requested keyspace.Version) (keyspace.Version, error) {
+	if requested != 0 && requested <= g.config.Sequencer.GetKnownVersion() {
+		return requested, nil
+	}
+	defer startStage(g.metrics.snapshotSeconds).stop()
+	current, err := g.config.Sequencer.ReadVersion(ctx)
+	switch {
+	case err != nil || requested == 0:
+		return current, err
+	case requested > current:
+		return 0, errcode.New(errcode.InvalidArgument, "snapshot %d is in the future: the current version is %d", requested, current)
+	}
+	return requested, nil
+}

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"context"
+	"encoding/hex"
+
+	"github.com/palisade-docs/quire/internal/certifier"
+	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/topology"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const pinLeaseMs = 60_000
+
+// scopePinID returns the id under which the log stores a principal's pin.
+func scopePinID(ctx context.Context, pinID string) (string, error) {
+	if err := validateID("pin_id", pinID); err != nil {
+		return "", err
+	}
+	scoped := certifier.NewTransactionID(getPrincipalName(ctx), pinID)
+	return hex.EncodeToString(scoped.Hash[:]), nil
+}
+
+// PinSnapshot creates or renews a pin.
+func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotRequest) (*quirev1.PinSnapshotResponse, error) {
+	id, err := scopePinID(ctx, request.PinId)
+	if err != nil {
+		return nil, err
+	}
+	if request.Snapshot == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "snapshot is required")
+	}
+	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
+		return nil, err
+	}
+	pin := &certifierpb.SetPin{
+		Id: id, Version: request.Snapshot, Range: topology.EncodeRange(keyspace.NewPrefixRange(request.Prefix)), TtlMs: pinLeaseMs,
+	}
+	err = g.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}})
+	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, err
+}
+
+// UnpinSnapshot removes a pin if it exists.
+func (g *Gateway) UnpinSnapshot(ctx context.Context, request *quirev1.UnpinSnapshotRequest) (*quirev1.UnpinSnapshotResponse, error) {
+	id, err := scopePinID(ctx, request.PinId)
+	if err != nil {
+		return nil, err
+	}
+	removal := &certifierpb.Command_RemovePin{RemovePin: &certifierpb.RemovePin{Id: id}}
+	return &quirev1.UnpinSnapshotResponse{}, g.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: removal})
+}

@@ -1,0 +1,240 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/certifier"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/shard"
+)
+
+// value is the state of a key inside a transaction. The zero value is an absent key.
+type value struct {
+	descriptor []byte
+	body       *newBody
+}
+
+func (v value) exists() bool { return len(v.descriptor) > 0 || v.body != nil }
+
+// keyState is a key that the transaction has read from the snapshot or written.
+type keyState struct {
+	key string
+	value
+	isWritten bool
+}
+
+// planner applies a transaction's writes in order on top of its snapshot, and records each
+// dependency on that snapshot in reads.
+type planner struct {
+	shards     *shard.Router
+	snapshot   keyspace.Version
+	reads      *readSet
+	states     []keyState
+	indexByKey map[string]int
+	writeCount int
+}
+
+// planCommit resolves writes, stores their bodies and fills the keys and ranges of record.
+func (g *Gateway) planCommit(ctx context.Context, record *certifier.Record, reads *readSet, writes []write) ([]object.Mutation, error) {
+	clientReadKeys := sortDistinct(slices.Clone(reads.keys))
+	p := &planner{
+		shards: g.config.Shards, snapshot: record.Snapshot, reads: reads,
+		states: make([]keyState, 0, 2*len(writes)), indexByKey: make(map[string]int, 2*len(writes)),
+	}
+	timer := startStage(g.metrics.resolveSeconds)
+	if err := p.applyWrites(ctx, writes); err != nil {
+		return nil, err
+	}
+	if err := reads.expandListings(ctx, p.shards, p.snapshot); err != nil {
+		return nil, err
+	}
+	timer.stop()
+
+	written := slices.DeleteFunc(p.states, func(state keyState) bool { return !state.isWritten })
+	slices.SortFunc(written, func(a, b keyState) int { return strings.Compare(a.key, b.key) })
+	record.ReadKeys, record.ReadRanges = sortDistinct(reads.keys), keyspace.NewRangeSet(reads.ranges...)
+	record.WriteKeys = make([]string, len(written))
+	for index, state := range written {
+		record.WriteKeys[index] = state.key
+	}
+	if err := g.placeBodies(ctx, record, written, clientReadKeys); err != nil {
+		return nil, err
+	}
+	mutations := make([]object.Mutation, len(written))
+	for index, state := range written {
+		mutations[index] = object.Mutation{Key: state.key, Descriptor: state.descriptor}
+		if state.body != nil {
+			mutations[index].Descriptor = state.body.encoded
+		}
+	}
+	return mutations, nil
+}
+
+func sortDistinct(keys []string) []string {
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+func (p *planner) applyWrites(ctx context.Context, writes []write) error {
+	operands := make([]string, 0, 2*len(writes))
+	for _, w := range writes {
+		if w.kind >= writeMove && !w.isRecursive {
+			operands = append(operands, w.key)
+			if !w.isOverwrite {
+				operands = append(operands, w.destination)
+			}
+		}
+	}
+	if err := p.loadKeys(ctx, operands); err != nil {
+		return err
+	}
+	p.reads.keys = slices.Grow(p.reads.keys, len(operands))
+	for _, w := range writes {
+		var err error
+		switch {
+		case w.isRecursive:
+			err = p.applyRecursiveWrite(ctx, w)
+		case w.kind >= writeMove:
+			source := keyState{key: w.key, value: p.readKey(w.key)}
+			err = p.transferKeys(w, []keyState{source})
+		default:
+			p.writeKey(w.key, value{body: w.body})
+		}
+		if err != nil {
+			return err
+		}
+		if p.writeCount > keyspace.MaxWriteCount {
+			return newWriteLimitError()
+		}
+	}
+	return nil
+}
+
+// loadKeys fetches keys from the snapshot, so that readKey can answer for them.
+func (p *planner) loadKeys(ctx context.Context, keys []string) error {
+	for group := range slices.Chunk(keys, maxListLimit) {
+		entries, err := p.shards.Get(ctx, p.snapshot, group)
+		if err != nil {
+			return err
+		}
+		for index, entry := range entries {
+			if state := p.findState(group[index]); !state.isWritten {
+				state.descriptor = entry.Descriptor
+			}
+		}
+	}
+	return nil
+}
+
+// findState returns the state of key, which it adds if necessary. The next call may move it.
+func (p *planner) findState(key string) *keyState {
+	index, isKnown := p.indexByKey[key]
+	if !isKnown {
+		index = len(p.states)
+		p.indexByKey[key] = index
+		p.states = append(p.states, keyState{key: key})
+	}
+	return &p.states[index]
+}
+
+// readKey returns the value of a key that has been loaded or written.
+func (p *planner) readKey(key string) value {
+	state := p.findState(key)
+	if !state.isWritten {
+		p.reads.keys = append(p.reads.keys, key)
+	}
+	return state.value
+}
+
+func (p *planner) writeKey(key string, newValue value) {
+	state := p.findState(key)
+	if !state.isWritten {
+		p.writeCount++
+	}
+	state.value, state.isWritten = newValue, true
+}
+
+// scanPrefix returns the keys that exist under prefix.
+func (p *planner) scanPrefix(ctx context.Context, prefix string) ([]keyState, error) {
+	prefixRange := keyspace.NewPrefixRange(prefix)
+	p.reads.ranges = append(p.reads.ranges, prefixRange)
+	var found []keyState
+	for _, state := range p.states {
+		if state.isWritten && state.exists() && prefixRange.Contains(state.key) {
+			found = append(found, state)
+		}
+	}
+	descriptorBytes := 0
+	err := visitPages(ctx, p.shards, p.snapshot, shard.ListOptions{Range: prefixRange, Prefix: prefix}, func(page shard.Page) error {
+		for _, entry := range page.Entries {
+			if index, isKnown := p.indexByKey[entry.Key]; !isKnown || !p.states[index].isWritten {
+				found = append(found, keyState{key: entry.Key, value: value{descriptor: entry.Descriptor}})
+				descriptorBytes += len(entry.Descriptor)
+			}
+		}
+		if len(found) > keyspace.MaxWriteCount {
+			return newWriteLimitError()
+		}
+		if descriptorBytes > 4*keyspace.MaxBundleBytes {
+			return newBundleLimitError(descriptorBytes)
+		}
+		return nil
+	})
+	return found, err
+}
+
+func (p *planner) applyRecursiveWrite(ctx context.Context, w write) error {
+	sources, err := p.scanPrefix(ctx, w.key)
+	if err != nil {
+		return err
+	}
+	if w.kind == writeDelete {
+		for _, source := range sources {
+			p.writeKey(source.key, value{})
+		}
+		return nil
+	}
+	if len(sources) == 0 {
+		return errcode.New(errcode.NotFound, "no key starts with %q at version %d", w.key, p.snapshot)
+	}
+	destinations := make([]string, len(sources))
+	for index, source := range sources {
+		destinations[index] = w.getDestination(source.key)
+		if err := keyspace.ValidateKey(destinations[index]); err != nil {
+			return err
+		}
+	}
+	if !w.isOverwrite {
+		if err := p.loadKeys(ctx, destinations); err != nil {
+			return err
+		}
+	}
+	return p.transferKeys(w, sources)
+}
+
+func (w *write) getDestination(source string) string { return w.destination + source[len(w.key):] }
+
+// transferKeys removes the sources of a move before it writes any destination, so that a prefix
+// can move into or out of itself.
+func (p *planner) transferKeys(w write, sources []keyState) error {
+	for _, source := range sources {
+		if !source.exists() {
+			return errcode.New(errcode.NotFound, "source key %q does not exist at version %d", source.key, p.snapshot)
+		}
+		if w.kind == writeMove {
+			p.writeKey(source.key, value{})
+		}
+	}
+	for _, source := range sources {
+		destination := w.getDestination(source.key)
+		if !w.isOverwrite && p.readKey(destination).exists() {
+			return errcode.New(errcode.AlreadyExists, "destination key %q exists at version %d", destination, p.snapshot)
+		}
+		p.writeKey(destination, source.value)
+	}
+	return nil
+}

@@ -1,0 +1,248 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/shard"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	maxReadOperations = 1000
+	defaultListLimit  = 1000
+	maxListLimit      = 10_000
+	// maxListedBytes is shared by the listings of one request.
+	maxListedBytes       = 8 << 20
+	maxAttachedBodyBytes = 1 << 20
+	// maxAttachedBytes is shared by the bodies of one response.
+	maxAttachedBytes    = 4 << 20
+	maxParallelRequests = 16
+)
+
+// Read performs gets and listings at one snapshot.
+func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	if err := validateRead(request); err != nil {
+		return nil, err
+	}
+	if err := g.admission.admitRequest(0); err != nil {
+		return nil, err
+	}
+	defer g.admission.releaseRequest(0)
+	snapshot, err := g.ChooseSnapshot(ctx, request.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	defer startStage(g.metrics.readSeconds).stop()
+	response := &quirev1.ReadResponse{Snapshot: snapshot, Lists: make([]*quirev1.ListResult, len(request.Lists))}
+	// Task i is listing i, and the last task is all the gets.
+	taskCount := len(request.Lists) + min(len(request.Gets), 1)
+	if taskCount == 0 {
+		return response, g.checkReadable(snapshot)
+	}
+	isLocal := len(request.Lists) == 1 && g.isLocalKey(request.Lists[0].GetPrefix())
+	return response, runTasks(ctx, taskCount, !isLocal, func(ctx context.Context, index int) (err error) {
+		if index < len(request.Lists) {
+			response.Lists[index], err = g.listPage(ctx, snapshot, request.Lists[index], maxListedBytes/len(request.Lists))
+		} else {
+			response.Gets, err = g.getObjects(ctx, snapshot, request.Gets)
+		}
+		return err
+	})
+}
+
+func validateRead(request *quirev1.ReadRequest) error {
+	if count := len(request.Gets) + len(request.Lists); count > maxReadOperations {
+		return errcode.New(errcode.TooLarge, "the request has %d gets and listings; the limit is %d", count, maxReadOperations)
+	}
+	for _, get := range request.Gets {
+		if err := keyspace.ValidateKey(get.GetKey()); err != nil {
+			return err
+		}
+	}
+	for _, list := range request.Lists {
+		if err := keyspace.ValidatePrefix(list.GetPrefix()); err != nil {
+			return err
+		}
+		if list.GetLimit() > maxListLimit {
+			return errcode.New(errcode.TooLarge, "listing limit is %d; the maximum is %d", list.Limit, maxListLimit)
+		}
+		if err := validateBound("listing start", list.GetStart()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func validateBound(parameter string, bound []byte) error {
+	if len(bound) > keyspace.MaxKeyBytes+1 {
+		return errcode.New(errcode.InvalidArgument, "%s has %d bytes; the limit is %d", parameter, len(bound), keyspace.MaxKeyBytes+1)
+	}
+	return nil
+}
+
+// checkReadable returns SnapshotTooOld if no key can be read at snapshot.
+func (g *Gateway) checkReadable(snapshot keyspace.Version) error {
+	floor := g.config.View.GetState().GetReadFloor(keyspace.FullRange)
+	if snapshot >= floor {
+		return nil
+	}
+	err := errcode.New(errcode.SnapshotTooOld, "snapshot %d is below the oldest retained version, %d", snapshot, floor)
+	err.OldestVersion = floor
+	return err
+}
+
+func (g *Gateway) isLocalKey(key string) bool {
+	keyShard, _ := g.config.View.GetState().Map.FindShard(key)
+	return slices.Contains(keyShard.Replicas, g.config.NodeID)
+}
+
+// runTasks runs task for each index below count, and returns the first error.
+func runTasks(ctx context.Context, count int, isParallel bool, task func(ctx context.Context, index int) error) error {
+	if count <= 1 || !isParallel {
+		for index := range count {
+			if err := task(ctx, index); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRequests)
+	for index := range count {
+		group.Go(func() error { return task(ctx, index) })
+	}
+	return group.Wait()
+}
+
+func (g *Gateway) listPage(ctx context.Context, snapshot keyspace.Version, list *quirev1.List, maxBytes int) (*quirev1.ListResult, error) {
+	options := shard.ListOptions{
+		Range: keyspace.NewPrefixRange(list.GetPrefix()), Prefix: list.GetPrefix(), IsDelimited: !list.GetRecursive(),
+		Limit: int(list.GetLimit()), MaxBytes: maxBytes,
+	}
+	options.Range.Start = max(options.Range.Start, string(list.GetStart()))
+	if options.Range.IsEmpty() {
+		return &quirev1.ListResult{}, nil
+	}
+	if options.Limit == 0 {
+		options.Limit = defaultListLimit
+	}
+	page, err := g.config.Shards.List(ctx, snapshot, options)
+	if err != nil {
+		return nil, err
+	}
+	result := &quirev1.ListResult{NextStart: []byte(page.NextStart), Entries: make([]*quirev1.ObjectInfo, len(page.Entries))}
+	infos := make([]objectInfo, len(page.Entries))
+	for index, entry := range page.Entries {
+		var descriptor object.Descriptor
+		if err := descriptor.DecodeHeader(entry.Descriptor); err != nil {
+			return nil, err
+		}
+		result.Entries[index] = infos[index].fill(entry, &descriptor)
+	}
+	for _, witness := range page.Witnesses {
+		childPrefix, _ := keyspace.GetChildPrefix(options.Prefix, witness)
+		result.Prefixes = append(result.Prefixes, &quirev1.ChildPrefix{Prefix: childPrefix, Witness: witness})
+	}
+	return result, nil
+}
+
+// objectInfo holds a message together with its hash, so that a listing allocates once.
+type objectInfo struct {
+	message quirev1.ObjectInfo
+	sha256  [sha256.Size]byte
+}
+
+func (i *objectInfo) fill(entry object.Entry, descriptor *object.Descriptor) *quirev1.ObjectInfo {
+	i.sha256 = descriptor.SHA256
+	i.message.Key, i.message.Version, i.message.Sha256 = entry.Key, entry.Version, i.sha256[:]
+	i.message.Size, i.message.ContentType, i.message.Metadata = descriptor.Size, descriptor.ContentType, descriptor.Metadata
+	return &i.message
+}
+
+func (g *Gateway) getObjects(ctx context.Context, snapshot keyspace.Version, gets []*quirev1.Get) ([]*quirev1.GetResult, error) {
+	keys := make([]string, len(gets))
+	for index, get := range gets {
+		keys[index] = get.Key
+	}
+	entries, err := g.config.Shards.Get(ctx, snapshot, keys)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]*quirev1.GetResult, len(gets))
+	descriptors := make([]object.Descriptor, len(gets))
+	var chunkedIndexes []int
+	attachedBytes := uint64(0)
+	for index, entry := range entries {
+		results[index] = &quirev1.GetResult{}
+		if !entry.Exists() {
+			continue
+		}
+		descriptor := &descriptors[index]
+		if err := descriptor.Decode(entry.Descriptor); err != nil {
+			return nil, err
+		}
+		results[index].Object = new(objectInfo).fill(entry, descriptor)
+		if gets[index].WithBody && descriptor.Size <= maxAttachedBodyBytes && attachedBytes+descriptor.Size <= maxAttachedBytes {
+			attachedBytes += descriptor.Size
+			results[index].Body = descriptor.Inline
+			if len(descriptor.Chunks) > 0 {
+				chunkedIndexes = append(chunkedIndexes, index)
+			}
+		}
+	}
+	return results, runTasks(ctx, len(chunkedIndexes), true, func(ctx context.Context, position int) (err error) {
+		index := chunkedIndexes[position]
+		results[index].Body, err = g.config.Blobs.ReadBody(ctx, &descriptors[index], 0, descriptors[index].Size)
+		return err
+	})
+}
+
+// ReadBody returns a part of one object's body.
+func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest) (*quirev1.ReadBodyResponse, error) {
+	if err := keyspace.ValidateKey(request.Key); err != nil {
+		return nil, err
+	}
+	length := request.Length
+	if length == 0 {
+		length = keyspace.MaxChunkBytes
+	} else if length > keyspace.MaxChunkBytes {
+		return nil, errcode.New(errcode.TooLarge, "length is %d; one call returns at most %d bytes", length, keyspace.MaxChunkBytes)
+	}
+	if err := g.admission.admitRequest(int(length)); err != nil {
+		return nil, err
+	}
+	defer g.admission.releaseRequest(int(length))
+	snapshot, err := g.ChooseSnapshot(ctx, request.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := g.config.Shards.Get(ctx, snapshot, []string{request.Key})
+	if err != nil {
+		return nil, err
+	}
+	if !entries[0].Exists() {
+		return nil, errcode.New(errcode.NotFound, "key %q does not exist at version %d", request.Key, snapshot)
+	}
+	var descriptor object.Descriptor
+	if err := descriptor.Decode(entries[0].Descriptor); err != nil {
+		return nil, err
+	}
+	if request.Offset > descriptor.Size {
+		return nil, errcode.New(errcode.InvalidArgument, "offset %d is past the end of %q, which has %d bytes", request.Offset, request.Key, descriptor.Size)
+	}
+	data, err := g.config.Blobs.ReadBody(ctx, &descriptor, request.Offset, length)
+	if err != nil {
+		return nil, err
+	}
+	return &quirev1.ReadBodyResponse{
+		Snapshot: snapshot, Object: new(objectInfo).fill(entries[0], &descriptor), Data: data, Crc32C: codec.ComputeChecksum(data),
+	}, nil
+}

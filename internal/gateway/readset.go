@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/shard"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// readSet collects what a transaction depends on. It may hold duplicates.
+type readSet struct {
+	keys   []string
+	ranges []keyspace.Range
+	// listedPrefixes are delimited listings that expandListings has not yet turned into keys and ranges.
+	listedPrefixes []string
+}
+
+func parseReads(messages []*quirev1.ReadDependency) (*readSet, error) {
+	reads := &readSet{}
+	for index, message := range messages {
+		if err := reads.addDependency(message); err != nil {
+			cause := errcode.From(err)
+			return nil, errcode.New(cause.Code, "reads[%d]: %s", index, cause.Message)
+		}
+	}
+	if len(reads.listedPrefixes) > maxReadOperations {
+		return nil, errcode.New(errcode.TooLarge, "the transaction has %d listing reads; the limit is %d", len(reads.listedPrefixes), maxReadOperations)
+	}
+	return reads, nil
+}
+
+func (r *readSet) addDependency(message *quirev1.ReadDependency) error {
+	switch target := message.GetTarget().(type) {
+	case *quirev1.ReadDependency_Key:
+		r.keys = append(r.keys, target.Key)
+		return keyspace.ValidateKey(target.Key)
+	case *quirev1.ReadDependency_Prefix:
+		r.ranges = append(r.ranges, keyspace.NewPrefixRange(target.Prefix))
+		return keyspace.ValidatePrefix(target.Prefix)
+	case *quirev1.ReadDependency_Listing:
+		r.listedPrefixes = append(r.listedPrefixes, target.Listing)
+		return keyspace.ValidatePrefix(target.Listing)
+	case *quirev1.ReadDependency_Range:
+		start, end := target.Range.GetStart(), target.Range.GetEnd()
+		if string(start) > string(end) {
+			return errcode.New(errcode.InvalidArgument, "range start %.40q is above its end %.40q", start, end)
+		}
+		r.ranges = append(r.ranges, keyspace.Range{Start: string(start), End: string(end)}.Intersect(keyspace.FullRange))
+		return cmp.Or(validateBound("range start", start), validateBound("range end", end))
+	default:
+		return errcode.New(errcode.InvalidArgument, "no target is set; expected key, prefix, range or listing")
+	}
+}
+
+// expandListings repeats each listing at the snapshot to learn its gaps and witnesses.
+func (r *readSet) expandListings(ctx context.Context, shards *shard.Router, snapshot keyspace.Version) error {
+	for _, prefix := range r.listedPrefixes {
+		var witnesses []string
+		options := shard.ListOptions{Range: keyspace.NewPrefixRange(prefix), Prefix: prefix, IsDelimited: true}
+		err := visitPages(ctx, shards, snapshot, options, func(page shard.Page) error {
+			witnesses = append(witnesses, page.Witnesses...)
+			if len(r.keys)+len(witnesses) > keyspace.MaxRecordBytes/4 {
+				return errcode.New(errcode.TooLarge, "listing %q has too many child prefixes for a record of %d bytes", prefix, keyspace.MaxRecordBytes)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		r.keys = append(r.keys, witnesses...)
+		r.ranges = append(r.ranges, keyspace.GetListingGaps(prefix, options.Range, witnesses)...)
+	}
+	return nil
+}
+
+// visitPages lists options.Range to its end.
+func visitPages(ctx context.Context, shards *shard.Router, snapshot keyspace.Version, options shard.ListOptions, visit func(shard.Page) error) error {
+	options.Limit, options.MaxBytes = maxListLimit, maxListedBytes
+	for {
+		page, err := shards.List(ctx, snapshot, options)
+		if err == nil {
+			err = visit(page)
+		}
+		if err != nil || page.NextStart == "" {
+			return err
+		}
+		options.Range.Start = page.NextStart
+	}
+}

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+
+	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
+	"github.com/palisade-docs/quire/internal/object"
+)
+
+// A sealed token is its format version, the message, and an HMAC of those and of the principal.
+const tokenFormatVersion = 1
+
+func (g *Gateway) appendSignature(ctx context.Context, buffer, content []byte) []byte {
+	mac := hmac.New(sha256.New, g.config.TokenSecret)
+	mac.Write(codec.AppendBytes(nil, getPrincipalName(ctx)))
+	mac.Write(content)
+	return mac.Sum(buffer)
+}
+
+func (g *Gateway) sealToken(ctx context.Context, token *gatewaypb.UploadToken) ([]byte, error) {
+	message, err := token.MarshalVT()
+	content := append([]byte{tokenFormatVersion}, message...)
+	return g.appendSignature(ctx, content, content), err
+}
+
+// openToken verifies a token that the request carried in the named parameter.
+func (g *Gateway) openToken(ctx context.Context, parameter string, sealed []byte) (*gatewaypb.UploadToken, error) {
+	token := &gatewaypb.UploadToken{}
+	contentLength := len(sealed) - sha256.Size
+	if contentLength < 1 || sealed[0] != tokenFormatVersion ||
+		!hmac.Equal(sealed[contentLength:], g.appendSignature(ctx, nil, sealed[:contentLength])) ||
+		token.UnmarshalVT(sealed[1:contentLength]) != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "%s was not issued by this cluster to this principal, or was altered", parameter)
+	}
+	return token, nil
+}
+
+// decodeTokenChunks returns the chunks of a verified token and their total size.
+func decodeTokenChunks(token *gatewaypb.UploadToken) (chunks []object.ChunkRef, size uint64) {
+	reader := codec.NewReader(token.Chunks)
+	for len(reader.GetRemaining()) > 0 {
+		chunk := object.ReadChunkRef(&reader)
+		chunks = append(chunks, chunk)
+		size += uint64(chunk.Size)
+	}
+	return chunks, size
+}

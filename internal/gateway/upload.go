@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding"
+	"hash"
+	"net/http"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// maxPartCount bounds the size of a descriptor. An object of the maximum size has 12,800 full parts.
+const maxPartCount = 20_000
+
+// resumableHash is SHA-256 with its state exposed. Each part's token carries the state before and
+// after its bytes, so parts are hashed in parallel on any gateways, and FinishUpload checks that the
+// states form a chain from the initial one.
+type resumableHash interface {
+	hash.Hash
+	encoding.BinaryMarshaler
+	encoding.BinaryUnmarshaler
+}
+
+func newResumableHash() resumableHash { return sha256.New().(resumableHash) }
+
+func (g *Gateway) getLeaseEpoch(ctx context.Context) (uint64, error) {
+	logTime, err := g.config.Sequencer.GetLogTime(ctx)
+	return uint64(logTime / time.Second), err
+}
+
+func (g *Gateway) getLeaseMs() uint64 { return g.config.View.GetState().Map.Settings.UploadLeaseMs }
+
+// UploadPart stores one chunk of a body.
+func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartRequest) (*quirev1.UploadPartResponse, error) {
+	if len(request.Data) == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "data is empty; an empty body has no parts")
+	}
+	if len(request.Data) > keyspace.MaxChunkBytes {
+		return nil, errcode.New(errcode.TooLarge, "data has %d bytes; a part has at most %d", len(request.Data), keyspace.MaxChunkBytes)
+	}
+	if err := g.admission.admitRequest(len(request.Data)); err != nil {
+		return nil, err
+	}
+	defer g.admission.releaseRequest(len(request.Data))
+	part, err := g.beginPart(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	digest := newResumableHash()
+	if err := digest.UnmarshalBinary(part.StartState); err != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "sha256_state: %v", err)
+	}
+	err = runTasks(ctx, 2, len(request.Data) > maxInlineBodyBytes, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			digest.Write(request.Data)
+			part.EndState, err = digest.MarshalBinary()
+			return err
+		}
+		chunks, err := g.config.Blobs.PutChunks(ctx, part.LeaseEpoch, [][]byte{request.Data})
+		if err == nil {
+			part.Chunks = chunks[0].Append(nil)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := g.sealToken(ctx, part)
+	return &quirev1.UploadPartResponse{Part: sealed, LeaseMs: g.getLeaseMs()}, err
+}
+
+// beginPart returns the token of a part with its lease epoch and start state.
+func (g *Gateway) beginPart(ctx context.Context, request *quirev1.UploadPartRequest) (*gatewaypb.UploadToken, error) {
+	if len(request.PreviousPart) == 0 {
+		epoch, err := g.getLeaseEpoch(ctx)
+		initialState, _ := newResumableHash().MarshalBinary()
+		return &gatewaypb.UploadToken{LeaseEpoch: epoch, StartState: initialState, DetectedType: http.DetectContentType(request.Data)}, err
+	}
+	previous, err := g.openToken(ctx, "previous_part", request.PreviousPart)
+	if err != nil {
+		return nil, err
+	}
+	if previous.LeaseEpoch < g.config.View.GetState().Watermarks.LeaseFloor {
+		return nil, errcode.New(errcode.UploadExpired, "the upload was not renewed for %d ms; upload the body again", g.getLeaseMs())
+	}
+	part := &gatewaypb.UploadToken{LeaseEpoch: previous.LeaseEpoch, StartState: previous.EndState}
+	if len(request.Sha256State) > 0 {
+		part.StartState = request.Sha256State
+	}
+	return part, nil
+}
+
+// FinishUpload verifies that parts form one body, and returns its handle.
+func (g *Gateway) FinishUpload(ctx context.Context, request *quirev1.FinishUploadRequest) (*quirev1.FinishUploadResponse, error) {
+	if len(request.Parts) > maxPartCount {
+		return nil, errcode.New(errcode.TooLarge, "the upload has %d parts; the limit is %d", len(request.Parts), maxPartCount)
+	}
+	digest := newResumableHash()
+	state, _ := digest.MarshalBinary()
+	handle := &gatewaypb.UploadToken{DetectedType: http.DetectContentType(nil)}
+	for index, sealed := range request.Parts {
+		part, err := g.openToken(ctx, "a part", sealed)
+		if err != nil {
+			return nil, err
+		}
+		if index == 0 {
+			handle.LeaseEpoch, handle.DetectedType = part.LeaseEpoch, part.DetectedType
+		}
+		if !bytes.Equal(part.StartState, state) || part.LeaseEpoch != handle.LeaseEpoch {
+			return nil, errcode.New(errcode.ChecksumMismatch, "part %d does not continue the parts before it: one is missing, out of order or altered", index)
+		}
+		state = part.EndState
+		handle.Chunks = append(handle.Chunks, part.Chunks...)
+	}
+	if err := digest.UnmarshalBinary(state); err != nil {
+		return nil, err
+	}
+	handle.Sha256 = digest.Sum(nil)
+	_, size := decodeTokenChunks(handle)
+	if size > keyspace.MaxObjectBytes {
+		return nil, errcode.New(errcode.TooLarge, "the body has %d bytes; the limit is %d", size, uint64(keyspace.MaxObjectBytes))
+	}
+	if request.ExpectedSize != nil && *request.ExpectedSize != size {
+		return nil, errcode.New(errcode.ChecksumMismatch, "the body has %d bytes, but expected_size is %d", size, *request.ExpectedSize)
+	}
+	if err := checkExpectedHash(request.ExpectedSha256, handle.Sha256); err != nil {
+		return nil, err
+	}
+	sealed, err := g.sealToken(ctx, handle)
+	return &quirev1.FinishUploadResponse{Handle: sealed, Size: size, Sha256: handle.Sha256}, err
+}
+
+func checkExpectedHash(expected, actual []byte) error {
+	if len(expected) > 0 && !bytes.Equal(expected, actual) {
+		return errcode.New(errcode.ChecksumMismatch, "the body has SHA-256 %x, but expected_sha256 is %.64x", actual, expected)
+	}
+	return nil
+}
+
+// RenewUpload holds the lease floor at or below the upload's epoch for another lease period.
+func (g *Gateway) RenewUpload(ctx context.Context, request *quirev1.RenewUploadRequest) (*quirev1.RenewUploadResponse, error) {
+	token, err := g.openToken(ctx, "handle_or_part", request.HandleOrPart)
+	if err != nil {
+		return nil, err
+	}
+	leaseMs := g.getLeaseMs()
+	if len(token.Chunks) > 0 {
+		hold := &certifierpb.HoldLease{Epoch: token.LeaseEpoch, TtlMs: leaseMs}
+		err = g.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_HoldLease{HoldLease: hold}})
+	}
+	return &quirev1.RenewUploadResponse{LeaseMs: leaseMs}, err
+}

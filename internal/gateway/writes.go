@@ -1,0 +1,208 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"mime"
+	"net/http"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	maxMetadataBytes       = 8 << 10
+	maxContentTypeBytes    = 256
+	maxRecursiveWriteCount = 1000
+)
+
+type writeKind uint8
+
+const (
+	writePut writeKind = iota
+	writeDelete
+	writeMove
+	writeCopy
+)
+
+// write is one validated operation of a commit request.
+type write struct {
+	kind writeKind
+	// key is the target of a put or delete, and the source of a move or copy.
+	key, destination         string
+	isRecursive, isOverwrite bool
+	body                     *newBody
+}
+
+// newBody is the object that a put creates.
+type newBody struct {
+	// descriptor has neither Inline nor Chunks until content has been placed.
+	descriptor object.Descriptor
+	// content is the body if the request carried it.
+	content []byte
+	// encoded is the final descriptor.
+	encoded []byte
+}
+
+func (g *Gateway) parseWrites(ctx context.Context, messages []*quirev1.Write) ([]write, error) {
+	if len(messages) > keyspace.MaxWriteCount {
+		return nil, newWriteLimitError()
+	}
+	writes := make([]write, len(messages))
+	recursiveCount := 0
+	for index, message := range messages {
+		var err error
+		if writes[index], err = g.parseWrite(ctx, message); err != nil {
+			cause := errcode.From(err)
+			return nil, errcode.New(cause.Code, "writes[%d]: %s", index, cause.Message)
+		}
+		if writes[index].isRecursive {
+			recursiveCount++
+		}
+	}
+	if recursiveCount > maxRecursiveWriteCount {
+		return nil, errcode.New(errcode.TooLarge, "the transaction has %d recursive writes; the limit is %d", recursiveCount, maxRecursiveWriteCount)
+	}
+	return writes, nil
+}
+
+func newWriteLimitError() error {
+	return errcode.New(errcode.TooLarge, "the transaction writes more than %d keys; a move writes two", keyspace.MaxWriteCount)
+}
+
+func (g *Gateway) parseWrite(ctx context.Context, message *quirev1.Write) (write, error) {
+	switch operation := message.GetOperation().(type) {
+	case *quirev1.Write_Put:
+		if err := keyspace.ValidateKey(operation.Put.GetKey()); err != nil {
+			return write{}, err
+		}
+		body, err := g.parseBody(ctx, operation.Put)
+		return write{kind: writePut, key: operation.Put.Key, body: body}, err
+	case *quirev1.Write_Delete:
+		parsed := write{kind: writeDelete, key: operation.Delete.GetKey(), isRecursive: operation.Delete.GetRecursive()}
+		return parsed, parsed.validateOperand(parsed.key)
+	case *quirev1.Write_Move:
+		return parseTransfer(writeMove, operation.Move)
+	case *quirev1.Write_Copy:
+		return parseTransfer(writeCopy, operation.Copy)
+	default:
+		return write{}, errcode.New(errcode.InvalidArgument, "no operation is set; expected put, delete, move or copy")
+	}
+}
+
+func parseTransfer(kind writeKind, message *quirev1.Transfer) (write, error) {
+	parsed := write{
+		kind: kind, key: message.GetFrom(), destination: message.GetTo(),
+		isRecursive: message.GetRecursive(), isOverwrite: message.GetOverwrite(),
+	}
+	if err := cmp.Or(parsed.validateOperand(parsed.key), parsed.validateOperand(parsed.destination)); err != nil {
+		return write{}, err
+	}
+	if parsed.key == parsed.destination {
+		return write{}, errcode.New(errcode.InvalidArgument, "source and destination are both %q", parsed.key)
+	}
+	return parsed, nil
+}
+
+func (w *write) validateOperand(operand string) error {
+	if w.isRecursive {
+		return keyspace.ValidatePrefix(operand)
+	}
+	return keyspace.ValidateKey(operand)
+}
+
+func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, error) {
+	if err := validateAttributes(put); err != nil {
+		return nil, err
+	}
+	body := &newBody{content: put.Body}
+	descriptor := &body.descriptor
+	var detectedType string
+	switch {
+	case len(put.UploadHandle) > 0 && len(put.Body) > 0:
+		return nil, errcode.New(errcode.InvalidArgument, "both body and upload_handle are set")
+	case len(put.UploadHandle) > 0:
+		handle, err := g.openToken(ctx, "upload_handle", put.UploadHandle)
+		if err != nil {
+			return nil, err
+		}
+		if copy(descriptor.SHA256[:], handle.Sha256) == 0 {
+			return nil, errcode.New(errcode.InvalidArgument, "upload_handle is a part; pass the parts to FinishUpload first")
+		}
+		descriptor.Chunks, descriptor.Size = decodeTokenChunks(handle)
+		detectedType = handle.DetectedType
+	case len(put.Body) > keyspace.MaxChunkBytes:
+		return nil, errcode.New(errcode.TooLarge, "body has %d bytes; upload a body above %d bytes first", len(put.Body), keyspace.MaxChunkBytes)
+	default:
+		descriptor.Size, descriptor.SHA256 = uint64(len(put.Body)), sha256.Sum256(put.Body)
+		detectedType = http.DetectContentType(put.Body)
+	}
+	descriptor.ContentType, descriptor.Metadata = cmp.Or(put.ContentType, detectedType), put.Metadata
+	descriptor.IsText = isTextBody(put.ContentType, detectedType)
+	return body, checkExpectedHash(put.ExpectedSha256, descriptor.SHA256[:])
+}
+
+func validateAttributes(put *quirev1.Put) error {
+	if len(put.ContentType) > maxContentTypeBytes || !utf8.ValidString(put.ContentType) {
+		return errcode.New(errcode.InvalidArgument, "content_type must be UTF-8 of at most %d bytes", maxContentTypeBytes)
+	}
+	metadataBytes := 0
+	for name, value := range put.Metadata {
+		if name == "" || !utf8.ValidString(name) || !utf8.ValidString(value) {
+			return errcode.New(errcode.InvalidArgument, "metadata entry %.40q has an empty name or is not UTF-8", name)
+		}
+		metadataBytes += len(name) + len(value)
+	}
+	if metadataBytes > maxMetadataBytes {
+		return errcode.New(errcode.TooLarge, "metadata has %d bytes; the limit is %d", metadataBytes, maxMetadataBytes)
+	}
+	return nil
+}
+
+// isTextBody decides from the declared type, and from the detected type if the declaration is
+// absent, malformed or the generic one that tools send for any file.
+func isTextBody(declaredType, detectedType string) bool {
+	if declaredType != "" {
+		mediaType, _, err := mime.ParseMediaType(declaredType)
+		if err == nil && !strings.HasSuffix(mediaType, "/octet-stream") {
+			subtype := mediaType[strings.LastIndexAny(mediaType, "/+")+1:]
+			switch strings.TrimPrefix(subtype, "x-") {
+			case "json", "ndjson", "xml", "javascript", "yaml", "toml", "sql", "sh":
+				return true
+			}
+			return strings.HasPrefix(mediaType, "text/")
+		}
+	}
+	return strings.HasPrefix(detectedType, "text/")
+}
+
+// digestWrites identifies the logical writes: it is the same whether a body was uploaded or sent
+// in the request, and whatever the snapshot.
+func digestWrites(writes []write) (digest [8]byte) {
+	var stackBuffer [2048]byte
+	buffer := stackBuffer[:0]
+	for _, w := range writes {
+		header := byte(w.kind)
+		if w.isRecursive {
+			header |= 1 << 6
+		}
+		if w.isOverwrite {
+			header |= 1 << 7
+		}
+		buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, header), w.key), w.destination)
+		if w.body != nil {
+			logical := w.body.descriptor
+			logical.Chunks = nil
+			buffer = logical.Append(buffer)
+		}
+	}
+	sum := sha256.Sum256(buffer)
+	copy(digest[:], sum[:])
+	return digest
+}

@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/palisade-docs/quire/internal/blob"
+	"github.com/palisade-docs/quire/internal/controller"
+	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/feed"
+	"github.com/palisade-docs/quire/internal/gateway"
+	"github.com/palisade-docs/quire/internal/heartbeat"
+	"github.com/palisade-docs/quire/internal/publicapi"
+	"github.com/palisade-docs/quire/internal/sequencer"
+	"github.com/palisade-docs/quire/internal/shard"
+	"github.com/palisade-docs/quire/internal/throttle"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+)
+
+// Subdirectories of the data directory.
+const (
+	voterDirectory = "voter"
+	blobDirectory  = "blob"
+	shardDirectory = "shard"
+)
+
+const backgroundBytesPerSecond = 64 << 20
+
+// runMember starts the components, and then follows the node's entry in the map until ctx ends.
+func (n *Node) runMember(ctx context.Context) error {
+	identity, err := n.member.WaitForIdentity(ctx)
+	if err != nil {
+		return err
+	}
+	view := topology.NewView(topology.NewMap(identity.Map))
+	pool := n.newPool()
+	pool.SetClusterID(identity.Map.ClusterId)
+	n.peerServer.SetIdentity(identity.Map.ClusterId, identity.NodeId)
+	env := environment.Environment{
+		NodeID: identity.NodeId, FS: n.config.FS, View: view, Peers: topology.NewPeers(view, pool), Server: n.peerServer,
+		Logger: n.config.Logger.With("node", identity.NodeId), Metrics: n.registry,
+		Background: throttle.NewLimiter(backgroundBytesPerSecond), OnFatal: n.recordError,
+	}
+	for isStarted := false; ; isStarted = true {
+		state := view.GetState()
+		self := state.Map.FindNode(env.NodeID)
+		if self == nil {
+			return fmt.Errorf("node %d is no longer a member of cluster %s; empty %s to join as a new member",
+				env.NodeID, state.Map.ClusterId, n.config.DataDirectory)
+		}
+		// A node that has lost the role may still be in the Raft configuration.
+		if n.voter.Load() == nil && (self.IsVoter || !isStarted && n.hasPath(voterDirectory)) {
+			if err := n.startVoter(env, identity.InitialMap); err != nil {
+				return err
+			}
+		}
+		if !isStarted {
+			if err := n.startComponents(env); err != nil {
+				return err
+			}
+			env.Logger.Info("serving", "cluster", state.Map.ClusterId, "address", n.config.AdvertiseAddress)
+		}
+		if voter := n.voter.Load(); voter != nil {
+			voter.feed.Trim(state.Watermarks.FeedFloor)
+		}
+		select {
+		case <-state.Superseded:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (n *Node) hasPath(name string) bool {
+	_, err := n.config.FS.Stat(n.getPath(name))
+	return err == nil
+}
+
+// startComponents starts what every node runs. A component with nothing assigned to it is idle.
+func (n *Node) startComponents(env environment.Environment) error {
+	holder, err := blob.OpenHolder(env, n.getPath(blobDirectory))
+	if err != nil {
+		return fmt.Errorf("open the blob holder: %w", err)
+	}
+	n.closers = append(n.closers, holder.Close)
+	blobs := blob.NewClient(env, holder)
+	n.deferClose(blobs.Close)
+
+	replica, err := shard.OpenReplica(env, n.getPath(shardDirectory), feed.NewClient(env), blobs)
+	if err != nil {
+		return fmt.Errorf("open the shard replica: %w", err)
+	}
+	n.closers = append(n.closers, replica.Close)
+	shards := shard.NewRouter(env, replica)
+
+	leader := sequencer.NewClient(env)
+	n.deferClose(leader.Close)
+	heartbeats := heartbeat.StartSender(env, func(report *topologypb.NodeReport) {
+		holder.FillReport(report)
+		replica.FillReport(report)
+		n.fillResourceUsage(report)
+	}, n.member.SaveMap)
+	n.deferClose(heartbeats.Close)
+
+	controllerClient := controller.NewClient(leader)
+	n.member.ServeJoins(controllerClient.AdmitNode)
+	n.public.SetBackend(&publicapi.Backend{
+		Gateway: gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, TokenSecret: n.getTokenSecret(env)}),
+		Client:  controllerClient, NodeID: env.NodeID, View: env.View,
+	})
+	return nil
+}
+
+// getTokenSecret returns the key of upload tokens. Without a cluster key every local caller is
+// trusted, and the signature only catches damaged tokens and those of another cluster.
+func (n *Node) getTokenSecret(env environment.Environment) []byte {
+	purpose := "upload tokens of " + env.View.GetState().Map.ClusterId
+	if n.config.ClusterKey == nil {
+		return []byte(purpose)
+	}
+	return n.config.ClusterKey.DeriveSecret(purpose)
+}

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/palisade-docs/quire/internal/durable"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/membership"
+	"github.com/palisade-docs/quire/internal/publicapi"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/transport"
+)
+
+const handoverTimeout = time.Second
+
+// Node is a running server.
+type Node struct {
+	config     Config
+	registry   *prometheus.Registry
+	peerTLS    *tls.Config
+	peerServer *transport.Server
+	public     *publicapi.Server
+	member     *membership.Member
+	// voter is nil until the node has that role.
+	voter atomic.Pointer[voter]
+	// tasks holds the goroutine that starts the components and then follows the map.
+	tasks *lifetime.Group
+	// stopServing closes the port and waits for the calls in progress.
+	stopServing func()
+	// closers run in reverse order, after tasks has stopped.
+	closers []func() error
+
+	failure     context.Context
+	recordError context.CancelCauseFunc
+	stopOnce    sync.Once
+	stopError   error
+}
+
+// Start locks the data directory and serves the port. The node's components start in the
+// background, as soon as the directory has an identity.
+func Start(config Config) (*Node, error) {
+	if err := config.openListener(); err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, registry: newRegistry(), tasks: lifetime.NewGroup()}
+	n.stopServing = func() { _ = config.Listener.Close() }
+	n.failure, n.recordError = context.WithCancelCause(context.Background())
+	if err := n.openDirectoryAndServe(); err != nil {
+		return nil, errors.Join(err, n.Halt())
+	}
+	n.tasks.Start(func(ctx context.Context) {
+		if err := n.runMember(ctx); err != nil && ctx.Err() == nil {
+			n.recordError(err)
+		}
+	})
+	return n, nil
+}
+
+func (n *Node) openDirectoryAndServe() error {
+	config := &n.config
+	if err := durable.MakeDirectory(config.FS, config.DataDirectory); err != nil {
+		return fmt.Errorf("create data directory %s: %w", config.DataDirectory, err)
+	}
+	lock, err := config.FS.Lock(n.getPath("LOCK"))
+	if err != nil {
+		return fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)
+	}
+	n.closers = append(n.closers, lock.Close)
+
+	var serverTLS *tls.Config
+	if config.ClusterKey != nil {
+		hosts := []string{getHost(config.AdvertiseAddress), "localhost", "127.0.0.1", "::1"}
+		if serverTLS, n.peerTLS, err = config.ClusterKey.NewNodeTLS(hosts); err != nil {
+			return err
+		}
+	}
+	n.peerServer = transport.NewServer(config.Logger)
+	n.member, err = membership.Open(membership.Config{
+		FS: config.FS, Directory: config.DataDirectory, Seeds: config.Seeds, Server: n.peerServer, Pool: n.newPool(), Logger: config.Logger,
+		Node: &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role},
+	})
+	if err != nil {
+		return err
+	}
+	if n.member.IsFirstStart {
+		if err := n.checkDirectoryIsEmpty(); err != nil {
+			return err
+		}
+		config.Logger.Info("the data directory is empty; waiting for cluster init or for a seed", "address", config.AdvertiseAddress, "seeds", config.Seeds)
+	}
+	n.public = publicapi.NewServer(config.Logger, n.member.InitCluster)
+	n.stopServing = n.serveHTTP(serverTLS)
+	return nil
+}
+
+// checkDirectoryIsEmpty keeps a new identity from inheriting the data of a lost one.
+func (n *Node) checkDirectoryIsEmpty() error {
+	names, err := n.config.FS.List(n.config.DataDirectory)
+	for _, name := range []string{voterDirectory, blobDirectory, shardDirectory} {
+		if slices.Contains(names, name) {
+			return fmt.Errorf("data directory %s has %q but no identity file; empty it to let this node join as a new member", n.config.DataDirectory, name)
+		}
+	}
+	return err
+}
+
+func (n *Node) newPool() *transport.Pool {
+	pool := transport.NewPool(transport.PoolConfig{
+		Dial: n.config.Dial, TLS: n.peerTLS, Path: transport.PeerPath, Local: n.peerServer, LocalAddress: n.config.AdvertiseAddress,
+	})
+	n.deferClose(pool.Close)
+	return pool
+}
+
+func (n *Node) getPath(elements ...string) string {
+	return n.config.FS.PathJoin(append([]string{n.config.DataDirectory}, elements...)...)
+}
+
+func (n *Node) deferClose(closeComponent func()) {
+	n.closers = append(n.closers, func() error {
+		closeComponent()
+		return nil
+	})
+}
+
+// GetAddress returns the advertised address.
+func (n *Node) GetAddress() string { return n.config.AdvertiseAddress }
+
+// Done is closed when the node has failed. The caller must then call Close.
+func (n *Node) Done() <-chan struct{} { return n.failure.Done() }
+
+// Err returns the failure that closed Done, or nil.
+func (n *Node) Err() error { return context.Cause(n.failure) }
+
+// Close hands over the leadership if the node has it, and stops the node.
+func (n *Node) Close() error {
+	if voter := n.voter.Load(); voter != nil && n.Err() == nil && n.tasks.GetContext().Err() == nil && voter.log.GetStatus().IsLeader {
+		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+		defer cancel()
+		if err := voter.log.TransferLeadership(ctx); err != nil {
+			n.config.Logger.Info("stopping without a handover", "cause", err)
+		}
+	}
+	return n.Halt()
+}
+
+// Halt stops the node without a handover. Repeated calls return the first result.
+func (n *Node) Halt() error {
+	n.stopOnce.Do(func() {
+		n.tasks.Stop()
+		n.stopServing()
+		for _, closeComponent := range slices.Backward(n.closers) {
+			n.stopError = errors.Join(n.stopError, closeComponent())
+		}
+	})
+	return n.stopError
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/procfs"
+
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+)
+
+func newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// fillResourceUsage sets the counters of report that the platform provides.
+func (n *Node) fillResourceUsage(report *topologypb.NodeReport) {
+	if voter := n.voter.Load(); voter != nil {
+		report.LogBytes = voter.log.GetStatus().AppendedBytes
+	}
+	if usage, err := n.config.FS.GetDiskUsage(n.config.DataDirectory); err == nil {
+		report.DiskFreeBytes, report.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
+	}
+	if n.config.Dial != nil {
+		// A node on a simulated network shares its process with others.
+		return
+	}
+	process, err := procfs.Self()
+	if err != nil {
+		return
+	}
+	if status, err := process.Stat(); err == nil {
+		report.CpuSeconds, report.ResidentBytes = status.CPUTime(), uint64(status.ResidentMemory())
+	}
+	if counters, err := process.IO(); err == nil {
+		report.DiskWriteBytes = counters.WriteBytes
+	}
+}

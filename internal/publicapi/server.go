@@ -1,0 +1,108 @@
+package publicapi
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"github.com/palisade-docs/quire/internal/api"
+	"github.com/palisade-docs/quire/internal/controller"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/gateway"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// Backend is what serves the calls once the node is a running member.
+type Backend struct {
+	*gateway.Gateway
+	*controller.Client
+	NodeID topology.NodeID
+	View   *topology.View
+}
+
+// Server is the http.Handler of the public API.
+type Server struct {
+	framed  *transport.Server
+	mux     *http.ServeMux
+	backend atomic.Pointer[Backend]
+}
+
+// NewServer returns a Server that serves only InitCluster until SetBackend is called.
+func NewServer(logger *slog.Logger, initCluster func(context.Context, *quirev1.InitClusterRequest) (*quirev1.InitClusterResponse, error)) *Server {
+	s := &Server{framed: transport.NewServer(logger), mux: http.NewServeMux()}
+	s.mux.Handle(transport.ClientPath, s.framed)
+	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		WriteError(writer, request, errcode.New(errcode.UnknownEndpoint, "there is no endpoint %q", request.URL.Path))
+	})
+	handleMethod(s, api.InitCluster, initCluster)
+	routeMethod(s, api.GetEndpoints, (*Backend).getEndpoints)
+	routeMethod(s, api.GetClusterStatus, (*Backend).GetClusterStatus)
+	routeMethod(s, api.Read, (*Backend).Read)
+	routeMethod(s, api.ReadBody, (*Backend).ReadBody)
+	routeMethod(s, api.UploadPart, (*Backend).UploadPart)
+	routeMethod(s, api.FinishUpload, (*Backend).FinishUpload)
+	routeMethod(s, api.RenewUpload, (*Backend).RenewUpload)
+	routeMethod(s, api.Commit, (*Backend).Commit)
+	routeMethod(s, api.GetOutcome, (*Backend).GetOutcome)
+	routeMethod(s, api.ResolveOutcome, (*Backend).ResolveOutcome)
+	routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)
+	routeMethod(s, api.UnpinSnapshot, (*Backend).UnpinSnapshot)
+	return s
+}
+
+// SetBackend starts serving every method.
+func (s *Server) SetBackend(backend *Backend) {
+	s.framed.SetIdentity(backend.View.GetState().Map.ClusterId, backend.NodeID)
+	s.backend.Store(backend)
+}
+
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	s.mux.ServeHTTP(writer, request)
+}
+
+// Close closes the framed connections and waits for their calls.
+func (s *Server) Close() { s.framed.Close() }
+
+func handleMethod[Request, Response any, RequestPointer transport.MessagePointer[Request], ResponsePointer transport.MessagePointer[Response]](
+	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
+	handler func(context.Context, *Request) (*Response, error),
+) {
+	method.Handle(s.framed, handler)
+	procedure := "/" + method.GetName()
+	s.mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, request *Request) (*Response, error) {
+		response, err := handler(ctx, request)
+		if err != nil {
+			return nil, convertError(err)
+		}
+		return response, nil
+	}, getHandlerOptions()...))
+}
+
+func routeMethod[Request, Response any, RequestPointer transport.MessagePointer[Request], ResponsePointer transport.MessagePointer[Response]](
+	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
+	handler func(*Backend, context.Context, *Request) (*Response, error),
+) {
+	handleMethod(s, method, func(ctx context.Context, request *Request) (*Response, error) {
+		backend := s.backend.Load()
+		if backend == nil {
+			return nil, errcode.New(errcode.Unavailable, `the node is starting, or is waiting for "quire cluster init"`)
+		}
+		return handler(backend, ctx, request)
+	})
+}
+
+func (b *Backend) getEndpoints(context.Context, *quirev1.GetEndpointsRequest) (*quirev1.GetEndpointsResponse, error) {
+	state := b.View.GetState()
+	response := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId}
+	for _, node := range state.Map.Nodes {
+		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{
+			NodeId: node.Id, Address: node.Address, IsCommitGateway: node.IsCommitGateway, IsDown: state.IsDown(node.Id),
+		})
+	}
+	return response, nil
+}

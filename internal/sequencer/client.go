@@ -1,0 +1,157 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/certifier"
+	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/transport"
+)
+
+// maxLogTimeAge is how old the log time that GetLogTime returns may be.
+const maxLogTimeAge = time.Second
+
+// Client is any node's side of the sequencer.
+type Client struct {
+	leader *leaderTracker
+	tasks  *lifetime.Group
+
+	mutex sync.Mutex
+	// version and logTimeMs are the newest values that a leader has confirmed, at heardAt.
+	version   keyspace.Version
+	logTimeMs uint64
+	heardAt   time.Time
+	// runningRound is the read round in flight, and nextRound the one that new callers join.
+	runningRound, nextRound *readRound
+}
+
+// readRound is one request for a fresh version, shared by the callers that arrived before it began.
+type readRound struct {
+	done    chan struct{}
+	version keyspace.Version
+	err     error
+}
+
+// NewClient returns a Client for the node of env.
+func NewClient(env environment.Environment) *Client {
+	tasks := lifetime.NewGroup()
+	return &Client{leader: &leaderTracker{peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks}
+}
+
+// Close ends all calls.
+func (c *Client) Close() { c.tasks.Stop() }
+
+// Certify appends an encoded record batch to the log. It returns one outcome for each record, and
+// the version after the batch.
+func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome, keyspace.Version, error) {
+	response, err := CallLeader(ctx, c, true, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
+		return certifyMethod.Call(ctx, peer, &sequencerpb.ProposeRequest{Body: batch})
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	c.recordPosition(response.Position)
+	outcomes := make([]certifier.Outcome, len(response.Outcomes))
+	for index, message := range response.Outcomes {
+		outcomes[index] = decodeOutcome(message)
+	}
+	return outcomes, response.Position.GetVersion(), nil
+}
+
+// ApplyCommand appends an idempotent command to the log, and returns the certifier's refusal if any.
+func (c *Client) ApplyCommand(ctx context.Context, command *certifierpb.Command) error {
+	request := &sequencerpb.ProposeRequest{Body: certifier.EncodeCommand(command)}
+	_, err := CallLeader(ctx, c, false, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
+		return commandMethod.Call(ctx, peer, request)
+	})
+	return err
+}
+
+// LookupOutcome returns the decision of id as of a moment after the call began.
+func (c *Client) LookupOutcome(ctx context.Context, id certifier.TransactionID) (certifier.Outcome, error) {
+	response, err := CallLeader(ctx, c, false, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.Outcome, error) {
+		return lookupMethod.Call(ctx, peer, &sequencerpb.LookupRequest{Snapshot: id.Snapshot, Hash: id.Hash[:]})
+	})
+	if err != nil {
+		return certifier.Outcome{}, err
+	}
+	return decodeOutcome(response), nil
+}
+
+// GetKnownVersion returns a version that is certainly committed, without a call.
+func (c *Client) GetKnownVersion() keyspace.Version {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(c.version, c.leader.view.GetState().Watermarks.Version)
+}
+
+// GetLogTime returns a log time that a leader confirmed within the last second.
+func (c *Client) GetLogTime(ctx context.Context) (time.Duration, error) {
+	c.mutex.Lock()
+	isStale := time.Since(c.heardAt) > maxLogTimeAge
+	c.mutex.Unlock()
+	if isStale {
+		if _, err := c.ReadVersion(ctx); err != nil {
+			return 0, err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Duration(c.logTimeMs) * time.Millisecond, nil
+}
+
+func (c *Client) recordPosition(position *sequencerpb.Position) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.version = max(c.version, position.GetVersion())
+	c.logTimeMs = max(c.logTimeMs, position.GetLogTimeMs())
+	c.heardAt = time.Now()
+}
+
+// ReadVersion returns a version that includes every commit acknowledged before the call.
+//
+// One round is in flight at a time. The first caller of the next round runs it, so that a lone
+// caller pays for no goroutine handoff.
+func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
+	c.mutex.Lock()
+	round, previous := c.nextRound, c.runningRound
+	isOwner := round == nil
+	if isOwner {
+		round = &readRound{done: make(chan struct{})}
+		c.nextRound = round
+	}
+	c.mutex.Unlock()
+	if isOwner {
+		c.runRound(round, previous)
+	}
+	select {
+	case <-round.done:
+		return round.version, round.err
+	case <-ctx.Done():
+		return 0, errcode.New(errcode.Unavailable, "waiting for a fresh snapshot: %v", ctx.Err())
+	}
+}
+
+func (c *Client) runRound(round, previous *readRound) {
+	defer close(round.done)
+	if previous != nil {
+		<-previous.done
+	}
+	c.mutex.Lock()
+	c.runningRound, c.nextRound = round, nil
+	c.mutex.Unlock()
+	position, err := CallLeader(c.tasks.GetContext(), c, false, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.Position, error) {
+		return readPositionMethod.Call(ctx, peer, &sequencerpb.ReadPositionRequest{})
+	})
+	round.version, round.err = position.GetVersion(), err
+	if err == nil {
+		c.recordPosition(position)
+	}
+}
