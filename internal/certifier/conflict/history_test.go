@@ -1,0 +1,119 @@
+package conflict
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// keyGenerator draws from a small alphabet, so that keys are often prefixes of each other, or from
+// all bytes, so that nodes have many children.
+type keyGenerator struct {
+	*rand.Rand
+	alphabet string
+}
+
+func (g keyGenerator) generateKey(minLength int) []byte {
+	var key []byte
+	for range minLength + g.IntN(6) {
+		switch {
+		case g.IntN(50) == 0:
+			key = append(key, bytes.Repeat([]byte("x"), 20*g.IntN(8)+1)...)
+		case g.alphabet == "":
+			key = append(key, byte(g.Uint32()))
+		default:
+			key = append(key, g.alphabet[g.IntN(len(g.alphabet))])
+		}
+	}
+	return key
+}
+
+func (g keyGenerator) generateKeys() [][]byte {
+	keys := make([][]byte, g.IntN(8))
+	prefix := g.generateKey(0)
+	for index := range keys {
+		keys[index] = slices.Concat(prefix[:g.IntN(2)*len(prefix)], g.generateKey(1))
+	}
+	if g.IntN(4) > 0 {
+		slices.SortFunc(keys, bytes.Compare)
+	}
+	return keys
+}
+
+func (g keyGenerator) generateRange() (start, end []byte) {
+	prefix := g.generateKey(0)
+	if g.IntN(3) == 0 {
+		return slices.Concat(prefix, []byte("/")), slices.Concat(prefix, []byte("0"))
+	}
+	prefix = prefix[:g.IntN(len(prefix)+1)]
+	return slices.Concat(prefix, g.generateKey(0)), slices.Concat(prefix, g.generateKey(0))
+}
+
+func TestHistoryMatchesBruteForce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		generator := keyGenerator{
+			Rand:     rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+			alphabet: rapid.SampledFrom([]string{"a/", "./0", "\x00./0a\xff", ""}).Draw(t, "alphabet"),
+		}
+		history := NewHistory()
+		history.generationKeyLimit = rapid.SampledFrom([]int{1, 50, 10_000}).Draw(t, "generationKeyLimit")
+		lastWrites := map[string]uint64{}
+		version, floor := uint64(1), uint64(1)
+		for range 400 {
+			version += 1 + uint64(generator.IntN(200)/199)<<32
+			keys := generator.generateKeys()
+			history.Add(keys, version)
+			for _, key := range keys {
+				lastWrites[string(key)] = version
+			}
+			if generator.IntN(100) == 0 {
+				floor = max(floor, version-min(version, generator.Uint64N(200)))
+				history.Trim(floor)
+			}
+			for range generator.IntN(4) {
+				snapshot := version - generator.Uint64N(1+min(version-floor, 1<<generator.IntN(34), 4<<(5*generator.IntN(8))))
+				checkAgainstBruteForce(t, history, generator, lastWrites, snapshot)
+			}
+		}
+	})
+}
+
+func checkAgainstBruteForce(t *rapid.T, history *History, generator keyGenerator, lastWrites map[string]uint64, snapshot uint64) {
+	keys := generator.generateKeys()
+	expectedIndex := slices.IndexFunc(keys, func(key []byte) bool { return lastWrites[string(key)] > snapshot })
+	if index := history.FindWrittenKey(keys, snapshot); index != expectedIndex {
+		t.Fatalf("FindWrittenKey(%q, %d) = %d, expected %d", keys, snapshot, index, expectedIndex)
+	}
+	start, end := generator.generateRange()
+	expected := false
+	for key, version := range lastWrites {
+		expected = expected || version > snapshot && string(start) <= key && key < string(end)
+	}
+	if actual := history.IsRangeWritten(start, end, snapshot); actual != expected {
+		t.Fatalf("IsRangeWritten(%q, %q, %d) = %t, expected %t", start, end, snapshot, actual, expected)
+	}
+}
+
+func TestMemoryFollowsTheFloor(t *testing.T) {
+	const windowVersions = 5000
+	history := NewHistory()
+	generator := keyGenerator{Rand: rand.New(rand.NewPCG(1, 0))}
+	var version uint64
+	var windowBytes int
+	for version = 1; version < 20*windowVersions; version++ {
+		history.Add(generator.generateKeys(), version)
+		history.Trim(max(version, windowVersions) - windowVersions)
+		if version == windowVersions {
+			windowBytes = history.GetMemoryBytes()
+		} else if version > windowVersions && history.GetMemoryBytes() > 3*windowBytes {
+			t.Fatalf("history has %d bytes at version %d, and one window has %d", history.GetMemoryBytes(), version, windowBytes)
+		}
+	}
+	history.Trim(version)
+	if actual := history.GetMemoryBytes(); actual != 0 {
+		t.Fatalf("idle history has %d bytes, expected 0", actual)
+	}
+}

@@ -1,0 +1,96 @@
+package certifier
+
+import (
+	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/keyspace"
+)
+
+const (
+	// maxDecodedBytes bounds the keys of one record after decompression. It is above what the
+	// largest request can carry.
+	maxDecodedBytes = 256 << 20
+	// maxRetainedBytes bounds the buffers that a decodedRecord keeps between entries.
+	maxRetainedBytes = 1 << 20
+)
+
+// decodedRecord is a record with decompressed keys. Each decode reuses its buffers.
+type decodedRecord struct {
+	recordHeader
+	writeKeys [][]byte
+	// readKeys holds the read keys that are also written, then the others.
+	readKeys [][]byte
+	// rangeBounds holds the start and the end of each read range.
+	rangeBounds [][]byte
+	keyBytes    []byte
+}
+
+// decode replaces the contents of d and reports whether encoded is well-formed.
+func (d *decodedRecord) decode(encoded EncodedRecord) bool {
+	reader := codec.NewReader(encoded)
+	d.recordHeader.decode(&reader)
+	d.writeKeys, d.readKeys, d.rangeBounds, d.keyBytes = d.writeKeys[:0], d.readKeys[:0], d.rangeBounds[:0], d.keyBytes[:0]
+	if !d.isResolve {
+		d.decodeWriteKeys(&reader)
+		d.decodeReads(&reader)
+	}
+	return reader.Finish() == nil
+}
+
+func (d *decodedRecord) decodeWriteKeys(reader *codec.Reader) {
+	var key []byte
+	for range reader.ReadCount() {
+		head := reader.ReadUvarint()
+		key = d.readKey(reader, key, head>>1)
+		if len(key) == 0 || len(key) > keyspace.MaxKeyBytes || len(d.writeKeys) == keyspace.MaxWriteCount {
+			reader.Fail()
+			return
+		}
+		d.writeKeys = append(d.writeKeys, key)
+		if head&1 != 0 {
+			d.readKeys = append(d.readKeys, key)
+		}
+	}
+}
+
+func (d *decodedRecord) decodeReads(reader *codec.Reader) {
+	var key []byte
+	for range reader.ReadCount() {
+		key = d.readBasedKey(reader, key)
+		d.readKeys = append(d.readKeys, key)
+	}
+	var end []byte
+	for range reader.ReadCount() {
+		start := d.readBasedKey(reader, end)
+		end = d.readKey(reader, start, reader.ReadUvarint())
+		d.rangeBounds = append(d.rangeBounds, start, end)
+	}
+}
+
+func (d *decodedRecord) readBasedKey(reader *codec.Reader, previous []byte) []byte {
+	if base := reader.ReadUvarint(); base > uint64(len(d.writeKeys)) {
+		reader.Fail()
+	} else if base > 0 {
+		previous = d.writeKeys[base-1]
+	}
+	return d.readKey(reader, previous, reader.ReadUvarint())
+}
+
+// readKey reads a suffix and returns it behind the first sharedLength bytes of previous.
+func (d *decodedRecord) readKey(reader *codec.Reader, previous []byte, sharedLength uint64) []byte {
+	suffix := reader.ReadBytes()
+	offset := len(d.keyBytes)
+	if sharedLength > uint64(len(previous)) || int(sharedLength)+len(suffix) > keyspace.MaxKeyBytes+1 || offset > maxDecodedBytes {
+		reader.Fail()
+		return nil
+	}
+	d.keyBytes = append(append(d.keyBytes, previous[:sharedLength]...), suffix...)
+	return d.keyBytes[offset:]
+}
+
+// releaseLargeBuffers frees the buffers that an unusually large record left behind.
+func (d *decodedRecord) releaseLargeBuffers() {
+	const sliceHeaderBytes = 24
+	if cap(d.keyBytes)+sliceHeaderBytes*(cap(d.writeKeys)+cap(d.readKeys)+cap(d.rangeBounds)) > maxRetainedBytes {
+		*d = decodedRecord{}
+	}
+}
