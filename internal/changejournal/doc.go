@@ -1,0 +1,14 @@
+// Package changejournal keeps the recent commits of one node's key ranges, in version order. It is
+// the shard store's write-ahead log and the source of change streams.
+//
+// Append only adds to memory. Flush encodes the pending commits as compressed blocks and writes
+// them to a wal.Log, so none of that work is on the path from a commit to its first read.
+//
+// Invariants:
+//   - A block holds every commit in (after, through] that writes into the block's ranges, and only
+//     the mutations in those ranges. A commit is never split between blocks.
+//   - Read returns every commit of the requested range in (after, Through], or JournalTruncated. The
+//     journal knows from which version it has each key, also across range changes, gaps and damage.
+//   - Trim never removes a block above the version that the store needs for its recovery.
+//   - Appended commits are immutable and shared with readers.
+package changejournal

@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/changejournal"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/feed"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/object"
+)
+
+const (
+	idlePollTimeout = time.Second
+	minRetryDelay   = 5 * time.Millisecond
+	maxRetryDelay   = 250 * time.Millisecond
+	// stallWarningDelay is the duration of failures after which the replica logs one warning.
+	stallWarningDelay = 10 * time.Second
+	// maxApplyCommitCount bounds the commits whose bundles are fetched and applied together.
+	maxApplyCommitCount = 512
+	// typicalMutationCount sizes the buffer of decoded mutations.
+	typicalMutationCount = 13
+	// maxPendingJournalBytes bounds the commits that are applied and not yet written to the journal.
+	maxPendingJournalBytes = 64 << 20
+)
+
+// errPollSuperseded reports that the tracked ranges or the applied version changed during a poll.
+var errPollSuperseded = errors.New("poll was superseded")
+
+// sourceError is a failure of the feed or the bundle source. The replica polls again.
+type sourceError struct{ error }
+
+// followFeed applies commits until ctx ends or a local write fails.
+func (r *Replica) followFeed(ctx context.Context) error {
+	var stalledDuration time.Duration
+	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		err := r.pollAndApply(ctx)
+		failure, isSourceError := errors.AsType[sourceError](err)
+		switch {
+		case errors.Is(err, errPollSuperseded):
+		case err == nil:
+			r.isStalled.Store(false)
+			retryDelay, stalledDuration = minRetryDelay, 0
+		case isSourceError:
+			r.isStalled.Store(true)
+			if stalledDuration < stallWarningDelay && stalledDuration+retryDelay >= stallWarningDelay {
+				r.env.Logger.Warn("shard replica cannot advance", "applied_version", r.progress.getApplied(), "error", failure.error)
+			}
+			lifetime.Sleep(ctx, retryDelay)
+			stalledDuration += retryDelay
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// pollAndApply applies one page of the feed.
+func (r *Replica) pollAndApply(ctx context.Context) error {
+	block, page, err := r.pollFeed(ctx)
+	if err != nil {
+		return err
+	}
+	for remaining := page.Commits; block.After < page.Through; block.After = block.Through {
+		commits := remaining[:min(len(remaining), maxApplyCommitCount)]
+		if remaining, block.Through = remaining[len(commits):], page.Through; len(remaining) > 0 {
+			block.Through = commits[len(commits)-1].Version
+		}
+		if block.Commits, err = r.loadCommits(ctx, commits, block.Ranges); err != nil {
+			return sourceError{err}
+		}
+		if err := r.applyBlock(ctx, block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pollFeed returns the next page, and a block with the version and ranges for which it was fetched.
+func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page, error) {
+	pollContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isUrgent := r.progress.beginPoll(cancel)
+	block := changejournal.Block{Ranges: r.ranges.Load().tracked, After: r.progress.getApplied()}
+	if len(block.Ranges) == 0 {
+		<-pollContext.Done()
+		return block, feed.Page{}, errPollSuperseded
+	}
+	// Asking for the very next version serves every waiter: the page ends at the feed's newest.
+	var wanted keyspace.Version
+	if isUrgent {
+		wanted = block.After + 1
+	}
+	page, err := r.feed.Fetch(pollContext, block.Ranges, block.After, wanted, idlePollTimeout)
+	switch {
+	case err == nil:
+		r.feedFloor.Store(0)
+		return block, page, nil
+	case pollContext.Err() != nil:
+		return block, page, errPollSuperseded
+	case errcode.Has(err, errcode.JournalTruncated):
+		// The first value is kept, so that the peers can reach it even if it is the newest version.
+		if r.feedFloor.Load() <= block.After {
+			r.feedFloor.Store(errcode.From(err).OldestVersion)
+		}
+		r.reconcileSignal.send()
+	}
+	return block, page, sourceError{err}
+}
+
+// loadCommits returns the commits that write into ranges, restricted to ranges.
+func (r *Replica) loadCommits(ctx context.Context, references []feed.Commit, ranges keyspace.RangeSet) ([]object.Commit, error) {
+	if len(references) == 0 {
+		return nil, nil
+	}
+	startTime := time.Now()
+	refs := make([]object.BundleRef, len(references))
+	for index, reference := range references {
+		refs[index] = reference.Bundle
+	}
+	bundles, err := r.bundles.GetBundles(ctx, refs)
+	if err != nil {
+		return nil, err
+	}
+	commits := make([]object.Commit, 0, len(references))
+	mutations := make([]object.Mutation, 0, len(references)*typicalMutationCount)
+	isFiltered := !ranges.Covers(keyspace.FullRange)
+	for index, reference := range references {
+		offset := len(mutations)
+		if mutations, err = object.DecodeBundle(mutations, bundles[index]); err != nil {
+			return nil, fmt.Errorf("commit %d: %w", reference.Version, err)
+		}
+		if isFiltered {
+			mutations = mutations[:offset+len(filterMutations(mutations[offset:], ranges))]
+		}
+		if len(mutations) > offset {
+			commits = append(commits, object.Commit{Version: reference.Version, Mutations: slices.Clip(mutations[offset:])})
+		}
+	}
+	r.metrics.bundleSeconds.Observe(time.Since(startTime).Seconds())
+	return commits, nil
+}
+
+// filterMutations removes, in place, the mutations outside ranges.
+func filterMutations(mutations []object.Mutation, ranges keyspace.RangeSet) []object.Mutation {
+	return slices.DeleteFunc(mutations, func(mutation object.Mutation) bool { return !ranges.Contains(mutation.Key) })
+}
+
+// applyBlock journals and applies block, and publishes its version.
+func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) error {
+	for r.journal.GetPendingBytes() > maxPendingJournalBytes {
+		if !lifetime.Sleep(ctx, minRetryDelay) {
+			return ctx.Err()
+		}
+	}
+	startTime := time.Now()
+	err := r.writeLock.run(ctx, func() error {
+		if r.progress.getApplied() != block.After || !slices.Equal(r.ranges.Load().tracked, block.Ranges) {
+			return errPollSuperseded
+		}
+		if err := r.store.Apply(block.Commits); err != nil {
+			return err
+		}
+		if err := r.journal.Append(block); err != nil {
+			return err
+		}
+		r.progress.publish(block.Through)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if len(block.Commits) == 0 {
+		r.progressSignal.send()
+		return nil
+	}
+	byteCount := 0
+	for _, commit := range block.Commits {
+		byteCount += changejournal.GetCommitBytes(commit)
+	}
+	r.appendedBytes.Add(int64(byteCount))
+	r.commitSignal.send()
+	r.metrics.appliedCommits.Add(float64(len(block.Commits)))
+	r.metrics.applySeconds.Observe(time.Since(startTime).Seconds())
+	return nil
+}

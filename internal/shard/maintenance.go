@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/shard/shardpb"
+	"github.com/palisade-docs/quire/internal/shard/store"
+	"github.com/palisade-docs/quire/internal/shard/versionmap"
+	"github.com/palisade-docs/quire/internal/topology"
+)
+
+const (
+	// commitSyncDelay and progressSyncDelay are the times from an applied commit, and from progress
+	// without a commit, to the journal sync that makes it durable.
+	commitSyncDelay   = 150 * time.Millisecond
+	progressSyncDelay = time.Second
+
+	maintenanceInterval = 500 * time.Millisecond
+
+	// A checkpoint is due after checkpointInterval, or when a restart would replay checkpointBytes.
+	checkpointInterval = time.Minute
+	checkpointBytes    = 512 << 20
+)
+
+// runJournalSyncs makes the journal durable shortly after each append.
+func (r *Replica) runJournalSyncs(ctx context.Context) error {
+	for {
+		select {
+		case <-r.commitSignal:
+		case <-r.progressSignal:
+			r.commitSignal.wait(ctx, progressSyncDelay-commitSyncDelay)
+		case <-ctx.Done():
+		}
+		if !lifetime.Sleep(ctx, commitSyncDelay) {
+			return nil
+		}
+		r.commitSignal.clear()
+		r.progressSignal.clear()
+		startTime := time.Now()
+		if err := r.syncJournal(ctx); err != nil {
+			return err
+		}
+		r.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
+	}
+}
+
+// syncJournal returns only errors that the journal cannot recover from. A write that failed for
+// lack of space is repeated later.
+func (r *Replica) syncJournal(ctx context.Context) error {
+	return r.journalLock.run(ctx, func() error {
+		through, err := r.journal.Sync()
+		if err != nil {
+			r.progressSignal.send()
+			return r.journal.Err()
+		}
+		// Until the first checkpoint, the journal may end above the recovered version.
+		if r.checkpoint.Load() != nil {
+			r.syncedVersion.Store(through)
+		}
+		return nil
+	})
+}
+
+// runMaintenance writes the checkpoints that are due and trims the journal.
+func (r *Replica) runMaintenance(ctx context.Context) error {
+	for lifetime.Sleep(ctx, maintenanceInterval) {
+		if r.isCheckpointDue() {
+			if err := r.writeCheckpoint(ctx); err != nil {
+				return err
+			}
+		}
+		err := r.journalLock.run(ctx, func() error {
+			return r.journal.Trim(r.env.View.GetState().Watermarks.JournalFloor, r.checkpoint.Load().version)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Replica) isCheckpointDue() bool {
+	last := r.checkpoint.Load()
+	maxReplayBytes := int64(checkpointBytes)
+	if r.options.JournalMaxBytes > 0 {
+		maxReplayBytes = min(maxReplayBytes, r.options.JournalMaxBytes/2)
+	}
+	return r.progress.getApplied() > last.version && (time.Since(last.time) >= checkpointInterval ||
+		r.appendedBytes.Load()-last.appendedBytes >= maxReplayBytes ||
+		r.journal.GetDamageCount() > last.journalDamageCount)
+}
+
+// writeCheckpoint makes the store, the applied version and the held ranges durable. Commits are
+// applied meanwhile.
+func (r *Replica) writeCheckpoint(ctx context.Context) error {
+	return r.checkpointLock.run(ctx, func() error {
+		next := &checkpointState{time: time.Now(), appendedBytes: r.appendedBytes.Load(), journalDamageCount: r.journal.GetDamageCount()}
+		var waitUntilDurable func(context.Context) error
+		err := r.writeLock.run(ctx, func() error {
+			next.version, next.held = r.progress.getApplied(), r.ranges.Load().held
+			metadata, err := (&shardpb.Checkpoint{
+				FormatVersion: checkpointFormatVersion, AppliedVersion: next.version, HeldRanges: topology.EncodeRangeSet(next.held),
+			}).MarshalVT()
+			if err == nil {
+				waitUntilDurable, err = r.store.BeginCheckpoint(metadata)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		// A journal that ended below the checkpoint would lose its history at the next start.
+		if err := errors.Join(r.syncJournal(ctx), waitUntilDurable(ctx)); err != nil {
+			return err
+		}
+		r.checkpoint.Store(next)
+		return nil
+	})
+}
+
+// runReclamation raises the floors and removes the versions below them.
+func (r *Replica) runReclamation(ctx context.Context) error {
+	for lifetime.Sleep(ctx, maintenanceInterval) {
+		if err := r.writeLock.run(ctx, r.followReadFloors); err != nil {
+			return err
+		}
+		for hasMore := true; hasMore && !r.isDamaged.Load() && ctx.Err() == nil; {
+			var err error
+			if hasMore, err = r.store.Reclaim(r.progress.getApplied()); errors.Is(err, store.ErrCorrupt) {
+				r.reportCorruption(err)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// followReadFloors raises the floors of the held ranges to those of the watermarks, except where a
+// transfer has a lease. The caller holds writeLock.
+func (r *Replica) followReadFloors() error {
+	watermarks := r.env.View.GetState().Watermarks
+	floors := versionmap.New(min(watermarks.ReadFloor, r.progress.getApplied()))
+	for _, pin := range watermarks.Pins {
+		pinned := keyspace.NewRangeSet(topology.DecodeRange(pin.Range))
+		floors = floors.Update(pinned, func(floor keyspace.Version) keyspace.Version { return min(floor, pin.Version) })
+	}
+	return r.raiseFloors(floors.Restrict(r.ranges.Load().held.Subtract(r.getLeasedRanges())))
+}
+
+// raiseFloors publishes floors to reads before the store may act on them. The caller holds writeLock.
+func (r *Replica) raiseFloors(floors versionmap.Map) error {
+	current := r.ranges.Load().floors
+	raised := current.Raise(floors)
+	if raised.Equal(current) {
+		return nil
+	}
+	r.updateRanges(func(next *rangeState) { next.floors = raised })
+	return r.store.RaiseFloors(raised)
+}

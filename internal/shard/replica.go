@@ -1,0 +1,196 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/changejournal"
+	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/feed"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/shard/store"
+	"github.com/palisade-docs/quire/internal/shard/store/pebblestore"
+	"github.com/palisade-docs/quire/internal/shard/versionmap"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+)
+
+// closeTimeout bounds the wait for the last checkpoint.
+const closeTimeout = 10 * time.Second
+
+// Feed is the source of the commit order. See feed.Client.
+type Feed interface {
+	Fetch(ctx context.Context, ranges keyspace.RangeSet, after, wanted uint64, maxWait time.Duration) (feed.Page, error)
+}
+
+// BundleSource returns verified bundles in the order of refs. See blob.Client.
+type BundleSource interface {
+	GetBundles(ctx context.Context, refs []object.BundleRef) ([][]byte, error)
+}
+
+// Options are the settings of a Replica. The zero value selects the defaults.
+type Options struct {
+	// OpenStore selects the storage engine. The default is pebblestore.Open.
+	OpenStore store.OpenFunc
+	// JournalMaxBytes bounds the change journal. The default is changejournal.DefaultMaxBytes.
+	JournalMaxBytes int64
+	// TransferPageBytes is the size of the pages that the replica exports. The default is 1 MiB.
+	TransferPageBytes int
+}
+
+// rangeState is an immutable description of what the store contains.
+type rangeState struct {
+	// held is a subset of tracked.
+	held, tracked keyspace.RangeSet
+	// floors are at or above the store's floors before the store reclaims anything.
+	floors versionmap.Map
+	// dropCount rises whenever held loses a range.
+	dropCount uint64
+}
+
+// checkpointState describes the last finished checkpoint.
+type checkpointState struct {
+	version keyspace.Version
+	held    keyspace.RangeSet
+	time    time.Time
+	// appendedBytes and journalDamageCount are the values of those counters when it began.
+	appendedBytes      int64
+	journalDamageCount int
+}
+
+// Replica holds the shards of one node.
+type Replica struct {
+	env       environment.Environment
+	options   Options
+	directory string
+	feed      Feed
+	bundles   BundleSource
+	store     store.Store
+	journal   *changejournal.Journal
+	metrics   metrics
+	tasks     *lifetime.Group
+
+	// The locks are taken in this order. checkpointLock serializes checkpoints, and journalLock the
+	// journal's I/O. writeLock serializes the store's Writer methods and journal appends, and guards
+	// leases and all changes of ranges and of the applied version.
+	checkpointLock, journalLock, writeLock lock
+
+	ranges   atomic.Pointer[rangeState]
+	progress progress
+	leases   map[topology.NodeID]lease
+
+	checkpoint atomic.Pointer[checkpointState]
+	// syncedVersion is the version through which the journal is durable.
+	syncedVersion atomic.Uint64
+	// appendedBytes counts the commits that this process has applied, by changejournal.GetCommitBytes.
+	appendedBytes atomic.Int64
+
+	// feedFloor is above the applied version while the feed has dropped commits that the replica needs.
+	feedFloor atomic.Uint64
+	// isStalled is set while the feed or the bundle source fails.
+	isStalled atomic.Bool
+	// isDamaged is set from the detection of corruption in the store until its reset.
+	isDamaged atomic.Bool
+
+	commitSignal, progressSignal, reconcileSignal signal
+}
+
+// OpenReplica recovers the replica in directory, registers its RPCs and starts following the feed.
+func OpenReplica(env environment.Environment, directory string, feed Feed, bundles BundleSource) (*Replica, error) {
+	return OpenReplicaWithOptions(env, directory, feed, bundles, Options{})
+}
+
+// OpenReplicaWithOptions is OpenReplica with other than the default Options.
+func OpenReplicaWithOptions(env environment.Environment, directory string, feed Feed, bundles BundleSource, options Options) (*Replica, error) {
+	if options.OpenStore == nil {
+		options.OpenStore = pebblestore.Open
+	}
+	if options.TransferPageBytes == 0 {
+		options.TransferPageBytes = 1 << 20
+	}
+	r := &Replica{
+		env: env, options: options, directory: directory, feed: feed, bundles: bundles, tasks: lifetime.NewGroup(),
+		checkpointLock: newLock(), journalLock: newLock(), writeLock: newLock(),
+		commitSignal: newSignal(), progressSignal: newSignal(), reconcileSignal: newSignal(),
+		leases: map[topology.NodeID]lease{},
+	}
+	if err := r.recoverState(r.tasks.GetContext()); err != nil {
+		r.tasks.Stop()
+		return nil, errors.Join(fmt.Errorf("open shard replica %s: %w", directory, err), r.closeFiles())
+	}
+	r.metrics = newMetrics(env.Metrics, r)
+	r.registerHandlers()
+	r.startTask(r.followFeed)
+	r.startTask(r.runJournalSyncs)
+	r.startTask(r.runMaintenance)
+	r.startTask(r.runReclamation)
+	r.startTask(r.runReconciliation)
+	return r, nil
+}
+
+// startTask runs a background loop, whose failure stops the node.
+func (r *Replica) startTask(run func(ctx context.Context) error) {
+	r.tasks.Start(func(ctx context.Context) {
+		if err := run(ctx); err != nil && ctx.Err() == nil {
+			r.env.OnFatal(fmt.Errorf("shard replica: %w", err))
+		}
+	})
+}
+
+// Close stops the replica and writes a checkpoint, so that the next start replays nothing.
+func (r *Replica) Close() error {
+	r.tasks.Stop()
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	return errors.Join(r.writeCheckpoint(ctx), r.closeFiles())
+}
+
+func (r *Replica) closeFiles() (err error) {
+	if r.journal != nil {
+		err = r.journal.Close()
+	}
+	if r.store != nil {
+		err = errors.Join(err, r.store.Close())
+	}
+	return err
+}
+
+// FillReport sets the applied version, the durable version and the held ranges. A replica whose
+// store is damaged reports no ranges.
+func (r *Replica) FillReport(report *topologypb.NodeReport) {
+	var held keyspace.RangeSet
+	held, report.AppliedVersion, report.DurableVersion = r.getDurableState()
+	if r.isDamaged.Load() {
+		held = nil
+	}
+	report.HeldRanges = topology.EncodeRangeSet(held)
+}
+
+// getDurableState returns the held ranges that would survive a power loss, and their versions.
+func (r *Replica) getDurableState() (held keyspace.RangeSet, applied, durable keyspace.Version) {
+	// The versions are read first: they jump only after the held ranges have become empty.
+	durable = max(r.syncedVersion.Load(), r.checkpoint.Load().version)
+	applied = max(r.progress.getApplied(), durable)
+	return r.checkpoint.Load().held.Intersect(r.ranges.Load().held), applied, durable
+}
+
+// updateRanges publishes a changed copy of the range state. The caller holds writeLock.
+func (r *Replica) updateRanges(change func(next *rangeState)) {
+	next := *r.ranges.Load()
+	change(&next)
+	r.journal.SetRanges(next.tracked)
+	r.ranges.Store(&next)
+}
+
+// reportCorruption starts the repair of the store.
+func (r *Replica) reportCorruption(err error) {
+	if !r.isDamaged.Swap(true) {
+		r.env.Logger.Error("shard store is damaged; its ranges will be copied from other replicas", "error", err)
+		r.reconcileSignal.send()
+	}
+}
