@@ -45,6 +45,8 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 		return nil, err
 	}
 	defer g.admission.releaseRequest(requestBytes)
+	issued, _ := g.scheduler.beginRequest(false)
+	defer g.scheduler.endRequest(issued)
 
 	attempt := &commitAttempt{id: request.Id}
 	err := g.certifyRequest(ctx, request, attempt)

@@ -27,16 +27,14 @@ type Gateway struct {
 	config    Config
 	metrics   *metrics
 	batcher   *batcher
-	admission *admission
+	admission admission
+	scheduler scheduler
 }
 
 // New returns a Gateway. It starts no goroutine that outlives a call.
 func New(config Config) *Gateway {
 	metrics := newMetrics(config.Metrics)
-	return &Gateway{
-		config: config, metrics: metrics, admission: &admission{},
-		batcher: newBatcher(config.Blobs, config.Sequencer, metrics),
-	}
+	return &Gateway{config: config, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, metrics)}
 }
 
 func getPrincipalName(ctx context.Context) string {

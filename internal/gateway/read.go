@@ -36,6 +36,11 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 		return nil, err
 	}
 	defer g.admission.releaseRequest(0)
+	issued, err := g.scheduler.beginRequest(request.Snapshot == 0)
+	if err != nil {
+		return nil, err
+	}
+	defer g.scheduler.endRequest(issued)
 	snapshot, err := g.ChooseSnapshot(ctx, request.Snapshot)
 	if err != nil {
 		return nil, err
