@@ -135,7 +135,7 @@ func TestCallEndsAtTimeoutCancellationOrClose(t *testing.T) {
 
 		time.AfterFunc(time.Second, func() { _ = client.Close() })
 		_, err = client.Stat(t.Context(), "key")
-		requireEqual(t, "message", requireError(t, err, quire.ErrUnavailable).Message, "the client is closed")
+		requireEqual(t, "message", extractError(t, err, quire.ErrUnavailable).Message, "the client is closed")
 	})
 }
 
@@ -150,7 +150,7 @@ func TestConnectNamesTheCauseOfAFailure(t *testing.T) {
 		}
 		config.Endpoints = []string{"absent:7400"}
 		_, err := quire.Connect(t.Context(), config)
-		if failure := requireError(t, err, quire.ErrUnavailable); !strings.Contains(failure.Message, "absent:7400") {
+		if failure := extractError(t, err, quire.ErrUnavailable); !strings.Contains(failure.Message, "absent:7400") {
 			t.Fatalf("message %q does not name the endpoint", failure.Message)
 		}
 
@@ -208,7 +208,7 @@ func TestCommitStaysUnknownUntilItLearnsADecision(t *testing.T) {
 		for _, code := range []errcode.Code{errcode.OutcomeUnknown, errcode.Unavailable, errcode.Overloaded, errcode.PermissionDenied} {
 			mock.setInterceptor(refuseWith(code))
 			_, err = tx.Commit(t.Context())
-			failure := requireError(t, err, quire.ErrOutcomeUnknown)
+			failure := extractError(t, err, quire.ErrOutcomeUnknown)
 			requireEqual(t, "id", failure.ID, tx.ID())
 			requireEqual(t, "snapshot", failure.Snapshot, snapshot)
 		}

@@ -296,8 +296,13 @@ func requireNoError(t testingT, err error) {
 	}
 }
 
-// requireError returns err as an *Error that matches target.
-func requireError(t testingT, err, target error) *quire.Error {
+func requireError(t testingT, err, target error) {
+	t.Helper()
+	_ = extractError(t, err, target)
+}
+
+// extractError returns err as an *Error that matches target.
+func extractError(t testingT, err, target error) *quire.Error {
 	t.Helper()
 	failure, isTyped := errors.AsType[*quire.Error](err)
 	if !isTyped || !errors.Is(err, target) {

@@ -144,7 +144,8 @@ func TestOnlyLongLivedSnapshotsArePinned(t *testing.T) {
 		requireNoError(t, err)
 		checkPins(21*time.Second, `["f/large"]`)
 		requireNoError(t, stream.Close())
-		for range client.Scan(ctx, "f/") {
+		for _, err := range client.Scan(ctx, "f/") {
+			requireNoError(t, err)
 			checkPins(21*time.Second, `["f/"]`)
 			break
 		}

@@ -246,7 +246,7 @@ func readUpTo(body io.Reader, buffer []byte, limit int) (data []byte, isEnd bool
 		} else if emptyReadCount++; err == nil && emptyReadCount == maxEmptyReadCount {
 			err = io.ErrNoProgress
 		}
-		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure, not the end of a stream.
+		if err == io.EOF {
 			return buffer, true, nil
 		}
 		if err != nil {
