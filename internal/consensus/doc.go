@@ -1,0 +1,16 @@
+// Package consensus orders proposals with Raft and applies them to a state machine on every member.
+//
+// One mutex guards the Raft state, and no disk I/O runs under it. A proposer, a connection's reader
+// or the ticker takes the mutex, steps Raft and sends the resulting messages itself (ready.go). Only
+// disk writes (writer.go), the state machine (apply.go) and reads of uncached entries (messages.go)
+// run on other goroutines.
+//
+// Invariants:
+//   - An append or a vote is acknowledged only after it is synced. A committed entry may be applied
+//     before the local log has synced it, so the state machine may be ahead of the log.
+//   - A configuration takes effect when it is known to be committed, one node at a time.
+//   - The log is compacted only through an index that is checkpointed, committed and synced.
+//   - After every start but the first, the disk may be an old image. The node then takes no part in
+//     Raft until it has learned from its peers what it may have promised (recovery.go).
+//   - A leader forgets what a follower has acknowledged when that follower restarts.
+package consensus
