@@ -18,8 +18,9 @@ import (
 
 const (
 	// pieceBytes is the size of one ReadBody call. Pieces are aligned with the chunks of an upload.
-	pieceBytes         = keyspace.MaxChunkBytes
-	prefetchPieceCount = 3
+	pieceBytes = keyspace.MaxChunkBytes
+	// prefetchPieceCount keeps a stream under 64 MB, including the pieces that await garbage collection.
+	prefetchPieceCount = 2
 )
 
 // BodyReader streams a body, or a range of it, from one snapshot. It verifies the CRC-32C of each
