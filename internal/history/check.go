@@ -1,0 +1,158 @@
+package history
+
+import (
+	"io"
+	"slices"
+	"time"
+)
+
+// logTimeSlack is the most that log time can run ahead of real time: one increment.
+const logTimeSlack = 2 * time.Second
+
+// checker is the state of one call of Check.
+type checker struct {
+	*Report
+	header   Header
+	model    *model
+	timeline timeline
+	// transactions is in order of first appearance, so that reports are reproducible.
+	transactions    []*transaction
+	transactionByID map[string]*transaction
+	// commitVersions holds the versions of the recorded commits in ascending order.
+	commitVersions []uint64
+	// lastOperation is the one that ended last.
+	lastOperation *Operation
+	hasFinalRead  bool
+}
+
+// Check verifies the history in source. It returns an error only if source is unreadable or malformed.
+func Check(source io.ReadSeeker) (*Report, error) {
+	c := &checker{
+		Report: &Report{ReplyCounts: map[string]int{}, Violations: []Violation{}},
+		model:  newModel(), transactionByID: map[string]*transaction{}, lastOperation: &Operation{line: 1},
+	}
+	var err error
+	if c.header, err = scanFile(source, c.collectOperation); err != nil {
+		return nil, err
+	}
+	c.timeline.finishObservations(c.header.StartVersion)
+	c.LongestStall = c.timeline.getLongestStall()
+	for _, transaction := range c.transactions {
+		c.determineOutcome(transaction)
+	}
+	c.replayCommits()
+	for _, transaction := range c.transactions {
+		c.checkAbort(transaction)
+	}
+	if _, err := scanFile(source, c.checkOperation); err != nil {
+		return nil, err
+	}
+	if !c.hasFinalRead {
+		c.addViolation(RuleFinalState, c.lastOperation, "the history has no successful final read of prefix %q", c.header.Prefix)
+	}
+	return c.Report, nil
+}
+
+func (c *checker) collectOperation(operation *Operation) {
+	c.countOperation(operation)
+	c.timeline.addObservation(operation)
+	if operation.End > c.lastOperation.End {
+		c.lastOperation = operation
+	}
+	if operation.ID == "" {
+		return
+	}
+	found := c.transactionByID[operation.ID]
+	if found == nil {
+		found = &transaction{}
+		c.transactions, c.transactionByID[operation.ID] = append(c.transactions, found), found
+	}
+	found.operations = append(found.operations, operation)
+}
+
+// checkOperation checks one reply against the complete model.
+func (c *checker) checkOperation(operation *Operation) {
+	c.checkRealTime(operation)
+	if operation.Error != "" {
+		c.checkError(operation)
+		return
+	}
+	switch operation.Kind {
+	case KindRead:
+		c.checkReads(RuleSnapshotRead, operation)
+	case KindFinalRead:
+		c.checkFinalRead(operation)
+	case KindCommit:
+		c.checkConflictKey(operation)
+	}
+}
+
+func (c *checker) checkRealTime(operation *Operation) {
+	if newest := c.timeline.getNewestObservation(operation.Start); operation.IsFresh && operation.Snapshot != 0 && operation.Snapshot < newest.version {
+		c.addViolation(RuleFreshSnapshot, operation, "fresh snapshot is %d, but line %d had shown version %d before the request",
+			operation.Snapshot, newest.line, newest.version)
+	}
+	version := operation.getObservedVersion()
+	if unsent := c.timeline.getFirstUnsent(operation.End); version >= unsent.version {
+		c.addViolation(RuleRealTime, operation, "the reply shows version %d, but the transaction with version %d was first sent later, at line %d",
+			version, unsent.version, unsent.line)
+	}
+}
+
+// checkError checks that a failure is true, or is one that a fault can cause.
+func (c *checker) checkError(operation *Operation) {
+	isExplained := false
+	switch operation.Error {
+	case ErrorUnavailable, ErrorOverloaded:
+		isExplained = true
+	case ErrorNoSpace, ErrorUploadExpired:
+		isExplained = operation.Kind == KindCommit || operation.Kind == KindUpload
+	case ErrorOutcomeUnknown:
+		if isExplained = operation.ID != ""; operation.Kind == KindLookup {
+			c.checkUndecided(operation)
+		}
+	case ErrorIDReused, ErrorRetried:
+		isExplained = operation.Kind == KindCommit
+	case ErrorSnapshotTooOld:
+		if isExplained = true; !c.mayHaveExpired(operation, operation.End, c.header.SnapshotWindow) {
+			c.addViolation(RuleExpiry, operation, "snapshot %d was refused as too old within the window of %v", operation.Snapshot, c.header.SnapshotWindow)
+		}
+	case ErrorOutcomeExpired:
+		if isExplained = operation.ID != ""; isExplained && !c.mayBeForgotten(operation) {
+			c.addViolation(RuleExpiry, operation, "the outcome of id %q expired within the retention of %v", operation.ID, c.header.OutcomeRetention)
+		}
+	case ErrorNotFound, ErrorAlreadyExists, ErrorInvalidArgument:
+		if isExplained = operation.Kind == KindCommit; isExplained {
+			c.checkRefusal(operation)
+			c.checkUndecided(operation)
+		}
+	}
+	if !isExplained {
+		c.addViolation(RuleErrorCode, operation, "%s failed with %s: %s", operation.Kind, operation.Error, operation.Message)
+	}
+}
+
+// getOldestSnapshot returns the snapshot of operation, or a lower bound if it is unknown.
+func (c *checker) getOldestSnapshot(operation *Operation) uint64 {
+	if operation.Snapshot != 0 {
+		return operation.Snapshot
+	}
+	return c.timeline.getNewestObservation(operation.Start).version
+}
+
+// listPossibleSnapshots returns one version for each state of the model that request may have read
+// before the given time.
+func (c *checker) listPossibleSnapshots(request *Operation, before time.Duration) []uint64 {
+	snapshots := []uint64{c.getOldestSnapshot(request)}
+	if request.Snapshot != 0 {
+		return snapshots
+	}
+	first, _ := slices.BinarySearch(c.commitVersions, snapshots[0]+1)
+	end, _ := slices.BinarySearch(c.commitVersions, c.timeline.getFirstUnsent(before).version)
+	return append(snapshots, c.commitVersions[first:max(first, end)]...)
+}
+
+// mayHaveExpired reports whether the snapshot of operation can have left window by the given time.
+func (c *checker) mayHaveExpired(operation *Operation, by, window time.Duration) bool {
+	return by-c.timeline.getEarliestSupersession(c.getOldestSnapshot(operation))+logTimeSlack >= window
+}
