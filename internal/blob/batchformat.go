@@ -19,8 +19,9 @@ const (
 	compressionNone = 0
 	compressionS2   = 1
 
-	// minCompressedBatchBytes is one disk block: below it, compression saves no write.
-	minCompressedBatchBytes = 4096
+	// minCompressedBatchBytes admits a single folder transaction, which shrinks by 30%
+	// (journal/blob-write-path.md).
+	minCompressedBatchBytes = 512
 	maxBatchBytes           = wal.MaxRecordBytes / 4 * 3
 )
 

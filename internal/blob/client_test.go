@@ -217,3 +217,20 @@ func TestFullDisksRefuseChunksButNotBatches(t *testing.T) {
 		f.putChunks(1, 1, 1, 100)
 	})
 }
+
+func TestReadWaitsForARestartingHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, newGroup(1, 1, 1))
+		chunks := f.putChunks(2, 1, 1, 100)
+		f.stopNode(1)
+		result := make(chan error)
+		client := f.clients[2]
+		go func() {
+			_, err := client.GetChunk(t.Context(), chunks[0].ref)
+			result <- err
+		}()
+		time.Sleep(300 * time.Millisecond)
+		f.startNode(1, f.getFS(1))
+		requireNoError(t, <-result)
+	})
+}

@@ -9,13 +9,18 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/transport"
 )
 
-// repairCallTimeout bounds each RPC of a comparison.
-const repairCallTimeout = 30 * time.Second
+const (
+	// repairCallTimeout bounds each RPC of a comparison.
+	repairCallTimeout = 30 * time.Second
+	// inFlightDelay lets writes in flight arrive, so that they do not make a group look incomplete.
+	inFlightDelay = 100 * time.Millisecond
+)
 
 // countRequiredSources returns how many other members' inventories make this node's copy complete.
 // Every acknowledged item is on write_quorum members, so any len(members)-write_quorum+1 of them have
@@ -33,8 +38,9 @@ func countRequiredSources(group *topologypb.BlobGroup, isMember, isDamaged bool)
 }
 
 // compareGroup copies what the node lacks from every reachable member, and not only from the required
-// number, since a member may have lost copies itself. It returns nil if it reached all members.
-func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, state *groupState) error {
+// number, since a member may have lost copies itself. It returns the members that it could not reach,
+// and the errors of copying from the others.
+func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, state *groupState) (unreachable []topology.NodeID, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h.mutex.Lock()
@@ -44,29 +50,28 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	h.mutex.Unlock()
 
 	var errs []error
-	sourceCount, hasSkippedHealthySource := 0, false
+	sourceCount := 0
 	for _, index := range rand.Perm(len(group.Members)) {
 		member := group.Members[index]
-		if member == h.env.NodeID || h.env.View.GetState().Map.FindNode(member) == nil {
+		if member == h.env.NodeID {
 			continue
 		}
 		if !h.env.Peers.IsHealthy(member) {
-			errs = append(errs, fmt.Errorf("node %d is unreachable", member))
-		} else if err := h.copyFromMember(ctx, group, member, state); err != nil {
-			errs = append(errs, fmt.Errorf("copy from node %d: %w", member, err))
-			hasSkippedHealthySource = hasSkippedHealthySource || h.env.Peers.IsHealthy(member)
-		} else {
+			unreachable = append(unreachable, member)
+		} else if err := h.copyFromMember(ctx, group, member, state); err == nil {
 			sourceCount++
+		} else if h.env.Peers.IsHealthy(member) {
+			errs = append(errs, fmt.Errorf("copy from node %d: %w", member, err))
+		} else {
+			unreachable = append(unreachable, member)
 		}
 	}
-	if sourceCount < requiredCount {
-		errs = append(errs, fmt.Errorf("compared with %d members, expected %d", sourceCount, requiredCount))
-	} else if !hasSkippedHealthySource {
+	if sourceCount >= requiredCount && len(errs) == 0 {
 		h.mutex.Lock()
 		state.isCompared, state.comparedEpoch, state.isCopying, state.repairedCount = true, group.Epoch, false, damageCount
 		h.mutex.Unlock()
 	}
-	return errors.Join(errs...)
+	return unreachable, errors.Join(errs...)
 }
 
 // inventoryCopier copies the items of one group and kind that the local node lacks from one member.
@@ -137,7 +142,7 @@ func (c inventoryCopier) copyBucket(ctx context.Context, bucket uint64) error {
 // copyMissingItems skips items that the source has dropped since it listed them.
 func (c inventoryCopier) copyMissingItems(ctx context.Context, ids []itemID) error {
 	h := c.holder
-	for {
+	for hasWaited := false; ; hasWaited = true {
 		// Writes that were in flight may have arrived during the previous iteration.
 		err := h.useInventory(c.kind, func(store inventory) (err error) {
 			ids, err = store.findMissing(c.group.Id, ids)
@@ -147,8 +152,15 @@ func (c inventoryCopier) copyMissingItems(ctx context.Context, ids []itemID) err
 			return err
 		}
 		h.mutex.Lock()
-		c.state.isCopying = true
+		c.state.isCopying = c.state.isCopying || hasWaited
+		isCopying := c.state.isCopying
 		h.mutex.Unlock()
+		if !isCopying {
+			if !lifetime.Sleep(ctx, inFlightDelay) {
+				return ctx.Err()
+			}
+			continue
+		}
 		response, err := callWithTimeout(ctx, fetchMethod.Call, c.source, &blobpb.FetchRequest{GroupId: c.group.Id, Kind: c.kind, Ids: appendItemIDs(nil, ids...)})
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/codec"
 	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/transport"
@@ -22,6 +24,8 @@ const (
 	readHedgeDelay = 20 * time.Millisecond
 	// readTimeout bounds the calls to one holder.
 	readTimeout = 10 * time.Second
+	// readRetryWindow is how long a read repeats its attempts after a connection failure.
+	readRetryWindow = 2 * time.Second
 )
 
 // listHolders returns the nodes that may have items of the group: healthy members in random order,
@@ -49,7 +53,7 @@ func (c *Client) listHolders(ctx context.Context, groupID uint64) ([]topology.No
 // readFromHolders calls read for the group's other holders, hedged, until one call succeeds. read
 // reports whether the holder lacked something; after a success such holders are told to repair.
 func (c *Client) readFromHolders(ctx context.Context, groupID uint64, hedgeDelay time.Duration, read func(context.Context, *transport.Peer) (isLacking bool, err error)) error {
-	for {
+	for startTime := time.Now(); ; {
 		epoch := c.env.View.GetState().Map.FindBlobGroup(groupID).GetEpoch()
 		holders, err := c.listHolders(ctx, groupID)
 		if err != nil {
@@ -81,8 +85,11 @@ func (c *Client) readFromHolders(ctx context.Context, groupID uint64, hedgeDelay
 			}
 			return nil
 		}
-		// The items may have moved to new members during the attempts.
-		if ctx.Err() != nil || c.env.View.GetState().Map.FindBlobGroup(groupID).GetEpoch() == epoch {
+		// The items may have moved to new members, or a holder may be reconnecting after a restart.
+		hasMoved := c.env.View.GetState().Map.FindBlobGroup(groupID).GetEpoch() != epoch
+		elapsed := time.Since(startTime)
+		isTransient := elapsed < readRetryWindow && (errors.Is(err, transport.ErrNotSent) || errors.Is(err, transport.ErrNoReply))
+		if (!hasMoved && !isTransient) || !lifetime.Sleep(ctx, max(retryDelay, min(elapsed, readRetryWindow)/4)) {
 			return fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "no reachable holder of blob group %d has an intact copy", groupID), err)
 		}
 	}

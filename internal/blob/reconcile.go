@@ -17,9 +17,10 @@ const (
 	// comparisonInterval is the mean time between comparisons that nothing requested. It bounds how
 	// long a missed write stays unnoticed if its writer has died.
 	comparisonInterval = 2 * time.Minute
-	// Unfinished comparisons are repeated with exponential backoff between these bounds.
+	// Failed comparisons are repeated with exponential backoff between these bounds.
 	minComparisonDelay = 250 * time.Millisecond
 	maxComparisonDelay = 4 * time.Second
+	healthPollInterval = 500 * time.Millisecond
 )
 
 var itemKinds = []blobpb.Kind{blobpb.Kind_KIND_BATCH, blobpb.Kind_KIND_CHUNK}
@@ -140,9 +141,10 @@ func (h *Holder) maintainGroup(ctx context.Context, groupID uint64, state *group
 		clusterMap := h.env.View.GetState().Map
 		group := clusterMap.FindBlobGroup(groupID)
 		startTime := time.Now()
+		var unreachable []topology.NodeID
 		var err error
 		if h.isAssigned(group) {
-			err = h.compareGroup(ctx, group, state)
+			unreachable, err = h.compareGroup(ctx, group, state)
 		} else if group != nil || groupID < clusterMap.NextBlobGroupId { // A higher id is newer than the map.
 			if err = h.dropGroup(groupID); err == nil && h.forgetGroup(groupID) {
 				return
@@ -157,16 +159,32 @@ func (h *Holder) maintainGroup(ctx context.Context, groupID uint64, state *group
 		}
 		// A member that keeps missing writes compares at most about half of the time.
 		pause := min(max(minComparisonDelay, time.Since(startTime)), maxComparisonDelay)
-		if !lifetime.Sleep(ctx, pause) {
-			return
-		}
-		select {
-		case <-state.wake:
-		case <-time.After(delay - pause):
-		case <-ctx.Done():
+		if !lifetime.Sleep(ctx, pause) || !h.waitForNextComparison(ctx, state, delay-pause, unreachable) {
 			return
 		}
 	}
+}
+
+// waitForNextComparison returns after delay, on request, or when an unreachable member has returned.
+// It returns false if ctx has ended.
+func (h *Holder) waitForNextComparison(ctx context.Context, state *groupState, delay time.Duration, unreachable []topology.NodeID) bool {
+	step := delay
+	if len(unreachable) > 0 {
+		step = min(delay, healthPollInterval)
+	}
+	for ; delay > 0; delay -= step {
+		select {
+		case <-state.wake:
+			return true
+		case <-time.After(step):
+		case <-ctx.Done():
+			return false
+		}
+		if slices.ContainsFunc(unreachable, h.env.Peers.IsHealthy) {
+			break
+		}
+	}
+	return true
 }
 
 func (h *Holder) dropGroup(groupID uint64) error {

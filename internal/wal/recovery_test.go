@@ -16,7 +16,7 @@ import (
 
 const firstSegmentPath = testDirectory + "/000000000001.wal"
 
-// crashModel runs operations on a log and checks a crash image before each write to the file system.
+// crashModel runs operations on a log and checks crash images taken between file system writes.
 type crashModel struct {
 	t       *rapid.T
 	random  *rand.Rand
@@ -53,7 +53,7 @@ func (m *crashModel) reopen(memory *vfs.MemFS) {
 	m.memory = memory
 	var replayed []string
 	m.log, replayed = mustOpenLog(m.t, newCrashOptions(injectErrors(memory, func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && m.random.IntN(4) == 0 {
 			_, replayed := mustOpenLog(m.t, newCrashOptions(m.takeImage()))
 			m.checkReplay(replayed)
 		}

@@ -220,7 +220,7 @@ func (l *Log) removeSegments(start, end uint64) error {
 func (l *Log) removeFile(number uint64, isRecycled bool) error {
 	path, sparePath := l.getPath(number, segmentSuffix), l.getPath(number, spareSuffix)
 	if isRecycled {
-		// A spare much smaller than a segment would take the place of one that has allocated blocks.
+		// A spare much smaller than a segment would displace one that has allocated blocks.
 		info, err := l.options.FS.Stat(path)
 		isRecycled = err == nil && info.Size() >= int64(l.options.SegmentBytes/4)
 	}
