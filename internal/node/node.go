@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,10 @@ import (
 )
 
 const handoverTimeout = time.Second
+
+// CallerHeader carries the advertised address of the node that opens a peer connection. It lets a
+// fault-injecting proxy tell links apart, and no node reads it.
+const CallerHeader = "Quire-Caller-Address"
 
 // Node is a running server.
 type Node struct {
@@ -116,6 +121,7 @@ func (n *Node) checkDirectoryIsEmpty() error {
 func (n *Node) newPool() *transport.Pool {
 	pool := transport.NewPool(transport.PoolConfig{
 		Dial: n.config.Dial, TLS: n.peerTLS, Path: transport.PeerPath, Local: n.peerServer, LocalAddress: n.config.AdvertiseAddress,
+		Header: http.Header{CallerHeader: {n.config.AdvertiseAddress}},
 	})
 	n.deferClose(pool.Close)
 	return pool
