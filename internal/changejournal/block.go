@@ -48,8 +48,9 @@ func (e *blockEncoder) encode(block Block) (header, body []byte) {
 		header = codec.AppendKey(codec.AppendKey(header, previous, keyRange.Start), keyRange.Start, keyRange.End)
 		previous = keyRange.End
 	}
-	e.header = append(header, compression)
-	return e.header, body
+	header = append(header, compression)
+	e.header = header
+	return header, body
 }
 
 // decodeHeader returns a block without its commits, and the input of decodeBody.

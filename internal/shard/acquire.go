@@ -84,7 +84,9 @@ func (c *reconciler) acquireMissingRanges(ctx context.Context) error {
 	for _, part := range c.splitByShard(c.getMissingRanges()) {
 		for _, id := range c.listCandidates(part, true) {
 			missing := c.getMissingRanges().Intersect(keyspace.RangeSet{part.keyRange})
-			if len(missing) == 0 || c.needsReseeding() {
+			// The retries of a replica that cannot advance would renew its leases without end.
+			isStalled := c.isStalled.Load() && len(c.ranges.Load().tracked) > 0
+			if len(missing) == 0 || isStalled || c.needsReseeding() {
 				break
 			}
 			err := c.importFromPeer(ctx, id, missing[0])

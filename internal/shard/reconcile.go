@@ -124,7 +124,7 @@ func (c *reconciler) holdEmptyRanges(ctx context.Context) error {
 func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 	surplus := c.ranges.Load().held.Subtract(c.assigned)
 	confirmed := c.findCopies(ctx, surplus, false, func(response *shardpb.ProbeResponse) keyspace.RangeSet {
-		if response.DurableVersion < c.handoverVersion {
+		if response.DurableVersion < max(c.handoverVersion, c.env.View.GetState().Watermarks.FeedFloor) {
 			return nil
 		}
 		return topology.DecodeRangeSet(response.AssignedRanges)
@@ -199,6 +199,7 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 		return c.writeLock.run(ctx, func() error {
 			c.stopHolding(held)
 			c.stopTrackingUnheld()
+			c.isStalled.Store(false)
 			defer c.isDamaged.Store(false)
 			return c.store.Reset()
 		})

@@ -64,8 +64,8 @@ type Writer interface {
 	// Apply writes commits, which are in ascending order and above all earlier ones of this
 	// process. It may retain them.
 	Apply(commits []object.Commit) error
-	// Import writes one page of an Export through the given version. The range of the export has
-	// been dropped, and since then has received only the earlier pages and commits above through.
+	// Import writes the next entries of an Export through the given version. Their range has been
+	// dropped, and since then has received only the earlier entries and commits above through.
 	Import(through keyspace.Version, entries []object.Entry) error
 	// DropRange removes every version in keyRange and resets its floors to 0.
 	DropRange(keyRange keyspace.Range) error

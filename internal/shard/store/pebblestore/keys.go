@@ -70,20 +70,17 @@ func appendQueueKey(buffer []byte, version keyspace.Version) []byte {
 
 func getDeferredKey(key string) []byte { return append([]byte{deferredTable}, key...) }
 
-const (
-	minArenaBytes = 1 << 10
-	maxArenaBytes = 64 << 10
-)
+const arenaBlockBytes = 32 << 10
 
 // arena copies keys and descriptors into a few shared allocations. It never overwrites a byte
-// that it has returned.
+// that it has returned, so successive reads continue in the same block.
 type arena struct {
 	block []byte
 }
 
 func (a *arena) reserve(byteCount int) {
 	if cap(a.block)-len(a.block) < byteCount {
-		a.block = make([]byte, 0, max(byteCount, minArenaBytes, min(4*cap(a.block), maxArenaBytes)))
+		a.block = make([]byte, 0, max(byteCount, arenaBlockBytes))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -45,7 +46,7 @@ func (s *Store) newReader(keyRange keyspace.Range) (*reader, error) {
 // close returns the first error of the iterator.
 func (r *reader) close() error {
 	err := r.iterator.Close()
-	r.iterator, r.arena, r.stepCount = nil, arena{}, 0
+	r.iterator, r.stepCount = nil, 0
 	readerPool.Put(r)
 	return classifyError(err)
 }
@@ -210,6 +211,8 @@ func (s *Store) loadSpan(keyRange keyspace.Range) error {
 			if !isFound {
 				return err
 			}
+			// A copy keeps a long-lived span from retaining the arena's blocks.
+			entry.Key, entry.Descriptor = strings.Clone(entry.Key), bytes.Clone(entry.Descriptor)
 			entries = append(entries, entry)
 		}
 		return nil

@@ -54,7 +54,7 @@ func (s *Store) Reclaim(appliedVersion keyspace.Version) (hasMore bool, err erro
 	// The sweep comes first, so that its deletes cannot cancel a key that this batch defers again.
 	deferredKeys, deferredErr := s.collectDeferredKeys(batch, floors, &next)
 	queuedKeys, queueErr := s.collectQueuedKeys(batch, floors, &next)
-	keys := append(queuedKeys, deferredKeys...)
+	keys := slices.Concat(queuedKeys, deferredKeys)
 	if err := errors.Join(queueErr, deferredErr, s.deleteDeadVersions(batch, floors, keys)); err != nil {
 		return false, classifyError(err)
 	}

@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -65,6 +66,16 @@ func (w *folderWorkload) apply(t testing.TB, commits ...object.Commit) {
 	}
 }
 
+func (w *folderWorkload) reclaimThrough(t testing.TB, version keyspace.Version) {
+	err := w.store.RaiseFloors(versionmap.New(version))
+	for hasMore := true; hasMore && err == nil; {
+		hasMore, err = w.store.Reclaim(version)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func (w *folderWorkload) listFolder(t testing.TB, version keyspace.Version, keyRange keyspace.Range) {
 	entryCount := 0
 	err := w.store.Scan(version, keyRange, func(object.Entry) string { entryCount++; return "" })
@@ -87,16 +98,45 @@ func TestBusyFolderIsServedFromTheSpanCache(t *testing.T) {
 	w.listFolder(t, 10, keyRange)
 }
 
+func TestSpanCacheStaysWithinItsBudget(t *testing.T) {
+	cache := spanCache{appliedVersion: 1}
+	descriptor := make([]byte, maxCacheBytes/100)
+	for index := range 300 {
+		prefix := getFolderPrefix(index)
+		loading, _ := cache.beginLoad(keyspace.NewPrefixRange(prefix))
+		cache.finishLoad(loading, []object.Entry{{Key: prefix, Version: 1, Descriptor: descriptor}}, true)
+	}
+	if cache.byteCount > maxCacheBytes || len(cache.spans) < 90 {
+		t.Errorf("cache has %d spans of %d bytes, expected it to be just under %d bytes", len(cache.spans), cache.byteCount, maxCacheBytes)
+	}
+}
+
+// An import may bring versions above the last commit that the store has applied itself.
+func TestSpanIncludesImportedVersions(t *testing.T) {
+	source, target := newFolderWorkload(t, 2), newFolderWorkload(t, 1)
+	for range 100 {
+		source.apply(t, source.replaceFiles(1, 6, 6))
+	}
+	keyRange := keyspace.NewPrefixRange(getFolderPrefix(1))
+	entries, _, err := source.store.Export(keyRange, source.version, store.Cursor{}, 1<<30)
+	if err := errors.Join(err, target.store.Import(source.version, entries)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		target.listFolder(t, source.version, keyRange)
+	}
+}
+
 func BenchmarkListFolder(b *testing.B) {
 	for _, commitCount := range []int{0, 1200} {
-		for _, isCached := range []bool{false, true} {
-			b.Run(fmt.Sprintf("commits=%d/cached=%t", commitCount, isCached), func(b *testing.B) {
+		for _, isNewest := range []bool{false, true} {
+			b.Run(fmt.Sprintf("commits=%d/newest=%t", commitCount, isNewest), func(b *testing.B) {
 				w := newFolderWorkload(b, 100)
 				for range commitCount {
 					w.apply(b, w.replaceFiles(1, 6, 6))
 				}
 				version, keyRange := w.version, keyspace.NewPrefixRange(getFolderPrefix(1))
-				if !isCached {
+				if !isNewest {
 					// A span does not serve versions below the one at which it was loaded.
 					w.apply(b, w.replaceFiles(2, 6, 6))
 				}
@@ -117,16 +157,13 @@ func BenchmarkApplyAndReclaim(b *testing.B) {
 			for index := range commits {
 				commits[index] = w.replaceFiles(w.generator.IntN(len(w.folders)), 6, 6)
 			}
+			w.reclaimThrough(b, commits[0].Version-1)
 			b.ResetTimer()
 			for batch := range slices.Chunk(commits, 32) {
 				w.apply(b, batch...)
 			}
-			err := w.store.RaiseFloors(versionmap.New(w.version))
-			for hasMore := isReclaiming; hasMore && err == nil; {
-				hasMore, err = w.store.Reclaim(w.version)
-			}
-			if err != nil {
-				b.Fatal(err)
+			if isReclaiming {
+				w.reclaimThrough(b, w.version)
 			}
 		})
 	}

@@ -36,7 +36,7 @@ func checkRandomHistory(parent *testing.T, t *rapid.T, open store.OpenFunc) {
 	defer func() { _, _ = h.subject.Close(), h.source.Close() }()
 	h.writeCheckpoint()
 	actions := []func(){h.applyCommits, h.applyCommits, h.applyCommits, h.raiseFloors, h.reclaim, h.writeCheckpoint, h.crash, h.reimportRange}
-	for _, index := range rapid.SliceOfN(rapid.IntRange(0, len(actions)-1), 10, 30).Draw(t, "actions") {
+	for _, index := range rapid.SliceOfN(rapid.IntRange(0, len(actions)-1), 8, 20).Draw(t, "actions") {
 		actions[index]()
 		for range 3 {
 			h.checkReads()

@@ -44,9 +44,10 @@ func (m *Model) Get(version keyspace.Version, key string) object.Entry {
 // GetChanges returns the commits in (after, through] that write into keyRange, restricted to it.
 func (m *Model) GetChanges(keyRange keyspace.Range, after, through keyspace.Version) []object.Commit {
 	var commits []object.Commit
+	ranges := keyspace.NewRangeSet(keyRange)
 	for _, commit := range m.Commits {
 		if commit.Version > after && commit.Version <= through {
-			if commit = RestrictCommit(commit, keyspace.NewRangeSet(keyRange)); len(commit.Mutations) > 0 {
+			if commit = RestrictCommit(commit, ranges); len(commit.Mutations) > 0 {
 				commits = append(commits, commit)
 			}
 		}

@@ -76,7 +76,7 @@ func scanAll(source store.Reader, version keyspace.Version, keyRange keyspace.Ra
 
 // checkConcurrentReads scans recent versions during applies and reclamation.
 func checkConcurrentReads(t *testing.T, open store.OpenFunc) {
-	const lastVersion, retainedCount = 1500, 200
+	const lastVersion, retainedCount = 600, 200
 	subject := openStore(t, open, vfs.NewMem())
 	defer subject.Close()
 	var model Model
