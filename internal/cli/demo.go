@@ -19,7 +19,7 @@ func (inv *invocation) newDemoCommand() *cobra.Command {
 				return err
 			}
 			if err := demo.Run(command.Context(), binary, inv.stdout); err != nil {
-				return &annotatedError{error: err, hadEffect: true}
+				return &annotatedError{error: err, hasManyRequests: true}
 			}
 			return nil
 		},

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
-	"github.com/palisade-docs/quire/internal/clientflags"
 	"github.com/palisade-docs/quire/internal/devcluster"
 )
 
@@ -17,6 +17,8 @@ const (
 	defaultDevPort = 7400
 	// maxPrintedNodeCount limits the table of nodes; cluster.json lists them all.
 	maxPrintedNodeCount = 12
+	// suggestedEndpointCount lets the printed QUIRE_ENDPOINT work after a node has been killed.
+	suggestedEndpointCount = 3
 )
 
 func (inv *invocation) newDevCommand() *cobra.Command {
@@ -86,8 +88,10 @@ func (inv *invocation) printDevCluster(nodes []devcluster.NodeInfo, clusterFile 
 		fmt.Fprintf(inv.stdout, "... and %d more\n", len(nodes)-maxPrintedNodeCount)
 	}
 	fmt.Fprintf(inv.stdout, "\nThe cluster accepts commits; %s lists its nodes. Ctrl-C stops it. In another terminal:\n\n", clusterFile)
-	if nodes[0].Endpoint != clientflags.DefaultEndpoint {
-		fmt.Fprintf(inv.stdout, "  export QUIRE_ENDPOINT=%s\n", nodes[0].Endpoint)
+	var endpoints []string
+	for _, node := range nodes[:min(len(nodes), suggestedEndpointCount)] {
+		endpoints = append(endpoints, node.Endpoint)
 	}
+	fmt.Fprintf(inv.stdout, "  export QUIRE_ENDPOINT=%s\n", strings.Join(endpoints, ","))
 	fmt.Fprint(inv.stdout, "  echo hello | quire put docs/hello.txt -\n  quire ls docs/\n")
 }

@@ -33,7 +33,7 @@ A key that is not a valid relative path stops the export before it writes anythi
 		summary, err := filetree.Export(ctx, snapshot, args[0], args[1], *options)
 		progress.stop()
 		if err != nil {
-			return annotateTreeError(err, summary.ObjectCount > 0, "The directory is incomplete. Run the same command again to finish it.")
+			return annotateTreeError(err)
 		}
 		if summary.ObjectCount+summary.SkippedCount == 0 {
 			fmt.Fprintf(inv.stderr, "warning: no key starts with %q\n", filetree.NormalizePrefix(args[0]))

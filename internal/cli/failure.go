@@ -57,7 +57,7 @@ var exitCodes = map[errcode.Code]int{
 
 // defaultHints holds the next step for the codes whose next step is the same in every command.
 var defaultHints = map[errcode.Code]string{
-	errcode.Unavailable:     "Check --endpoint and `quire cluster status`. `quire dev` starts a local cluster.",
+	errcode.Unavailable:     "Check that --endpoint lists a running node, and run `quire cluster status`. `quire dev` starts a local cluster.",
 	errcode.Unauthenticated: "Pass --ca-file and --token-file, or --cluster-key.",
 	errcode.Overloaded:      "Retry after a pause.",
 	errcode.IDReused:        "Use a new id for different writes.",
@@ -83,9 +83,9 @@ type annotatedError struct {
 	error
 	// hint is the next step.
 	hint string
-	// hadEffect reports that earlier requests of the command took effect, so that a refusal of the
-	// last one must not exit with exitRefused.
-	hadEffect bool
+	// hasManyRequests selects exitFailure. The other exit codes describe the effect of one request,
+	// and would be false of the command's other requests.
+	hasManyRequests bool
 }
 
 func (e *annotatedError) Unwrap() error { return e.error }
@@ -110,14 +110,17 @@ type failure struct {
 }
 
 func describeFailure(err error) *failure {
-	result := &failure{Code: getErrorCode(err), exitCode: exitFailure}
-	// The code has its own field, so its copy is removed from the message.
-	result.Message = strings.Replace(err.Error(), string(result.Code)+": ", "", 1)
+	result := &failure{Code: getErrorCode(err), Message: err.Error(), exitCode: exitFailure}
+	// The code has its own field, so the one that a typed error prints is removed from the message.
+	if coded, ok := errors.AsType[*errcode.Error](err); ok {
+		result.Message = strings.Replace(result.Message, coded.Error(), coded.Message, 1)
+	}
 	result.Hint = defaultHints[result.Code]
 	if exitCode, isListed := exitCodes[result.Code]; isListed {
 		result.exitCode = exitCode
 	}
 	if clientErr, ok := errors.AsType[*quire.Error](err); ok {
+		result.Message = strings.Replace(result.Message, clientErr.Error(), clientErr.Message, 1)
 		result.ID, result.Snapshot, result.OldestVersion = clientErr.ID, clientErr.Snapshot, clientErr.OldestVersion
 		if clientErr.Outcome != nil {
 			result.Outcome = new(newOutcomeJSON(*clientErr.Outcome))
@@ -129,7 +132,7 @@ func describeFailure(err error) *failure {
 	}
 	if annotated, ok := errors.AsType[*annotatedError](err); ok {
 		result.Hint = annotated.hint
-		if annotated.hadEffect && result.exitCode == exitRefused {
+		if annotated.hasManyRequests {
 			result.exitCode = exitFailure
 		}
 	}

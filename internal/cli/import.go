@@ -27,7 +27,7 @@ file, or a name that is not a valid key, stops the import before it writes anyth
 		summary, err := filetree.Import(ctx, client, args[0], args[1], *options)
 		progress.stop()
 		if err != nil {
-			return annotateTreeError(err, summary.ObjectCount > summary.UnchangedCount, "Run the same command again to resume.")
+			return annotateTreeError(err)
 		}
 		return inv.printResult(summary, "Imported %s (%s) through version %d; %d unchanged, %d skipped",
 			formatCount(summary.ObjectCount, "object"), formatBytes(summary.ByteCount), summary.Version, summary.UnchangedCount, summary.SkippedCount)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -86,14 +87,15 @@ func writeListingText(output io.Writer, scan scanFunc) error {
 	return nil
 }
 
-// listingJSONWriter streams {"version": V, "entries": [...], "prefixes": [...]} in bounded memory,
-// with one array element per line. Write errors are sticky in output, so only some are checked.
+// listingJSONWriter streams {"version": V, "entries": [...], "prefixes": [...]} on one line, in
+// bounded memory. Write errors are sticky in output, so only some are checked.
 type listingJSONWriter struct {
 	output  *bufio.Writer
 	version quire.Version
 	// isOpen reports that the object and one of its arrays have been started.
 	isOpen       bool
 	elementCount int
+	valueBuffer  bytes.Buffer
 }
 
 func (w *listingJSONWriter) writeItems(scan scanFunc) error {
@@ -115,7 +117,7 @@ func (w *listingJSONWriter) writeItems(scan scanFunc) error {
 		}
 	}
 	w.openObject()
-	w.output.WriteString(`],"prefixes":[`)
+	fmt.Fprint(w.output, `],"prefixes":[`)
 	w.elementCount = 0
 	for _, prefix := range bufferedPrefixes {
 		if err := w.writeElement(prefix); err != nil {
@@ -146,21 +148,30 @@ func (w *listingJSONWriter) openObject() {
 func (w *listingJSONWriter) writeElement(value any) error {
 	w.openObject()
 	if w.elementCount > 0 {
-		w.output.WriteByte(',')
+		fmt.Fprint(w.output, ",")
 	}
 	w.elementCount++
-	return newJSONEncoder(w.output).Encode(value)
+	return w.writeValue(value)
+}
+
+func (w *listingJSONWriter) writeValue(value any) error {
+	w.valueBuffer.Reset()
+	if err := newJSONEncoder(&w.valueBuffer).Encode(value); err != nil {
+		return err
+	}
+	_, err := w.output.Write(bytes.TrimSuffix(w.valueBuffer.Bytes(), []byte("\n")))
+	return err
 }
 
 // finish closes the object. An `error` field marks a listing that scanErr has cut short.
 func (w *listingJSONWriter) finish(scanErr error) error {
-	w.output.WriteByte(']')
+	fmt.Fprint(w.output, "]")
 	if scanErr != nil {
-		w.output.WriteString(`,"error":`)
-		if err := newJSONEncoder(w.output).Encode(describeFailure(scanErr)); err != nil {
+		fmt.Fprint(w.output, `,"error":`)
+		if err := w.writeValue(describeFailure(scanErr)); err != nil {
 			return err
 		}
 	}
-	w.output.WriteString("}\n")
+	fmt.Fprint(w.output, "}\n")
 	return w.output.Flush()
 }

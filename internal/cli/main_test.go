@@ -3,12 +3,14 @@ package cli
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -34,7 +36,7 @@ func TestMain(m *testing.M) {
 }
 
 // runWithSharedCluster points QUIRE_ENDPOINT at three real node processes. Each test that uses them
-// keeps to the keys under its own name.
+// keeps to the keys and ids of its namespace.
 func runWithSharedCluster(m *testing.M) (err error) {
 	for _, name := range []string{"QUIRE_TOKEN", "QUIRE_CA_FILE", "QUIRE_CLUSTER_KEY"} {
 		os.Unsetenv(name)
@@ -57,6 +59,14 @@ func runWithSharedCluster(m *testing.M) (err error) {
 	os.Setenv("QUIRE_ENDPOINT", strings.Join(cluster.GetEndpoints(), ","))
 	m.Run()
 	return cluster.Close()
+}
+
+var namespacesByTest sync.Map
+
+// getNamespace returns a key prefix that is unique to this run of the test, also with -count.
+func getNamespace(t *testing.T) string {
+	namespace, _ := namespacesByTest.LoadOrStore(t, t.Name()+"-"+rand.Text())
+	return namespace.(string)
 }
 
 // commandResult is the result of one command line.
@@ -116,12 +126,12 @@ func (r commandResult) requireExitCode(expected int) commandResult {
 	return r
 }
 
-// decodeJSON requires standard output to be exactly one JSON object.
+// decodeJSON requires standard output to be exactly one JSON object on one line.
 func (r commandResult) decodeJSON() commandOutput {
 	r.t.Helper()
 	var output commandOutput
-	if err := json.Unmarshal([]byte(r.stdout), &output); err != nil {
-		r.t.Fatalf("quire %q: stdout %.2000q is not one JSON object: %v", r.args, r.stdout, err)
+	if err := json.Unmarshal([]byte(r.stdout), &output); err != nil || strings.Count(r.stdout, "\n") != 1 {
+		r.t.Fatalf("quire %q: stdout %.2000q is not one line of JSON: %v", r.args, r.stdout, err)
 	}
 	return output
 }

@@ -19,7 +19,7 @@ func generateBody(size int) string {
 func TestPutGetAndStat(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{0, 1, 2048, 9<<20 + 1} {
-		key, body := fmt.Sprintf("%s/%d", t.Name(), size), generateBody(size)
+		key, body := fmt.Sprintf("%s/%d", getNamespace(t), size), generateBody(size)
 		path := filepath.Join(t.TempDir(), "body")
 		requireNoError(t, os.WriteFile(path, []byte(body), 0o644))
 		version := runJSON(t, "put", key, path).Version
@@ -35,7 +35,7 @@ func TestPutGetAndStat(t *testing.T) {
 
 func TestGetRange(t *testing.T) {
 	t.Parallel()
-	key := t.Name()
+	key := getNamespace(t)
 	putText(t, key, "0123456789")
 	requireEqual(t, "middle", getText(t, key, "--offset", "2", "--length", "3"), "234")
 	requireEqual(t, "suffix", getText(t, key, "--offset", "7"), "789")
@@ -45,7 +45,7 @@ func TestGetRange(t *testing.T) {
 
 func TestReadsAtAVersion(t *testing.T) {
 	t.Parallel()
-	prefix := t.Name() + "/"
+	prefix := getNamespace(t) + "/"
 	version := fmt.Sprint(putText(t, prefix+"a", "first"))
 	putText(t, prefix+"a", "second")
 	putText(t, prefix+"b", "")
@@ -61,7 +61,7 @@ func TestReadsAtAVersion(t *testing.T) {
 
 func TestPutOptions(t *testing.T) {
 	t.Parallel()
-	key, sum := t.Name(), fmt.Sprintf("%x", sha256.Sum256([]byte("body")))
+	key, sum := getNamespace(t), fmt.Sprintf("%x", sha256.Sum256([]byte("body")))
 	runCommandWithInput(t, "other", "put", key, "-", "--sha256", sum, "--json").requireError(4, "checksum_mismatch")
 	runCommand(t, "get", key, "--json").requireError(4, "not_found", key)
 
@@ -74,8 +74,8 @@ func TestPutOptions(t *testing.T) {
 func TestPutRejectsBadInput(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	runCommand(t, "put", t.Name(), filepath.Join(directory, "absent"), "--json").requireError(1, "io_error", "absent")
-	requireContains(t, runCommand(t, "put", t.Name(), directory).requireExitCode(1).stderr, "is a directory", "quire import")
+	runCommand(t, "put", getNamespace(t), filepath.Join(directory, "absent"), "--json").requireError(1, "io_error", "absent")
+	requireContains(t, runCommand(t, "put", getNamespace(t), directory).requireExitCode(1).stderr, "is a directory", "quire import")
 	runCommand(t, "put", "", "-", "--json").requireError(4, "invalid_argument", "empty")
 	runCommand(t, "put", "a\xff", "-", "--json").requireError(4, "invalid_argument", "UTF-8")
 	runCommand(t, "put", strings.Repeat("k", 1025), "-", "--json").requireError(4, "invalid_argument", "1024")
@@ -83,7 +83,7 @@ func TestPutRejectsBadInput(t *testing.T) {
 
 func TestListGroupsChildPrefixes(t *testing.T) {
 	t.Parallel()
-	prefix := t.Name() + "/"
+	prefix := getNamespace(t) + "/"
 	for _, name := range []string{"a", "b/1", "b/2", "c", "d/e/f"} {
 		putText(t, prefix+name, name)
 	}
@@ -96,7 +96,7 @@ func TestListGroupsChildPrefixes(t *testing.T) {
 
 func TestHumanOutputEscapesControlCharacters(t *testing.T) {
 	t.Parallel()
-	prefix := t.Name() + "/"
+	prefix := getNamespace(t) + "/"
 	key := prefix + "résumé\n\x1b[2J\u202e"
 	putText(t, key, "")
 	for _, args := range [][]string{{"ls", prefix}, {"stat", key}} {
@@ -108,7 +108,7 @@ func TestHumanOutputEscapesControlCharacters(t *testing.T) {
 
 func TestMoveCopyAndRemove(t *testing.T) {
 	t.Parallel()
-	prefix := t.Name() + "/"
+	prefix := getNamespace(t) + "/"
 	putText(t, prefix+"a", "first")
 	putText(t, prefix+"b", "second")
 
@@ -125,7 +125,7 @@ func TestMoveCopyAndRemove(t *testing.T) {
 
 func TestRecursiveOperationsStopAtTheDirectoryBoundary(t *testing.T) {
 	t.Parallel()
-	prefix := t.Name() + "/"
+	prefix := getNamespace(t) + "/"
 	for _, name := range []string{"inbox/a", "inbox/sub/b", "inbox.manifest", "inbox2/c"} {
 		putText(t, prefix+name, name)
 	}

@@ -69,7 +69,7 @@ there is no decision. A transaction without a decision may still commit; --resol
 		if *shouldResolve {
 			outcome, err = client.ResolveOutcome(ctx, args[0], quire.Version(snapshot))
 		} else if outcome, err = client.GetOutcome(ctx, args[0]); errors.Is(err, quire.ErrOutcomeUnknown) {
-			return addHint(err, "Resend the request with the same id, or run: quire outcome %s --resolve --snapshot V", quoteForShell(args[0]))
+			return addHint(err, "Resend the request with the same id, or resolve it: quire outcome %s --resolve --snapshot V", quoteForShell(args[0]))
 		}
 		if err != nil {
 			return err

@@ -26,12 +26,12 @@ func registerTreeFlags(command *cobra.Command) *filetree.Options {
 	return options
 }
 
-func annotateTreeError(err error, hadEffect bool, resumeHint string) error {
+func annotateTreeError(err error) error {
 	if errors.Is(err, filetree.ErrInvalidEntries) {
 		return addHint(err, "Correct these entries, or add --skip-invalid to transfer the rest.")
 	}
-	if hadEffect {
-		return &annotatedError{error: err, hint: resumeHint, hadEffect: true}
+	if errors.Is(err, filetree.ErrIncomplete) {
+		return &annotatedError{error: err, hint: "Run the same command again to finish it.", hasManyRequests: true}
 	}
 	return err
 }

@@ -50,9 +50,9 @@ func TestImportExportRoundTripAndResume(t *testing.T) {
 	}
 	source := t.TempDir()
 	writeTree(t, source, files)
-	putText(t, t.Name()+".manifest", "outside the directory prefix")
+	putText(t, getNamespace(t)+".manifest", "outside the directory prefix")
 
-	first := runJSON(t, "import", source, t.Name())
+	first := runJSON(t, "import", source, getNamespace(t))
 	requireEqual(t, "object_count", first.ObjectCount, len(files))
 	requireEqual(t, "unchanged_count", first.UnchangedCount, 0)
 
@@ -60,27 +60,27 @@ func TestImportExportRoundTripAndResume(t *testing.T) {
 	changes := map[string]string{"a": "FILE", "media/large": files["media/large"][1:] + "x", "new": "new"}
 	writeTree(t, source, changes)
 	maps.Copy(files, changes)
-	second := runJSON(t, "import", source+"/", t.Name()+"/")
+	second := runJSON(t, "import", source+"/", getNamespace(t)+"/")
 	requireEqual(t, "object_count", second.ObjectCount, len(files))
 	requireEqual(t, "unchanged_count", second.UnchangedCount, len(files)-len(changes))
-	requireEqual(t, "unchanged_count", runJSON(t, "import", source, t.Name()).UnchangedCount, len(files))
+	requireEqual(t, "unchanged_count", runJSON(t, "import", source, getNamespace(t)).UnchangedCount, len(files))
 
 	destination := filepath.Join(t.TempDir(), "new", "directory")
-	requireEqual(t, "version", runJSON(t, "export", t.Name()+"/", destination, "--at", fmt.Sprint(first.Version)).Version, first.Version)
+	requireEqual(t, "version", runJSON(t, "export", getNamespace(t)+"/", destination, "--at", fmt.Sprint(first.Version)).Version, first.Version)
 	requireTree(t, destination, firstFiles)
-	requireEqual(t, "object_count", runJSON(t, "export", t.Name(), destination).ObjectCount, len(files))
+	requireEqual(t, "object_count", runJSON(t, "export", getNamespace(t), destination).ObjectCount, len(files))
 	requireTree(t, destination, files)
 }
 
 func TestImportOfAnEmptyOrMissingDirectory(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	output := runJSON(t, "import", directory, t.Name())
+	output := runJSON(t, "import", directory, getNamespace(t))
 	requireEqual(t, "object_count", output.ObjectCount, 0)
 	requireEqual(t, "has version", output.Version > 0, true)
-	runCommand(t, "import", filepath.Join(directory, "absent"), t.Name(), "--json").requireError(1, "io_error", "absent")
-	runCommand(t, "import", testBinary, t.Name(), "--json").requireError(1, "io_error", "not a directory")
-	requireContains(t, runCommand(t, "export", t.Name(), directory).requireExitCode(0).stderr, "no key starts with")
+	runCommand(t, "import", filepath.Join(directory, "absent"), getNamespace(t), "--json").requireError(1, "io_error", "absent")
+	runCommand(t, "import", testBinary, getNamespace(t), "--json").requireError(1, "io_error", "not a directory")
+	requireContains(t, runCommand(t, "export", getNamespace(t), directory).requireExitCode(0).stderr, "no key starts with")
 }
 
 func TestImportSkipsLinksAndSpecialFiles(t *testing.T) {
@@ -91,15 +91,15 @@ func TestImportSkipsLinksAndSpecialFiles(t *testing.T) {
 	requireNoError(t, os.Symlink(".", filepath.Join(source, "loop")))
 	requireNoError(t, syscall.Mkfifo(filepath.Join(source, "pipe"), 0o644))
 
-	result := runCommand(t, "import", rootLink, t.Name(), "--json").requireExitCode(0)
+	result := runCommand(t, "import", rootLink, getNamespace(t), "--json").requireExitCode(0)
 	requireEqual(t, "skipped_count", result.decodeJSON().SkippedCount, 2)
 	requireContains(t, result.stderr, `loop": symbolic link`, `pipe": special file`)
-	requireEqual(t, "keys", listKeys(t, t.Name()+"/"), "file")
+	requireEqual(t, "keys", listKeys(t, getNamespace(t)+"/"), "file")
 }
 
 func TestImportReportsInvalidEntriesBeforeWriting(t *testing.T) {
 	t.Parallel()
-	source, prefix := t.TempDir(), t.Name()+strings.Repeat("x", 900)+"/"
+	source, prefix := t.TempDir(), getNamespace(t)+strings.Repeat("x", 900)+"/"
 	longName := strings.Repeat("n", 200)
 	writeTree(t, source, map[string]string{"a": "", longName: ""})
 	expectedProblems := []string{longName + `": its key would have`}
@@ -123,7 +123,7 @@ func TestImportReportsInvalidEntriesBeforeWriting(t *testing.T) {
 
 func TestExportReportsInvalidKeysBeforeWriting(t *testing.T) {
 	t.Parallel()
-	prefix, parent := t.Name()+"/", t.TempDir()
+	prefix, parent := getNamespace(t)+"/", t.TempDir()
 	destination := filepath.Join(parent, "export")
 	invalidNames := []string{"../outside", "/absolute", "a//b", "a/./b", "marker/", "file/child", "nul\x00", strings.Repeat("n", 256)}
 	for _, name := range append(invalidNames, "file", "file.txt") {
@@ -143,7 +143,7 @@ func TestExportReportsInvalidKeysBeforeWriting(t *testing.T) {
 
 func TestExportDoesNotWriteThroughLinksToTheOutside(t *testing.T) {
 	t.Parallel()
-	prefix, destination, outside := t.Name()+"/", t.TempDir(), t.TempDir()
+	prefix, destination, outside := getNamespace(t)+"/", t.TempDir(), t.TempDir()
 	writeTree(t, outside, map[string]string{"target": "original"})
 	requireNoError(t, os.Symlink(filepath.Join(outside, "target"), filepath.Join(destination, "file")))
 	requireNoError(t, os.Symlink(outside, filepath.Join(destination, "subdirectory")))

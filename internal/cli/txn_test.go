@@ -8,14 +8,14 @@ import (
 	"testing"
 )
 
-// runTransaction sends the formatted request, with each "$" replaced by the name of the test.
+// runTransaction sends the formatted request, with each "$" replaced by the namespace of the test.
 func runTransaction(t *testing.T, format string, arguments ...any) commandResult {
-	return runCommandWithInput(t, fmt.Sprintf(strings.ReplaceAll(format, "$", t.Name()), arguments...), "txn", "--json")
+	return runCommandWithInput(t, fmt.Sprintf(strings.ReplaceAll(format, "$", getNamespace(t)), arguments...), "txn", "--json")
 }
 
 func TestFolderTransactionAndResend(t *testing.T) {
 	t.Parallel()
-	prefix, body := t.Name()+"/", generateBody(5<<20)
+	prefix, body := getNamespace(t)+"/", generateBody(5<<20)
 	path := filepath.Join(t.TempDir(), "b.mp4")
 	requireNoError(t, os.WriteFile(path, []byte(body), 0o644))
 	putText(t, prefix+"inbox/a.txt", "a")
@@ -30,31 +30,31 @@ func TestFolderTransactionAndResend(t *testing.T) {
 
 	first := runTransaction(t, request, snapshot, path).requireExitCode(0)
 	output := first.decodeJSON()
-	requireEqual(t, "id", output.ID, t.Name())
+	requireEqual(t, "id", output.ID, getNamespace(t))
 	requireEqual(t, "outcome", output.Outcome, "committed")
 	requireEqual(t, "version", output.Version, runJSON(t, "stat", prefix+"inbox.manifest").Version)
 	requireEqual(t, "keys", listKeys(t, prefix), "archive/a.txt inbox.manifest inbox/b.mp4")
 	requireEqual(t, "body", getText(t, prefix+"inbox/b.mp4"), body)
 
 	requireEqual(t, "resend output", runTransaction(t, request, snapshot, path).requireExitCode(0).stdout, first.stdout)
-	requireEqual(t, "lookup output", runCommand(t, "outcome", t.Name(), "--json").requireExitCode(0).stdout, first.stdout)
+	requireEqual(t, "lookup output", runCommand(t, "outcome", getNamespace(t), "--json").requireExitCode(0).stdout, first.stdout)
 }
 
 func TestResendWithoutSnapshotDoesNotRunAgain(t *testing.T) {
 	t.Parallel()
-	putText(t, t.Name()+"/a", "a")
+	putText(t, getNamespace(t)+"/a", "a")
 	const request = `{"id": "$", "writes": [{"op": "move", "from": "$/a", "to": "$/b"}]}`
 	first := runTransaction(t, request).requireExitCode(0)
 	requireEqual(t, "resend output", runTransaction(t, request).requireExitCode(0).stdout, first.stdout)
 
 	runTransaction(t, `{"id": "$", "writes": [{"op": "delete", "key": "$/b"}]}`).requireError(4, "id_reused")
-	requireEqual(t, "keys", listKeys(t, t.Name()+"/"), "b")
+	requireEqual(t, "keys", listKeys(t, getNamespace(t)+"/"), "b")
 }
 
 func TestPrefixReadCoversNestedKeys(t *testing.T) {
 	t.Parallel()
-	snapshot := putText(t, t.Name()+"/inbox/sub/a", "a")
-	putText(t, t.Name()+"/inbox/sub/z", "z")
+	snapshot := putText(t, getNamespace(t)+"/inbox/sub/a", "a")
+	putText(t, getNamespace(t)+"/inbox/sub/z", "z")
 	const request = `{"id": "$", "snapshot": %d, "reads": [{"prefix": "$/inbox/"}], "writes": [{"op": "put", "key": "$/manifest", "text": ""}]}`
 
 	first := runTransaction(t, request, snapshot).requireExitCode(3)
@@ -62,27 +62,27 @@ func TestPrefixReadCoversNestedKeys(t *testing.T) {
 	requireEqual(t, "outcome", output.Outcome, "aborted")
 	requireEqual(t, "reason", output.Reason, "conflict")
 	requireEqual(t, "error.code", output.Error.Code, "aborted")
-	requireContains(t, first.stderr, t.Name()+"/inbox/")
+	requireContains(t, first.stderr, getNamespace(t)+"/inbox/")
 	requireEqual(t, "resend output", runTransaction(t, request, snapshot).requireExitCode(3).stdout, first.stdout)
-	requireEqual(t, "lookup output", runCommand(t, "outcome", t.Name(), "--json").requireExitCode(3).stdout, first.stdout)
-	runCommand(t, "stat", t.Name()+"/manifest").requireExitCode(4)
+	requireEqual(t, "lookup output", runCommand(t, "outcome", getNamespace(t), "--json").requireExitCode(3).stdout, first.stdout)
+	runCommand(t, "stat", getNamespace(t)+"/manifest").requireExitCode(4)
 }
 
 func TestTransactionWithoutWritesIsCertified(t *testing.T) {
 	t.Parallel()
-	snapshot := putText(t, t.Name(), "first")
+	snapshot := putText(t, getNamespace(t), "first")
 	const request = `{"snapshot": %d, "reads": [{"key": "$"}], "writes": []}`
 	id := runTransaction(t, request, snapshot).requireExitCode(0).decodeJSON().ID
 	requireEqual(t, "outcome", runJSON(t, "outcome", id, "--resolve").Outcome, "committed")
-	putText(t, t.Name(), "second")
+	putText(t, getNamespace(t), "second")
 	runTransaction(t, request, snapshot).requireExitCode(3)
 }
 
 func TestResolveAbortsAnUndecidedID(t *testing.T) {
 	t.Parallel()
-	snapshot := runJSON(t, "ls", t.Name()).Version
-	runCommand(t, "outcome", t.Name(), "--json").requireError(5, "outcome_unknown")
-	resolved := runCommand(t, "outcome", t.Name(), "--resolve", "--snapshot", fmt.Sprint(snapshot), "--json").requireExitCode(3)
+	snapshot := runJSON(t, "ls", getNamespace(t)).Version
+	runCommand(t, "outcome", getNamespace(t), "--json").requireError(5, "outcome_unknown")
+	resolved := runCommand(t, "outcome", getNamespace(t), "--resolve", "--snapshot", fmt.Sprint(snapshot), "--json").requireExitCode(3)
 	requireEqual(t, "reason", resolved.decodeJSON().Reason, "resolved")
 
 	late := runTransaction(t, `{"id": "$", "snapshot": %d, "writes": [{"op": "put", "key": "$", "text": ""}]}`, snapshot)
@@ -97,8 +97,8 @@ func TestTransactionOptions(t *testing.T) {
 		{"op": "put", "key": "$/b/1", "text": "replaced"},
 		{"op": "copy", "from": "$/a", "to": "$/b", "recursive": true, "overwrite": true},
 		{"op": "delete", "key": "$/a", "recursive": true}]}`).requireExitCode(0)
-	requireEqual(t, "keys", listKeys(t, t.Name()+"/"), "a.manifest b/1")
-	info := runJSON(t, "stat", t.Name()+"/b/1")
+	requireEqual(t, "keys", listKeys(t, getNamespace(t)+"/"), "a.manifest b/1")
+	info := runJSON(t, "stat", getNamespace(t)+"/b/1")
 	requireEqual(t, "content_type", info.ContentType, "text/x-note")
 	requireEqual(t, "metadata", info.Metadata["author"], "ada")
 }
@@ -111,5 +111,5 @@ func TestRejectedTransactionChangesNothing(t *testing.T) {
 	missingFile := fmt.Sprintf(`{"op": "put", "key": "k", "file": %q}`, filepath.Join(t.TempDir(), "absent"))
 	runTransaction(t, request, missingFile).requireError(1, "io_error", "writes[1].file")
 	runTransaction(t, `{"snapshot": 999999999999, "writes": [{"op": "put", "key": "$/a", "text": ""}]}`).requireError(4, "invalid_argument")
-	requireEqual(t, "keys", listKeys(t, t.Name()+"/"), "")
+	requireEqual(t, "keys", listKeys(t, getNamespace(t)+"/"), "")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire"
@@ -19,6 +20,8 @@ const (
 	pollInterval       = 25 * time.Millisecond
 	probeTimeout       = 2 * time.Second
 	initTimeout        = 30 * time.Second
+	// redundancyTimeout covers the inventory comparison that follows each start, but not a repair.
+	redundancyTimeout = 10 * time.Second
 )
 
 // waitUntil calls check until it succeeds. It fails early if a node exits, or if the cluster
@@ -89,9 +92,13 @@ func (c *Cluster) initialize(ctx context.Context, options quire.InitOptions) err
 	})
 }
 
+func (c *Cluster) connect(ctx context.Context) (*quire.Client, error) {
+	return quire.Connect(ctx, quire.Config{Endpoints: c.GetEndpoints(), Timeout: probeTimeout, DisableDiscovery: true})
+}
+
 // checkReady succeeds when every node is up and the log accepts records. It sets the node ids.
 func (c *Cluster) checkReady(ctx context.Context) error {
-	client, err := quire.Connect(ctx, quire.Config{Endpoints: c.GetEndpoints(), Timeout: probeTimeout, DisableDiscovery: true})
+	client, err := c.connect(ctx)
 	if err != nil {
 		return err
 	}
@@ -119,4 +126,27 @@ func (c *Cluster) checkReady(ctx context.Context) error {
 	// Resolving an unused id sends a record through the log, but takes no version and writes no key.
 	_, err = client.ResolveOutcome(ctx, "dev-probe-"+rand.Text(), listing.Version)
 	return err
+}
+
+// waitForRedundancy waits a short time for the cluster to report itself healthy. A cluster that
+// does not is still usable, so its problems are only reported.
+func (c *Cluster) waitForRedundancy(ctx context.Context) error {
+	deadline := time.Now().Add(redundancyTimeout)
+	return c.waitUntil(ctx, "full redundancy", func(ctx context.Context) error {
+		client, err := c.connect(ctx)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		status, err := client.GetClusterStatus(ctx)
+		if err != nil || status.Healthy {
+			return err
+		}
+		problems := strings.Join(status.Problems, "; ")
+		if time.Now().Before(deadline) {
+			return errors.New(problems)
+		}
+		c.reportProgress("The cluster is not at full redundancy: %s", problems)
+		return nil
+	})
 }

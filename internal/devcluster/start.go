@@ -125,6 +125,9 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) error {
 	if err := c.waitUntil(ctx, "the cluster to accept commits", c.checkReady); err != nil {
 		return err
 	}
+	if err := c.waitForRedundancy(ctx); err != nil {
+		return err
+	}
 	return c.writeClusterFileLocked()
 }
 

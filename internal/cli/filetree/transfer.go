@@ -31,6 +31,9 @@ const (
 // ErrInvalidEntries is wrapped by the error that lists the entries that cannot be transferred.
 var ErrInvalidEntries = errcode.New(errcode.InvalidArgument, "nothing was written")
 
+// ErrIncomplete is wrapped by every error of the second pass, which may have had an effect.
+var ErrIncomplete = errors.New("the transfer is incomplete")
+
 // Options configures Import and Export.
 type Options struct {
 	// WorkerCount is the number of batches in flight.
@@ -48,7 +51,7 @@ type Progress struct {
 	TotalObjects, TotalBytes, DoneObjects, DoneBytes atomic.Int64
 }
 
-// Summary is the result of a transfer. After an error it counts the batches that had finished.
+// Summary is the result of a transfer.
 type Summary struct {
 	// Version is the snapshot of an export, or a version that includes all of an import.
 	Version     quire.Version `json:"version"`
@@ -138,8 +141,10 @@ func transferEntries(ctx context.Context, scan scanFunc, transfer transferFunc, 
 		})
 	}
 	group.Go(func() error { return scanBatches(ctx, scan, submit, options.ShouldSkipInvalid) })
-	err := group.Wait()
-	return summary, err
+	if err := group.Wait(); err != nil {
+		return Summary{}, fmt.Errorf("%w: %w", ErrIncomplete, err)
+	}
+	return summary, nil
 }
 
 func scanBatches(ctx context.Context, scan scanFunc, submit func(batch []entry, batchBytes int64), shouldSkipInvalid bool) error {
