@@ -226,10 +226,10 @@ func (c *cluster) findLeader(excludedIDs ...uint64) (leaderID uint64) {
 	return leaderID
 }
 
-func (c *cluster) waitForLeader(excludedIDs ...uint64) uint64 {
+func (c *cluster) waitForLeader() uint64 {
 	c.t.Helper()
-	c.waitUntil("a leader is elected", 10*time.Second, func() bool { return c.findLeader(excludedIDs...) != 0 })
-	return c.findLeader(excludedIDs...)
+	c.waitUntil("a leader is elected", 10*time.Second, func() bool { return c.findLeader() != 0 })
+	return c.findLeader()
 }
 
 // proposeValue proposes a new value that is padded to at least byteCount bytes.

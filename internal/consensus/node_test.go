@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire/internal/consensus"
 	"github.com/palisade-docs/quire/internal/errcode"
 )
@@ -243,5 +245,25 @@ func TestCheckpointAheadOfLocalLog(t *testing.T) {
 		c.restartNodes(1, 2, 3)
 		c.commitValues(2, 0)
 		c.waitForCatchUp(1, 2, 3)
+	})
+}
+
+// The leader cannot commit before a follower has its snapshot, and after a restart its commit index
+// is below its checkpoint.
+func TestSnapshotAboveStoredCommitIndex(t *testing.T) {
+	runCluster(t, 3, 3, func(_ *testing.T, c *cluster) {
+		c.commitValues(1, 0)
+		leaderID, followerIDs := c.findLeader(), c.listRunningExcept(c.findLeader())
+		c.cutPower(followerIDs[0])
+		c.commitValues(3, 0)
+		time.Sleep(time.Second)
+		c.checkpointNodes(leaderID)
+		c.commitValues(1, 0)
+		machine := c.getMember(leaderID).machine
+		c.requireNoError(machine.storeCheckpoint(machine.getState()))
+		c.cutPower(leaderID, followerIDs[1])
+		c.disks[followerIDs[1]] = vfs.NewCrashableMem()
+		c.restartNodes(1, 2, 3)
+		c.commitValues(1, 0)
 	})
 }

@@ -79,7 +79,9 @@ func (n *Node) sendSnapshot(l *leadership, to uint64) error {
 	defer reader.Close()
 	piece := &consensuspb.SnapshotPiece{TransferId: rand.Uint64(), From: n.config.NodeID, Term: l.term}
 	n.runLocked(func() {
-		if index >= n.log.GetBaseIndex() && index <= n.log.State.Commit {
+		// After a restart the checkpoint may be above the commit index. A leader's log holds it even so.
+		committedIndex := min(max(n.log.State.Commit, n.appliedIndex.Load()), n.log.GetLastIndex())
+		if n.leadership == l && index >= n.log.GetBaseIndex() && index <= committedIndex {
 			piece.Base, n.getPeer(to).snapshotIndex = n.log.DescribeBase(index), index
 		}
 	})

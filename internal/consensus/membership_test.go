@@ -1,0 +1,112 @@
+package consensus_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func (c *cluster) setDesiredVoters(ids ...uint64) {
+	for _, id := range c.listRunning() {
+		c.getMember(id).SetDesiredVoters(ids)
+	}
+}
+
+// changeVoters waits until the nodes ids are the voters, and commits a value through them.
+func (c *cluster) changeVoters(ids ...uint64) {
+	c.t.Helper()
+	c.setDesiredVoters(ids...)
+	c.waitUntil(fmt.Sprint("the voters are ", ids), 20*time.Second, func() bool {
+		return !slices.ContainsFunc(ids, func(id uint64) bool {
+			status := c.getMember(id).GetStatus()
+			return !slices.Equal(status.Voters, ids) || len(status.Learners) > 0
+		})
+	})
+	c.commitValues(1, 0)
+	c.waitForCatchUp(ids...)
+}
+
+func TestGrowAndShrink(t *testing.T) {
+	runCluster(t, 1, 5, func(_ *testing.T, c *cluster) {
+		c.commitValues(5, 0)
+		c.startFresh(2)
+		c.restartNodes(3)
+		c.changeVoters(1, 2, 3)
+		// The snapshot's configuration does not name the next two nodes.
+		c.checkpointNodes(1, 2, 3)
+		c.startFresh(4)
+		c.restartNodes(5)
+		c.changeVoters(1, 2, 3, 4, 5)
+		c.cutPower(1, 2, 3, 4, 5)
+		c.restartNodes(1, 2, 3, 4, 5)
+		c.commitValues(1, 0)
+		lastID := c.listRunningExcept(c.findLeader())[0]
+		c.changeVoters(lastID)
+		c.cutPower(1, 2, 3, 4, 5)
+		c.restartNodes(lastID)
+		c.requireNoError(c.checkRead(c.getMember(c.waitForLeader())))
+	})
+}
+
+func TestReplaceEveryVoterAfterItIsDestroyed(t *testing.T) {
+	runCluster(t, 3, 7, func(_ *testing.T, c *cluster) {
+		for id := uint64(1); id <= 4; id++ {
+			c.commitValues(3, 0)
+			c.checkpointNodes(c.listRunning()...)
+			c.cutPower(id)
+			c.startFresh(id + 3)
+			c.changeVoters(id+1, id+2, id+3)
+			c.cutPower(id+1, id+2, id+3)
+			c.restartNodes(id+1, id+2, id+3)
+		}
+		c.commitValues(1, 0)
+	})
+}
+
+func TestReplaceTwoDeadVotersOfFive(t *testing.T) {
+	runCluster(t, 5, 7, func(_ *testing.T, c *cluster) {
+		c.commitValues(3, 0)
+		c.cutPower(1, 2)
+		c.startFresh(6)
+		c.startFresh(7)
+		c.changeVoters(3, 4, 5, 6, 7)
+	})
+}
+
+func TestRemovedVoterIsAddedAgain(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		runCluster(t, 3, 4, func(t *testing.T, c *cluster) {
+			c.commitValues(3, 0)
+			c.startFresh(4)
+			if isStopped {
+				c.cutPower(1)
+			}
+			c.changeVoters(2, 3, 4)
+			c.checkpointNodes(2, 3, 4)
+			if isStopped {
+				c.restartNodes(1)
+			}
+			electionCount := c.countElections()
+			c.requireNoLeader(10*time.Second, 1)
+			if status := c.getMember(1).GetStatus(); c.countElections() != electionCount || status.LeaderID != 0 {
+				t.Errorf("the removed node caused %d elections and has status %+v", c.countElections()-electionCount, status)
+			}
+			c.changeVoters(1, 3, 4)
+			c.cutPower(3)
+			c.commitValues(1, 0)
+		})
+	}
+}
+
+func TestVoterStaysUntilItsReplacementCatchesUp(t *testing.T) {
+	runCluster(t, 3, 4, func(t *testing.T, c *cluster) {
+		c.setDesiredVoters(1, 2, 4)
+		time.Sleep(10 * time.Second)
+		status := c.getMember(c.waitForLeader()).GetStatus()
+		if !slices.Equal(status.Voters, []uint64{1, 2, 3}) || !slices.Equal(status.Learners, []uint64{4}) {
+			t.Errorf("got voters %v and learners %v", status.Voters, status.Learners)
+		}
+		c.changeVoters(1, 2, 3)
+	})
+}

@@ -1,0 +1,364 @@
+package consensus_test
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+)
+
+// An abstract model of Raft with restarts from old disk images, explored exhaustively.
+//
+// Each leader appends one entry, so a log is identified by the term of its last entry. A request and
+// its response are one step, and the requester acts on collected responses at any later time, which
+// covers loss and delay. Any node may campaign at any time. The configuration is fixed.
+
+const maxModelNodes = 5
+
+// ruleVariant selects the recovery rule. The zero value is the implemented rule.
+type ruleVariant struct {
+	// skipsRecovery admits a restarted node at once.
+	skipsRecovery bool
+	// trustsFollowers admits a node on the answers of a quorum of admitted nodes instead of a confirmed
+	// leader's, and closes one more term.
+	trustsFollowers bool
+	// acknowledgesAppends and acknowledgesHeartbeats let a node do so before it is admitted.
+	acknowledgesAppends, acknowledgesHeartbeats bool
+	// keepsStaleVotes counts a vote although its voter restarted before the quorum was complete.
+	keepsStaleVotes bool
+	// keepsStaleAnswers counts an answer although its sender restarted before the set was complete.
+	keepsStaleAnswers bool
+	ignoresFloor      bool
+}
+
+type modelBounds struct{ nodeCount, maxTerm, maxCampaigns, maxRestarts uint8 }
+
+type modelRole uint8
+
+const (
+	roleFollower modelRole = iota
+	roleCandidate
+	roleLeader
+	// The remaining roles are not admitted.
+	roleAskingAll
+	roleAskingAdmitted
+	roleAskingLeader
+)
+
+type modelNode struct {
+	role                  modelRole
+	term, closedTerm, log uint8
+	// earlierLogs is the set of logs that an old image may hold.
+	earlierLogs      uint8
+	floor, heardTerm uint8
+	// isFaulty is 1 from a rollback until the node is admitted and has reached its floor.
+	isFaulty uint8
+	// responders is the set of nodes that gave a vote, an acknowledgement or an answer, by role.
+	responders uint8
+	// staleReaders is the set of nodes that acknowledged this leader after a later term committed.
+	staleReaders uint8
+}
+
+func (n *modelNode) isAdmitted() bool { return n.role <= roleLeader }
+
+func (n *modelNode) adoptTerm(term uint8) {
+	if term > n.term && n.isAdmitted() {
+		n.role, n.responders, n.staleReaders = roleFollower, 0, 0
+	}
+	n.term = max(n.term, term)
+}
+
+func (n *modelNode) setLog(log uint8) {
+	n.earlierLogs, n.log = n.earlierLogs|1<<log, log
+	n.checkFloor()
+}
+
+func (n *modelNode) checkFloor() {
+	if n.isAdmitted() && n.log >= n.floor {
+		n.floor, n.isFaulty = 0, 0
+	}
+}
+
+// getLocalKey encodes the fields that name no other node.
+func (n *modelNode) getLocalKey() uint32 {
+	// Every closedTerm below term has the same effect.
+	closedTerm := max(n.closedTerm+1, n.term) - n.term
+	return uint32(n.role) | uint32(n.term)<<3 | uint32(closedTerm)<<5 | uint32(n.log)<<8 | uint32(n.earlierLogs)<<10 |
+		uint32(n.floor)<<14 | uint32(n.heardTerm)<<16 | uint32(n.isFaulty)<<18
+}
+
+type modelState struct {
+	nodes [maxModelNodes]modelNode
+	// entries[t] is the set of terms in the log of the leader of term t, or 0 if t had no leader.
+	entries [4]uint8
+	// committedTerms is the set of terms whose leader has committed its own entry.
+	committedTerms              uint8
+	campaignCount, restartCount uint8
+}
+
+type modelKey [maxModelNodes + 1]uint32
+
+// getKey encodes the state with its nodes sorted, so that most symmetric states share a key.
+func (s *modelState) getKey(nodeCount int) (key modelKey) {
+	var order [maxModelNodes]uint64
+	for i := range nodeCount {
+		key[i] = s.nodes[i].getLocalKey()
+	}
+	for i := range nodeCount {
+		signature := uint32(bits.OnesCount8(s.nodes[i].responders))
+		for j := range nodeCount {
+			signature += (key[j] + 1) * 2654435761 * uint32(s.nodes[j].responders>>i&1+s.nodes[j].staleReaders>>i&1*2)
+		}
+		order[i] = uint64(key[i])<<40 | uint64(signature)<<8 | uint64(i)
+	}
+	slices.Sort(order[:nodeCount])
+	for i, sorted := range order[:nodeCount] {
+		node := &s.nodes[uint8(sorted)]
+		key[i] = uint32(sorted >> 40)
+		for j, other := range order[:nodeCount] {
+			key[i] |= uint32(node.responders>>uint8(other)&1)<<(19+j) | uint32(node.staleReaders>>uint8(other)&1)<<(24+j)
+		}
+	}
+	key[maxModelNodes] = uint32(s.entries[1]) | uint32(s.entries[2])<<4 | uint32(s.entries[3])<<8 |
+		uint32(s.committedTerms)<<12 | uint32(s.campaignCount)<<16 | uint32(s.restartCount)<<24
+	return key
+}
+
+// findViolation returns the safety property that the state breaks, or "".
+func (s *modelState) findViolation(quorum int) string {
+	for term, entries := range s.entries {
+		if entries != 0 && s.committedTerms&(1<<term-1)&^entries != 0 {
+			return "a leader lacks a committed entry"
+		}
+	}
+	for _, node := range s.nodes {
+		if node.role == roleCandidate && bits.OnesCount8(node.responders) >= quorum && s.entries[node.term] != 0 {
+			return "a term has two leaders"
+		}
+		if node.role == roleLeader && bits.OnesCount8(node.staleReaders)+1 >= quorum {
+			return "a stale leader confirms a read"
+		}
+	}
+	return ""
+}
+
+type modelStep struct {
+	action      string
+	node, other int
+}
+
+type model struct {
+	modelBounds
+	ruleVariant
+	// visit receives each successor of a state.
+	visit func(next *modelState, step modelStep)
+	next  modelState
+}
+
+func (m *model) getQuorum() int { return int(m.nodeCount)/2 + 1 }
+
+func (m *model) hasQuorum(nodeSet uint8) bool { return bits.OnesCount8(nodeSet) >= m.getQuorum() }
+
+// applyStep visits the state that change makes from state.
+func (m *model) applyStep(state *modelState, step modelStep, change func(s *modelState, node, other *modelNode)) {
+	m.next = *state
+	if change(&m.next, &m.next.nodes[step.node], &m.next.nodes[step.other]); m.next != *state {
+		m.visit(&m.next, step)
+	}
+}
+
+func (m *model) expandState(state *modelState) {
+	for i := range int(m.nodeCount) {
+		m.expandLocalSteps(state, i)
+		m.expandRestarts(state, i)
+		for j := range int(m.nodeCount) {
+			if role := state.nodes[i].role; i != j && (role == roleCandidate || role == roleLeader) {
+				m.expandRaftRequests(state, i, j)
+			} else if i != j && role != roleFollower {
+				m.expandQueries(state, i, j)
+			}
+		}
+	}
+}
+
+func (m *model) expandLocalSteps(state *modelState, i int) {
+	current := &state.nodes[i]
+	if current.role <= roleCandidate && current.floor == 0 && current.term < m.maxTerm && state.campaignCount < m.maxCampaigns &&
+		current.closedTerm <= current.term {
+		m.applyStep(state, modelStep{"campaigns", i, i}, func(s *modelState, node, _ *modelNode) {
+			node.role, node.term, node.closedTerm, node.responders = roleCandidate, node.term+1, node.term+1, 1<<i
+			s.campaignCount++
+		})
+	}
+	if current.role == roleCandidate && m.hasQuorum(current.responders) {
+		m.applyStep(state, modelStep{"becomes leader", i, i}, func(s *modelState, node, _ *modelNode) {
+			s.entries[node.term] = s.entries[node.log] | 1<<node.term
+			node.role, node.responders = roleLeader, 1<<i
+			node.setLog(node.term)
+		})
+	}
+}
+
+func (m *model) expandRaftRequests(state *modelState, i, j int) {
+	sender, receiver := &state.nodes[i], &state.nodes[j]
+	if receiver.term > sender.term {
+		return
+	}
+	if sender.role == roleCandidate {
+		if receiver.isAdmitted() && !m.hasQuorum(sender.responders) && sender.term > receiver.closedTerm && sender.log >= receiver.floor {
+			m.applyStep(state, modelStep{"requests a vote from", i, j}, func(_ *modelState, node, other *modelNode) {
+				if other.adoptTerm(node.term); node.log >= other.log {
+					other.closedTerm, node.responders = node.term, node.responders|1<<j
+				}
+			})
+		}
+		return
+	}
+	if receiver.isAdmitted() || m.acknowledgesAppends {
+		m.applyStep(state, modelStep{"replicates to", i, j}, func(s *modelState, node, other *modelNode) {
+			if other.adoptTerm(node.term); other.role == roleCandidate {
+				other.role, other.responders = roleFollower, 0
+			}
+			other.setLog(node.log)
+			if node.responders |= 1 << j; m.hasQuorum(node.responders) {
+				// Further acknowledgements change nothing, so all of these states are merged.
+				s.committedTerms, node.responders = s.committedTerms|1<<node.term, 1<<m.nodeCount-1
+			}
+		})
+	}
+	if (receiver.isAdmitted() || m.acknowledgesHeartbeats) && state.committedTerms>>(sender.term+1) != 0 {
+		m.applyStep(state, modelStep{"confirms a read with", i, j}, func(_ *modelState, node, other *modelNode) {
+			other.adoptTerm(node.term)
+			node.staleReaders |= 1 << j
+		})
+	}
+}
+
+func (m *model) expandQueries(state *modelState, i, j int) {
+	asker, peer := &state.nodes[i], &state.nodes[j]
+	if asker.responders == 0 && peer.role == roleLeader && !m.trustsFollowers {
+		m.applyStep(state, modelStep{"asks for confirmation by", i, j}, func(_ *modelState, node, other *modelNode) {
+			node.role, node.heardTerm, node.floor, node.responders = roleAskingLeader, other.term, other.log, 1<<j
+		})
+	}
+	if asker.responders>>j&1 != 0 || asker.role != roleAskingAll && !peer.isAdmitted() ||
+		asker.role == roleAskingLeader && peer.term > asker.heardTerm {
+		return
+	}
+	m.applyStep(state, modelStep{"hears from", i, j}, func(_ *modelState, node, other *modelNode) {
+		node.responders |= 1 << j
+		if node.role == roleAskingLeader {
+			other.adoptTerm(node.heardTerm)
+		} else {
+			node.heardTerm, node.floor = max(node.heardTerm, other.term), max(node.floor, other.log)
+		}
+		if node.role == roleAskingAll && bits.OnesCount8(node.responders) < int(m.nodeCount)-1 || !m.hasQuorum(node.responders) {
+			return
+		}
+		node.term = max(node.term, node.heardTerm)
+		node.role, node.closedTerm, node.heardTerm, node.responders = roleFollower, node.term, 0, 0
+		if m.trustsFollowers {
+			node.closedTerm++
+		}
+		if m.ignoresFloor {
+			node.floor = 0
+		}
+		node.checkFloor()
+	})
+}
+
+// expandRestarts restarts node i on its own disk, and on each old image while a minority is faulty.
+func (m *model) expandRestarts(state *modelState, i int) {
+	if state.restartCount == m.maxRestarts {
+		return
+	}
+	current := state.nodes[i]
+	var faultyCount uint8
+	for _, node := range state.nodes {
+		faultyCount += node.isFaulty
+	}
+	m.restartNode(state, modelStep{"restarts", i, i}, current)
+	if faultyCount-current.isFaulty >= m.nodeCount/2 {
+		return
+	}
+	for term := range current.term + 1 {
+		for log := range term + 1 {
+			if current.earlierLogs>>log&1 != 0 {
+				image := modelNode{term: term, log: log, earlierLogs: current.earlierLogs, isFaulty: 1}
+				m.restartNode(state, modelStep{"restarts on an old image", i, i}, image)
+			}
+		}
+	}
+}
+
+func (m *model) restartNode(state *modelState, step modelStep, image modelNode) {
+	roles := []modelRole{roleAskingAll}
+	if m.trustsFollowers {
+		roles = []modelRole{roleAskingAll, roleAskingAdmitted}
+	}
+	for _, role := range roles {
+		m.applyStep(state, step, func(s *modelState, node, _ *modelNode) {
+			*node = modelNode{role: role, term: image.term, log: image.log, earlierLogs: image.earlierLogs, isFaulty: image.isFaulty}
+			if m.skipsRecovery {
+				node.role, node.closedTerm = roleFollower, image.closedTerm
+			} else {
+				node.heardTerm, node.floor = node.term, node.log
+			}
+			s.restartCount++
+			for j := range s.nodes {
+				other := &s.nodes[j]
+				if other.role == roleCandidate && !m.hasQuorum(other.responders) && !m.keepsStaleVotes ||
+					other.role == roleAskingAll && !m.keepsStaleAnswers {
+					other.responders &^= 1 << step.node
+				}
+			}
+		})
+	}
+}
+
+// checkModel explores every reachable state breadth-first. It returns the number of states, and the
+// shortest trace to a violation, or nil.
+func checkModel(bounds modelBounds, variant ruleVariant) (stateCount int, trace []string) {
+	type traceLink struct {
+		step     modelStep
+		previous *traceLink
+	}
+	type queuedState struct {
+		state modelState
+		link  *traceLink
+	}
+	initial := modelState{entries: [4]uint8{1}, committedTerms: 1}
+	for i := range bounds.nodeCount {
+		initial.nodes[i].earlierLogs = 1
+	}
+	visited := map[modelKey]struct{}{}
+	var parent *traceLink
+	nextLevel := []queuedState{{state: initial}}
+	m := &model{modelBounds: bounds, ruleVariant: variant}
+	m.visit = func(next *modelState, step modelStep) {
+		key := next.getKey(int(bounds.nodeCount))
+		if _, isVisited := visited[key]; isVisited || trace != nil {
+			return
+		}
+		visited[key] = struct{}{}
+		link := &traceLink{step, parent}
+		nextLevel = append(nextLevel, queuedState{*next, link})
+		if violation := next.findViolation(m.getQuorum()); violation != "" {
+			for trace = []string{violation}; link != nil; link = link.previous {
+				line := fmt.Sprintf("%c %s", 'A'+link.step.node, link.step.action)
+				if link.step.other != link.step.node {
+					line += fmt.Sprintf(" %c", 'A'+link.step.other)
+				}
+				trace = slices.Insert(trace, 0, line)
+			}
+		}
+	}
+	for len(nextLevel) > 0 && trace == nil {
+		level := nextLevel
+		nextLevel = nil
+		for i := 0; i < len(level) && trace == nil; i++ {
+			parent = level[i].link
+			m.expandState(&level[i].state)
+		}
+	}
+	return len(visited), trace
+}
