@@ -83,7 +83,8 @@ func BenchmarkApply(b *testing.B) {
 		{folderCount: 40_000},
 		{folderCount: 1_200_000},
 		{folderCount: 40_000, oldPercent: 10},
-		{folderCount: 40_000, oldPercent: 100, isPaged: true},
+		{folderCount: 40_000, isPaged: true},
+		{folderCount: 40_000, oldPercent: 10, isPaged: true},
 		{folderCount: 40_000, hasChosenIDs: true},
 	} {
 		name := fmt.Sprintf("folders=%d,old=%d,paged=%t,chosen=%t", workload.folderCount, workload.oldPercent, workload.isPaged, workload.hasChosenIDs)

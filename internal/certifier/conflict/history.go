@@ -3,79 +3,81 @@ package conflict
 import (
 	"bytes"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 const (
-	// A check visits each generation that ends after its snapshot, and the oldest generation is
-	// partly garbage. A quarter of the default key limit balances the two.
-	maxGenerationKeyCount = 4 << 20
-	// maxGenerationBytes keeps arena offsets within 32 bits.
+	// maxGenerationBytes keeps arena offsets within 32 bits, even if every chunk is indexed later.
 	maxGenerationBytes = 1 << 30
+	maxFolderSlotCount = 1 << 23
 )
+
+// limits trade time for memory, and change no answer.
+type limits struct {
+	// generationKeyCount ends a generation. A check visits each generation that ends after its
+	// snapshot, and the oldest generation is partly garbage.
+	generationKeyCount int
+	// pendingCount bounds what one check moves to the tree for one folder. Further writes to that
+	// folder go to the tree at once.
+	pendingCount int
+	// scanCount bounds the names that a check of keys compares before it uses the tree instead.
+	scanCount int
+}
 
 // History is the set of recent writes. It is not safe for concurrent use.
 type History struct {
-	// generations cover ascending, disjoint version intervals. The last one takes new writes.
-	generations        []*generation
-	floor              keyspace.Version
-	generationKeyLimit int
-}
-
-// generation holds the writes in (baseVersion, lastVersion]. Its tree stores versions relative to
-// baseVersion.
-type generation struct {
-	tree
-	baseVersion, lastVersion keyspace.Version
-	keyCount                 int
-}
-
-// getRelativeSnapshot requires snapshot < g.lastVersion.
-func (g *generation) getRelativeSnapshot(snapshot keyspace.Version) uint32 {
-	return uint32(max(snapshot, g.baseVersion) - g.baseVersion)
+	// generations are in version order. The last one takes new writes.
+	generations []*generation
+	floor       keyspace.Version
+	limits      limits
 }
 
 // NewHistory returns an empty History.
-func NewHistory() *History { return &History{generationKeyLimit: maxGenerationKeyCount} }
+func NewHistory() *History {
+	return &History{limits: limits{generationKeyCount: 4 << 20, pendingCount: 4096, scanCount: 256}}
+}
 
 // Add records that keys were written at version, which is above every earlier version. Keys have at
 // most keyspace.MaxKeyBytes bytes. Any order is correct, and ascending order is fastest.
 func (h *History) Add(keys [][]byte, version keyspace.Version) {
-	if len(keys) == 0 {
-		return
-	}
-	if h.needsNewGeneration(version) {
-		h.generations = append(h.generations, &generation{tree: newTree(), baseVersion: version - 1})
-	}
-	active := h.generations[len(h.generations)-1]
-	active.lastVersion = version
-	active.keyCount += len(keys)
 	for len(keys) > 0 {
-		folder, count := findFolderGroup(keys)
-		active.addGroup(folder, keys[:count], uint32(version-active.baseVersion))
+		path, count := findFolderGroup(keys)
+		h.getActiveGeneration(version).addGroup(path, keys[:count], version)
 		keys = keys[count:]
 	}
 }
 
-func (h *History) needsNewGeneration(version keyspace.Version) bool {
-	if len(h.generations) == 0 {
-		return true
+// getActiveGeneration returns a generation with room for one group of keys at version. A new
+// generation sizes its folder table from the previous one.
+func (h *History) getActiveGeneration(version keyspace.Version) *generation {
+	slotCount := foldersPerPage
+	if len(h.generations) > 0 {
+		switch active := h.generations[len(h.generations)-1]; {
+		case active.folders.isFull():
+			slotCount = 8 * active.folders.getSlotCount()
+		case active.keyCount >= h.limits.generationKeyCount || active.getMemoryBytes() >= maxGenerationBytes ||
+			h.floor > active.baseVersion || version-active.baseVersion > math.MaxUint32:
+			slotCount = max(slotCount, 1<<bits.Len(uint(2*active.folders.folderCount)))
+		default:
+			return active
+		}
 	}
-	active := h.generations[len(h.generations)-1]
-	return active.keyCount >= h.generationKeyLimit || active.arena.getSize() >= maxGenerationBytes ||
-		h.floor > active.baseVersion || version-active.baseVersion > math.MaxUint32
+	next := &generation{baseVersion: version - 1, limits: &h.limits, folders: newFolderTable(min(slotCount, maxFolderSlotCount))}
+	h.generations = append(h.generations, next)
+	return next
 }
 
 // FindWrittenKey returns the index of the first of keys that was written after snapshot, or -1.
 func (h *History) FindWrittenKey(keys [][]byte, snapshot keyspace.Version) int {
 	generations := h.getGenerationsAfter(snapshot)
 	for offset := 0; offset < len(keys) && len(generations) > 0; {
-		folder, count := findFolderGroup(keys[offset:])
+		path, count := findFolderGroup(keys[offset:])
 		cleanCount := count
 		for _, g := range generations {
-			cleanCount = g.countCleanKeys(folder, keys[offset:offset+cleanCount], g.getRelativeSnapshot(snapshot))
+			cleanCount = g.countCleanKeys(path, keys[offset:offset+cleanCount], g.getRelativeSnapshot(snapshot))
 		}
 		if cleanCount < count {
 			return offset + cleanCount
@@ -87,15 +89,30 @@ func (h *History) FindWrittenKey(keys [][]byte, snapshot keyspace.Version) int {
 
 // IsRangeWritten reports whether a key in [start, end) was written after snapshot.
 func (h *History) IsRangeWritten(start, end []byte, snapshot keyspace.Version) bool {
-	if bytes.Compare(start, end) >= 0 {
+	generations := h.getGenerationsAfter(snapshot)
+	if len(generations) == 0 || bytes.Compare(start, end) >= 0 {
 		return false
 	}
-	for _, g := range h.getGenerationsAfter(snapshot) {
-		if g.isRangeWritten(start, end, g.getRelativeSnapshot(snapshot)) {
+	path, isWholeFolder := findEnclosingFolder(start, end)
+	for _, g := range slices.Backward(generations) {
+		if isWholeFolder && g.folders.findNewerFolder(path, g.getRelativeSnapshot(snapshot)) != nil ||
+			!isWholeFolder && g.isRangeWritten(path, start, end, g.getRelativeSnapshot(snapshot)) {
 			return true
 		}
 	}
 	return false
+}
+
+// findEnclosingFolder returns a folder path that every key in the non-empty range [start, end)
+// starts with, and whether the range holds every key that starts with it.
+func findEnclosingFolder(start, end []byte) (path []byte, isWholeFolder bool) {
+	length := getCommonPrefixLength(start, end)
+	endsWithFolder := length < len(start) && length == len(end)-1 && start[length] == keyspace.Delimiter && end[length] == keyspace.Delimiter+1
+	if endsWithFolder {
+		length++
+	}
+	path = getFolderPath(start[:length])
+	return path, endsWithFolder && len(path) == len(start)
 }
 
 // Trim declares that no later check has a snapshot below floor.
@@ -119,16 +136,4 @@ func (h *History) getGenerationsAfter(snapshot keyspace.Version) []*generation {
 		index--
 	}
 	return h.generations[index:]
-}
-
-// findFolderGroup returns the folder of keys[0], which is the key through its last delimiter, and
-// the number of leading keys that have that folder.
-func findFolderGroup(keys [][]byte) (folder []byte, count int) {
-	folder = keys[0][:bytes.LastIndexByte(keys[0], keyspace.Delimiter)+1]
-	for count = 1; count < len(keys); count++ {
-		if key := keys[count]; !bytes.HasPrefix(key, folder) || bytes.IndexByte(key[len(folder):], keyspace.Delimiter) >= 0 {
-			break
-		}
-	}
-	return folder, count
 }

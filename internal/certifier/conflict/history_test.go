@@ -2,8 +2,10 @@ package conflict
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -21,7 +23,9 @@ func (g keyGenerator) generateKey(minLength int) []byte {
 	for range minLength + g.IntN(6) {
 		switch {
 		case g.IntN(50) == 0:
-			key = append(key, bytes.Repeat([]byte("x"), 20*g.IntN(8)+1)...)
+			key = append(key, bytes.Repeat([]byte("x"), 20*g.IntN(4)+1)...)
+		case g.IntN(50) == 0:
+			key = append(key, bytes.Repeat([]byte("/"), maxFolderDepth-2)...)
 		case g.alphabet == "":
 			key = append(key, byte(g.Uint32()))
 		default:
@@ -59,7 +63,11 @@ func TestHistoryMatchesBruteForce(t *testing.T) {
 			alphabet: rapid.SampledFrom([]string{"a/", "./0", "\x00./0a\xff", ""}).Draw(t, "alphabet"),
 		}
 		history := NewHistory()
-		history.generationKeyLimit = rapid.SampledFrom([]int{1, 50, 10_000}).Draw(t, "generationKeyLimit")
+		history.limits = limits{
+			generationKeyCount: rapid.SampledFrom([]int{10_000, 200, 20}).Draw(t, "generationKeyCount"),
+			pendingCount:       rapid.SampledFrom([]int{4096, 20, 3, 0}).Draw(t, "pendingCount"),
+			scanCount:          rapid.SampledFrom([]int{256, 4, 0}).Draw(t, "scanCount"),
+		}
 		lastWrites := map[string]uint64{}
 		version, floor := uint64(1), uint64(1)
 		for range 400 {
@@ -94,6 +102,26 @@ func checkAgainstBruteForce(t *rapid.T, history *History, generator keyGenerator
 	}
 	if actual := history.IsRangeWritten(start, end, snapshot); actual != expected {
 		t.Fatalf("IsRangeWritten(%q, %q, %d) = %t, expected %t", start, end, snapshot, actual, expected)
+	}
+}
+
+// One commit overflows chunks, pending lists and folder tables.
+func TestLargeCommit(t *testing.T) {
+	var keys [][]byte
+	for index := range 20_000 {
+		keys = append(keys, fmt.Appendf(nil, "flat/%06d%s", 2*index, strings.Repeat("x", index%2*1000)), fmt.Appendf(nil, "nested/%06d/file", 2*index))
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	history := NewHistory()
+	history.Add(keys, 2)
+	for index, key := range keys {
+		successor := append(slices.Clone(key), 0)
+		if history.FindWrittenKey([][]byte{successor, key}, 1) != 1 || !history.IsRangeWritten(key[:len(key)-1], successor, 1) {
+			t.Fatalf("the write of key %.20q was missed", key)
+		}
+		if index+1 < len(keys) && history.IsRangeWritten(successor, keys[index+1], 1) {
+			t.Fatalf("the gap after key %.20q is reported as written", key)
+		}
 	}
 }
 

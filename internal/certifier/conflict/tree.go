@@ -38,10 +38,11 @@ type tree struct {
 	arena     arena
 }
 
-func newTree() tree {
-	var t tree
-	t.addNode(node{labelOffset: t.arena.allocate(0)})
-	return t
+func (t *tree) getRoot() *node {
+	if t.nodeCount == 0 {
+		t.addNode(node{labelOffset: t.arena.allocate(0)})
+	}
+	return t.getNode(rootID)
 }
 
 func (t *tree) getMemoryBytes() int {
@@ -130,6 +131,13 @@ func (t *tree) insertPath(n *node, path []byte, version uint32) *node {
 	}
 }
 
+// insertKey records a write of the string of n followed by name. The ancestors of n must already
+// have a subtreeVersion of at least version.
+func (t *tree) insertKey(n *node, name []byte, version uint32) {
+	n = t.insertPath(n, name, version)
+	n.keyVersion = max(n.keyVersion, version)
+}
+
 // findNewerNode returns the node for the string of n followed by path, or nil if there is no such
 // node with a subtreeVersion above snapshot.
 func (t *tree) findNewerNode(n *node, path []byte, snapshot uint32) *node {
@@ -142,34 +150,6 @@ func (t *tree) findNewerNode(n *node, path []byte, snapshot uint32) *node {
 		path = path[n.labelLength:]
 	}
 	return n
-}
-
-// addGroup records the writes of keys, which all have the given folder.
-func (t *tree) addGroup(folder []byte, keys [][]byte, version uint32) {
-	folderNode := t.insertPath(t.getNode(rootID), folder, version)
-	for _, key := range keys {
-		t.insertPath(folderNode, key[len(folder):], version).keyVersion = version
-	}
-}
-
-// countCleanKeys returns how many leading keys, which all have the given folder, were not written
-// after snapshot.
-func (t *tree) countCleanKeys(folder []byte, keys [][]byte, snapshot uint32) int {
-	folderNode := t.findNewerNode(t.getNode(rootID), folder, snapshot)
-	if folderNode == nil {
-		return len(keys)
-	}
-	for index, key := range keys {
-		if n := t.findNewerNode(folderNode, key[len(folder):], snapshot); n != nil && n.keyVersion > snapshot {
-			return index
-		}
-	}
-	return len(keys)
-}
-
-// isRangeWritten requires start < end.
-func (t *tree) isRangeWritten(start, end []byte, snapshot uint32) bool {
-	return t.isSubtreeWritten(t.getNode(rootID), start, end, snapshot)
 }
 
 // isSubtreeWritten reports whether a key under n in [start, end) was written after snapshot. The

@@ -1,0 +1,180 @@
+package conflict
+
+import (
+	"bytes"
+
+	"github.com/palisade-docs/quire/internal/keyspace"
+)
+
+// generation holds writes in (baseVersion, lastVersion], with versions relative to baseVersion.
+//
+// Each write is in the versions of its folder and that folder's ancestors, and it is either in a
+// chunk of its folder or in the tree. The subtreeVersion of each folder is in the tree, unless the
+// folder is in its parent's stale list.
+type generation struct {
+	baseVersion, lastVersion keyspace.Version
+	keyCount                 int
+	limits                   *limits
+	folders                  folderTable
+	chunks                   arena
+	tree                     tree
+}
+
+// getRelativeSnapshot requires snapshot < g.lastVersion.
+func (g *generation) getRelativeSnapshot(snapshot keyspace.Version) uint32 {
+	return uint32(max(snapshot, g.baseVersion) - g.baseVersion)
+}
+
+func (g *generation) getMemoryBytes() int {
+	return g.folders.getMemoryBytes() + g.chunks.getSize() + g.tree.getMemoryBytes()
+}
+
+// addGroup records the writes of keys, which all have the folder at path.
+func (g *generation) addGroup(path []byte, keys [][]byte, absoluteVersion keyspace.Version) {
+	g.lastVersion = absoluteVersion
+	g.keyCount += len(keys)
+	version := uint32(absoluteVersion - g.baseVersion)
+	id := g.folders.insertFolder(path)
+	f := g.folders.getFolder(id)
+	f.directVersion = version
+	if int(f.pendingCount)+len(keys) <= g.limits.pendingCount {
+		f.pendingCount += uint16(len(keys))
+		f.newestChunk = storeChunk(&g.chunks, keys, len(path), version, f.newestChunk)
+	} else {
+		folderNode := g.tree.insertPath(g.tree.getRoot(), path, version)
+		for _, key := range keys {
+			g.tree.insertKey(folderNode, key[len(path):], version)
+		}
+	}
+	for f.subtreeVersion != version {
+		f.subtreeVersion = version
+		if f.parent == 0 {
+			return
+		}
+		parent := g.folders.getFolder(f.parent)
+		if f.nextStale == 0 {
+			g.markStale(parent, f, id)
+		}
+		id, f = f.parent, parent
+	}
+}
+
+// markStale adds child, which has the given id, to the stale list of parent. If that list is full,
+// it updates the tree instead.
+func (g *generation) markStale(parent, child *folder, id folderID) {
+	if int(parent.pendingCount) >= g.limits.pendingCount {
+		g.tree.insertPath(g.tree.getRoot(), g.folders.getPath(child), child.subtreeVersion)
+		return
+	}
+	if child.nextStale = parent.firstStaleChild; child.nextStale == 0 {
+		child.nextStale = id
+	}
+	parent.firstStaleChild = id
+	parent.pendingCount++
+}
+
+// indexChunks moves the chunks of f that are newer than snapshot to the tree.
+func (g *generation) indexChunks(f *folder, path []byte, snapshot uint32) {
+	if f.directVersion <= snapshot {
+		return
+	}
+	var folderNode *node
+	for c := loadChunk(&g.chunks, f.newestChunk); c.version > snapshot; c = loadChunk(&g.chunks, c.previous) {
+		if folderNode == nil {
+			folderNode = g.tree.insertPath(g.tree.getRoot(), path, c.version)
+		}
+		for range c.nameCount {
+			g.tree.insertKey(folderNode, c.readName(), c.version)
+		}
+		f.newestChunk = c.previous
+		f.pendingCount -= uint16(c.nameCount)
+	}
+}
+
+// indexStaleChildren puts the subtreeVersion of each child folder of f in the tree.
+func (g *generation) indexStaleChildren(f *folder, path []byte) {
+	if f.firstStaleChild == 0 {
+		return
+	}
+	folderNode := g.tree.insertPath(g.tree.getRoot(), path, f.subtreeVersion)
+	for f.firstStaleChild != 0 {
+		child := g.folders.getFolder(f.firstStaleChild)
+		g.tree.insertPath(folderNode, g.folders.getPath(child)[len(path):], child.subtreeVersion)
+		if f.firstStaleChild == child.nextStale {
+			child.nextStale = 0
+		}
+		f.firstStaleChild, child.nextStale = child.nextStale, 0
+		f.pendingCount--
+	}
+}
+
+// countCleanKeys returns how many leading keys, which all have the folder at path, were not written
+// after snapshot.
+func (g *generation) countCleanKeys(path []byte, keys [][]byte, snapshot uint32) int {
+	f := g.folders.findNewerFolder(path, snapshot)
+	if f == nil || f.directVersion <= snapshot {
+		return len(keys)
+	}
+	scannedCount := 0
+	for c := loadChunk(&g.chunks, f.newestChunk); c.version > snapshot; c = loadChunk(&g.chunks, c.previous) {
+		if scannedCount += c.nameCount; scannedCount > g.limits.scanCount {
+			g.indexChunks(f, path, snapshot)
+			break
+		}
+		for range c.nameCount {
+			keys = keys[:countKeysBefore(keys, len(path), c.readName())]
+		}
+	}
+	folderNode := g.tree.findNewerNode(g.tree.getRoot(), path, snapshot)
+	for index := 0; folderNode != nil && index < len(keys); index++ {
+		if n := g.tree.findNewerNode(folderNode, keys[index][len(path):], snapshot); n != nil && n.keyVersion > snapshot {
+			return index
+		}
+	}
+	return len(keys)
+}
+
+// countKeysBefore returns the index of the first key with the given name, or len(keys).
+func countKeysBefore(keys [][]byte, pathLength int, name []byte) int {
+	for index, key := range keys {
+		if bytes.Equal(key[pathLength:], name) {
+			return index
+		}
+	}
+	return len(keys)
+}
+
+// isRangeWritten requires start < end, and that every key between them starts with path.
+//
+// A folder that is a prefix of neither bound lies wholly inside or wholly outside the range. So the
+// tree is exact once it has the direct writes and the child folders of the prefixes of the bounds.
+func (g *generation) isRangeWritten(path, start, end []byte, snapshot uint32) bool {
+	if g.folders.findNewerFolder(path, snapshot) == nil {
+		return false
+	}
+	g.indexPrefixes(start, len(path), snapshot)
+	if bytes.HasPrefix(end, path) {
+		// No key under a folder that equals end is in the range.
+		g.indexPrefixes(end[:len(end)-1], len(path), snapshot)
+	}
+	return g.tree.isSubtreeWritten(g.tree.getRoot(), start, end, snapshot)
+}
+
+// indexPrefixes updates the tree for the folders that are prefixes of bound, from the one with
+// pathLength bytes down.
+func (g *generation) indexPrefixes(bound []byte, pathLength int, snapshot uint32) {
+	for {
+		path := bound[:pathLength]
+		f := g.folders.findNewerFolder(path, snapshot)
+		if f == nil {
+			return
+		}
+		g.indexChunks(f, path, snapshot)
+		g.indexStaleChildren(f, path)
+		delimiterIndex := bytes.IndexByte(bound[pathLength:], keyspace.Delimiter)
+		if delimiterIndex < 0 {
+			return
+		}
+		pathLength += delimiterIndex + 1
+	}
+}
