@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/object"
@@ -15,6 +16,9 @@ const (
 	// Other bodies go by reference, so that moving them is cheap.
 	maxInlineBodyBytes        = 32 << 10
 	maxInlineTransactionBytes = 256 << 10
+	// chunkTimeout bounds storing the chunks of a commit, plus storeTimeoutPerMiB for their size, so
+	// that a gateway that is cut off from the blob groups refuses within 5 s.
+	chunkTimeout = 4 * time.Second
 )
 
 // placeBodies puts each new body inline or into a chunk, encodes its descriptor, and makes record
@@ -22,7 +26,7 @@ const (
 func (g *Gateway) placeBodies(ctx context.Context, record *certifier.Record, written []keyState, clientReadKeys []string) error {
 	var chunked []*newBody
 	var contents [][]byte
-	inlineBytes := 0
+	inlineBytes, chunkedBytes := 0, 0
 	for _, state := range written {
 		body := state.body
 		if body == nil || body.content == nil {
@@ -38,12 +42,15 @@ func (g *Gateway) placeBodies(ctx context.Context, record *certifier.Record, wri
 			inlineBytes += size
 		default:
 			chunked, contents = append(chunked, body), append(contents, body.content)
+			chunkedBytes += size
 		}
 		// A copy within the transaction shares the body, which is placed once.
 		body.content = nil
 	}
 	if len(chunked) > 0 {
 		defer startStage(g.metrics.chunkSeconds).stop()
+		ctx, cancel := context.WithTimeout(ctx, chunkTimeout+time.Duration(chunkedBytes>>20)*storeTimeoutPerMiB)
+		defer cancel()
 		epoch, err := g.getLeaseEpoch(ctx)
 		if err != nil {
 			return err
