@@ -208,15 +208,16 @@ func (l *Load) Finish(ctx context.Context, addresses ...string) error {
 		err = l.ResolveUndecided(ctx)
 	}
 	if err == nil {
-		err = l.readFinalState(ctx)
+		err = l.ReadAllObjects(ctx)
 	}
 	for index := 0; err == nil && index < len(addresses); index++ {
-		err = l.readFinalState(ctx, addresses[index])
+		err = l.ReadAllObjects(ctx, addresses[index])
 	}
 	return errors.Join(err, l.recorder.Flush())
 }
 
-func (l *Load) readFinalState(ctx context.Context, addresses ...string) error {
+// ReadAllObjects reads every key and body, through the nodes at addresses if there are any.
+func (l *Load) ReadAllObjects(ctx context.Context, addresses ...string) error {
 	var client *Client
 	return retryUntilDone(ctx, RecoveryTimeout, "final read", func() *history.Operation {
 		if client == nil {

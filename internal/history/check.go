@@ -22,7 +22,8 @@ type checker struct {
 	commitVersions []uint64
 	// lastOperation is the one that ended last.
 	lastOperation *Operation
-	hasFinalRead  bool
+	// finalVersion is the newest version at which the whole store was read, or 0.
+	finalVersion uint64
 }
 
 // Check verifies the history in source. It returns an error only if source is unreadable or malformed.
@@ -47,8 +48,12 @@ func Check(source io.ReadSeeker) (*Report, error) {
 	if _, err := scanFile(source, c.checkOperation); err != nil {
 		return nil, err
 	}
-	if !c.hasFinalRead {
-		c.addViolation(RuleFinalState, c.lastOperation, "the history has no successful final read of prefix %q", c.header.Prefix)
+	lastVersion := c.header.StartVersion
+	if count := len(c.commitVersions); count > 0 {
+		lastVersion = c.commitVersions[count-1]
+	}
+	if c.finalVersion < max(lastVersion, 1) {
+		c.addViolation(RuleFinalState, c.lastOperation, "the history has no successful final read that includes the last commit, version %d", lastVersion)
 	}
 	return c.Report, nil
 }

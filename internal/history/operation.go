@@ -29,7 +29,7 @@ type Kind string
 const (
 	// KindRead has Reads. Without any, it only takes or opens a snapshot.
 	KindRead Kind = "read"
-	// KindFinalRead follows all other operations. It lists Header.Prefix and reads every body.
+	// KindFinalRead lists Header.Prefix and reads every body. At least one includes the last commit.
 	KindFinalRead Kind = "final_read"
 	// KindUpload stores a body for a later commit.
 	KindUpload Kind = "upload"

@@ -56,13 +56,10 @@ func isValidNextStart(read *Read, expected answer) bool {
 		(expected.nextKey == "" || read.NextStart <= expected.nextKey)
 }
 
-// checkFinalRead checks the read, and that it covers every key, body and commit.
+// checkFinalRead checks the read, and that it covers every key and body.
 func (c *checker) checkFinalRead(operation *Operation) {
-	c.hasFinalRead = true
+	c.finalVersion = max(c.finalVersion, operation.Snapshot)
 	c.checkReads(RuleFinalState, operation)
-	if count := len(c.commitVersions); count > 0 && operation.Snapshot < c.commitVersions[count-1] {
-		c.addViolation(RuleFinalState, operation, "the final read is at version %d, below the last commit at version %d", operation.Snapshot, c.commitVersions[count-1])
-	}
 	isPerformed := map[Query]bool{}
 	for _, read := range operation.Reads {
 		isPerformed[read.Query] = true

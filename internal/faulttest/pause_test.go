@@ -1,0 +1,121 @@
+package faulttest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/chaos"
+	"github.com/palisade-docs/quire/internal/chaos/processcluster"
+	"github.com/palisade-docs/quire/internal/cli"
+	"github.com/palisade-docs/quire/internal/devcluster"
+	"github.com/palisade-docs/quire/internal/history"
+)
+
+// TestMain makes the test binary serve as the quire executable of the node processes.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "server" {
+		os.Exit(cli.Run(cli.NewSignalContext(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	}
+	m.Run()
+}
+
+func TestPausedLeaderInSimulation(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
+			runScenario(t, nodeCount, 6, func(_ *testing.T, f *fixture) { f.checkPausedLeaders(f.cluster) })
+		})
+	}
+}
+
+// Only a real process can be suspended with its timers, so that it resumes as the leader.
+func TestPausedLeaderProcess(t *testing.T) {
+	executable, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster, err := processcluster.Start(t.Context(), devcluster.Options{Binary: executable, Directory: t.TempDir(), NodeCount: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := cluster.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	r := startRecording(t, chaos.Options{Config: cluster.GetClientConfig(), WorkerCount: workerCount, Seed: 6, ThinkTime: thinkTime})
+	r.checkPausedLeaders(cluster)
+	r.checkHistory()
+}
+
+// checkPausedLeaders pauses the leader until its successor has overwritten a key. When it resumes, a
+// read and a commit are waiting for it. The read must get the new value or a refusal, and the
+// commit, which depends on the old value, must not succeed. In every second round the old leader is
+// cut off from the other nodes, so it cannot learn of its successor.
+func (r *recording) checkPausedLeaders(cluster chaos.Cluster) {
+	const roundCount = 4
+	t := r.t
+	for round := range roundCount {
+		key := r.generateID()
+		oldVersion := r.commitPut(r.connectClient(), chaos.RecoveryTimeout, chaos.NewPut(key, []byte("old")))
+		leader := r.findLeader(cluster)
+		leaderClient, otherClient := r.connectClient(leader), r.connectClient(r.listNodesExcept(leader)...)
+		setCutOff := func(isBlocked bool) {
+			for _, other := range r.listNodesExcept(leader) {
+				cluster.SetBlocked(other, leader, isBlocked)
+				cluster.SetBlocked(leader, other, isBlocked)
+			}
+		}
+		r.requireObject(leaderClient, chaos.RecoveryTimeout, chaos.NewPut(key, []byte("old")), oldVersion)
+		if err := cluster.SetPaused(leader, true); err != nil {
+			t.Fatal(err)
+		}
+		setCutOff(round%2 == 0)
+		r.load.RecordEvent(fmt.Sprintf("pause node %d", leader))
+		newVersion := r.commitPut(otherClient, chaos.RecoveryTimeout, chaos.NewPut(key, []byte("new")))
+
+		ctx, cancel := context.WithTimeout(t.Context(), refusalTimeout)
+		staleRequest := &chaos.Request{
+			ID: r.generateID(), Snapshot: oldVersion, Dependencies: []history.Query{{Key: key}}, Writes: []chaos.Write{chaos.NewPut(key, []byte("stale"))},
+		}
+		var requests sync.WaitGroup
+		requests.Go(func() {
+			if read := leaderClient.Read(ctx, history.Query{Key: key}); read.Error == "" && read.Snapshot < newVersion {
+				t.Errorf("the resumed leader read %v at version %d, expected at least version %d", read.Reads[0].Objects, read.Snapshot, newVersion)
+			}
+		})
+		requests.Go(func() {
+			if commit := r.load.SendRequest(ctx, r.config.Endpoints[leader], staleRequest); commit.IsCommitted() {
+				t.Errorf("the resumed leader reported %v for a transaction that read the old value", commit.Outcome)
+			}
+		})
+		// The delay lets the requests reach the node's sockets. The test is valid if they arrive later.
+		time.Sleep(50 * time.Millisecond)
+		if err := cluster.SetPaused(leader, false); err != nil {
+			t.Error(err)
+		}
+		requests.Wait()
+		cancel()
+		setCutOff(false)
+		r.requireObject(leaderClient, chaos.RecoveryTimeout, chaos.NewPut(key, []byte("new")), newVersion)
+	}
+}
+
+func (r *recording) findLeader(cluster chaos.Cluster) int {
+	r.t.Helper()
+	client, err := quire.Connect(r.t.Context(), r.config)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	defer client.Close()
+	status, err := client.GetClusterStatus(r.t.Context())
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return chaos.GetLeaderIndex(cluster, status)
+}
