@@ -20,6 +20,8 @@ type balancer struct {
 }
 
 type tenantBalancer struct {
+	// folders lists the members of folderHeap in a fixed order.
+	folders    []int
 	balance    balance
 	folderHeap balanceHeap
 }
@@ -39,6 +41,7 @@ func newBalancer(layout *layout, activeFolders []int, getFileCount func(folder i
 		b.folders[folder] = balance{id: int32(folder), surplus: int64(getFileCount(folder)) - target, scale: target}
 		tenant := &b.tenants[layout.folders[folder].tenant]
 		tenant.balance.surplus += b.folders[folder].surplus
+		tenant.folders = append(tenant.folders, folder)
 		heap.Push(&tenant.folderHeap, &b.folders[folder])
 	}
 	for index := range b.tenants {

@@ -93,7 +93,7 @@ func (s *oldSnapshots) runTransaction(ctx context.Context, w *worker, folder int
 func (w *worker) findUnchangedFolder(drawnFolder int, version uint64) int {
 	folder := drawnFolder
 	for range maxUnchangedSearchCount {
-		if w.ledger.isUnchangedSince(folder, version, 0) && w.ledger.getFileCount(folder) >= movesPerTransaction {
+		if w.ledger.isUnchangedSince(folder, version, 0) && !w.isDepleted(folder) {
 			return folder
 		}
 		folder = w.activeFolders[w.random.IntN(len(w.activeFolders))]

@@ -16,7 +16,7 @@ const (
 const (
 	maxRate     = 1e7
 	maxDuration = 24 * time.Hour
-	maxExponent = 10
+	maxExponent = 2
 )
 
 // RunOptions configure Run. Start from GetDefaultRunOptions.

@@ -13,7 +13,7 @@ const (
 	movesPerTransaction = 6
 	otherTenantShare    = 0.05
 	// maxSubstituteCount bounds the search for a source that has enough files.
-	maxSubstituteCount = 32
+	maxSubstituteCount = 8
 )
 
 // errTooFewFiles ends a transaction whose listing has too few files. It is neither a commit nor a failure.
@@ -53,20 +53,30 @@ func (w *worker) beginBalancedMove(drawnFolder int) *folderMove {
 	return w.beginMove(source, destination, movesPerTransaction)
 }
 
-// findSource returns drawnFolder, or the next folder with enough files if drawnFolder is waiting
-// for a refill. The next folder is usually in the same tenant, so its move is that refill.
+// findSource returns drawnFolder or, if that is depleted, a folder that is not: preferably one of
+// the same tenant, whose move then refills it. Without this, a folder with more than half of its
+// tenant's traffic would become empty, since 95% of its refills come from the tenant's other folders.
 func (w *worker) findSource(drawnFolder int) int {
-	folder := drawnFolder
-	for range maxSubstituteCount {
-		if candidate := &w.layout.folders[folder]; candidate.isActive && candidate.isOwned() && w.ledger.getFileCount(folder) >= movesPerTransaction {
-			if folder != drawnFolder {
+	if !w.isDepleted(drawnFolder) {
+		return drawnFolder
+	}
+	siblings := w.balancer.tenants[w.layout.folders[drawnFolder].tenant].folders
+	for _, candidates := range [...][]int{siblings, w.activeFolders} {
+		for range maxSubstituteCount {
+			if candidate := candidates[w.random.IntN(len(candidates))]; !w.isDepleted(candidate) {
 				w.substitutedCount.Add(1)
+				return candidate
 			}
-			return folder
 		}
-		folder = (folder + 1) % len(w.layout.folders)
 	}
 	return drawnFolder
+}
+
+// isDepleted reports whether folder has too few files for a transaction, or lacks more than a
+// quarter of its target size and more than two transactions' files.
+func (r *runner) isDepleted(folder int) bool {
+	fileCount, targetSize := r.ledger.getFileCount(folder), int(r.layout.folders[folder].targetSize)
+	return fileCount < movesPerTransaction || targetSize-fileCount > max(targetSize/4, 2*movesPerTransaction)
 }
 
 // commit runs the transaction on the backend.
