@@ -67,7 +67,7 @@ func (inv *invocation) newInitCommand() *cobra.Command {
 		Short: "Create a cluster from running nodes with empty data directories",
 		Long: `Create a cluster from running nodes with empty data directories.
 --endpoint lists the advertised address of every first node. Above 9 nodes --fault-tolerance is required.`,
-		Example: "  quire cluster init --endpoint node1:7400,node2:7400,node3:7400 --cluster-key cluster.key",
+		Example: "  quire cluster init --endpoint a.example:7400,b.example:7400,c.example:7400 --cluster-key cluster.key",
 		Args:    expectArguments(),
 	}
 	flags := registerInitFlags(command.Flags())

@@ -33,8 +33,8 @@ func (inv *invocation) newServerCommand() *cobra.Command {
 A node with an empty data directory waits for "quire cluster init", or joins as a new member once
 a --join node belongs to a cluster. Listening beyond loopback requires --cluster-key.
 /metrics and /debug/pprof/ are served on the same port.`,
-		Example: "  quire server --data-dir /var/lib/quire --listen 0.0.0.0:7400 --advertise node1:7400 \\\n" +
-			"    --join node2:7400,node3:7400 --cluster-key cluster.key",
+		Example: "  quire server --data-dir /var/lib/quire --listen 0.0.0.0:7400 --advertise a.example:7400 \\\n" +
+			"    --join b.example:7400,c.example:7400 --cluster-key cluster.key",
 		Args: expectArguments(),
 		RunE: func(command *cobra.Command, _ []string) error { return inv.runServer(command.Context(), flags) },
 	}
