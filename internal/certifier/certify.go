@@ -7,39 +7,73 @@ import (
 	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
+const (
+	// Up to decodeAheadCount records are decoded and prefetched together, since cache misses are most
+	// of a record's cost. A record that brings the group to decodeAheadBytes ends it.
+	decodeAheadCount = 16
+	decodeAheadBytes = 64 << 10
+)
+
 // applyBatch decides the records in order, and returns their outcomes and the indexes of those that
 // committed.
 func (m *Machine) applyBatch(batch Batch) ([]Outcome, []uint32, error) {
-	defer m.record.releaseLargeBuffers()
-	logIndex := m.state.Watermarks.LogIndex
-	isReplay := logIndex <= m.recovered.index
 	outcomes, committed := make([]Outcome, len(batch.Records)), make([]uint32, 0, len(batch.Records))
-	for index, encoded := range batch.Records {
-		if !m.record.decode(encoded) {
-			outcomes[index].Status = StatusInvalid
-			continue
-		}
-		var v verdict
-		var err error
-		if isReplay {
-			v = m.verdicts.takeReplayed(logIndex, index)
-		} else if v, err = m.decideRecord(&m.record); err != nil {
-			return nil, nil, err
-		}
-		if v == commitVerdict {
-			m.commitRecord(&m.record)
-			committed = append(committed, uint32(index))
-		} else {
-			m.verdicts.add(logIndex, index, v)
-		}
-		if err := m.fillOutcome(&outcomes[index], &m.record, v); err != nil {
-			return nil, nil, err
-		}
-		if !isReplay {
-			m.storeOutcome(m.record.id, &outcomes[index])
+	for index := 0; index < len(outcomes); {
+		records := m.decodeAhead(batch.Records[index:])
+		for position := range records {
+			outcome := &outcomes[index]
+			if err := m.applyRecord(&records[position], index, outcome); err != nil {
+				return nil, nil, err
+			}
+			if outcome.Status == StatusCommitted && !outcome.IsDuplicate {
+				committed = append(committed, uint32(index))
+			}
+			records[position].releaseLargeBuffers()
+			index++
 		}
 	}
 	return outcomes, committed, nil
+}
+
+// decodeAhead decodes at least one of the leading records.
+func (m *Machine) decodeAhead(encoded []EncodedRecord) []decodedRecord {
+	var outcomeKeys [decodeAheadCount]outcomestore.Key
+	count := 0
+	for byteCount := 0; count < min(len(encoded), decodeAheadCount) && byteCount < decodeAheadBytes; count++ {
+		record := &m.decoded[count]
+		record.decode(encoded[count])
+		byteCount += len(record.keyBytes)
+		m.history.QueuePrefetch(&record.writeList)
+		outcomeKeys[count] = outcomestore.NewKey(record.id.Snapshot, record.id.Hash)
+	}
+	m.history.Prefetch()
+	m.outcomes.Prefetch(outcomeKeys[:count])
+	return m.decoded[:count]
+}
+
+// applyRecord sets outcome for the record at the given index of the current entry.
+func (m *Machine) applyRecord(record *decodedRecord, index int, outcome *Outcome) (err error) {
+	if record.isMalformed {
+		outcome.Status = StatusInvalid
+		return nil
+	}
+	logIndex := m.state.Watermarks.LogIndex
+	isReplay := logIndex <= m.recovered.index
+	var v verdict
+	if isReplay {
+		v = m.verdicts.takeReplayed(logIndex, index)
+	} else if v, err = m.decideRecord(record); err != nil {
+		return err
+	}
+	if v == commitVerdict {
+		m.commitRecord(record)
+	} else {
+		m.verdicts.add(logIndex, index, v)
+	}
+	if err = m.fillOutcome(outcome, record, v); err == nil && !isReplay {
+		m.storeOutcome(record.id, outcome)
+	}
+	return err
 }
 
 // decideRecord changes no replicated state.
@@ -79,7 +113,7 @@ func (m *Machine) findConflict(record *decodedRecord) int {
 			return index
 		}
 	}
-	if index := m.history.FindWrittenKey(record.readKeys, record.snapshot); index >= 0 {
+	if index := m.history.FindWrittenKey(record.readList, record.snapshot); index >= 0 {
 		return rangeCount + index
 	}
 	return -1
@@ -88,7 +122,7 @@ func (m *Machine) findConflict(record *decodedRecord) int {
 func (m *Machine) commitRecord(record *decodedRecord) {
 	m.state.Watermarks.Version++
 	m.state.WrittenKeyCount += uint64(len(record.writeKeys))
-	m.history.Add(record.writeKeys, m.state.Watermarks.Version)
+	m.history.Add(&record.writeList, m.state.Watermarks.Version)
 }
 
 // fillOutcome is called after commitRecord, if v commits.

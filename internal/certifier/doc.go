@@ -15,5 +15,5 @@
 //     feed floor, so a checkpoint contains no conflict history.
 //
 // machine.go applies entries, certify.go decides records, state.go and command.go derive the
-// watermarks, and checkpoint.go and snapshot.go do the I/O.
+// watermarks, schedule.go picks the checkpoint index, and checkpoint.go and snapshot.go do the I/O.
 package certifier

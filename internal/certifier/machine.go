@@ -50,7 +50,7 @@ type Machine struct {
 	history  *conflict.History
 	verdicts verdictLog
 	schedule checkpointSchedule
-	record   decodedRecord
+	decoded  [decodeAheadCount]decodedRecord
 	// recovered is the last entry whose verdicts come from the loaded checkpoint.
 	recovered struct{ index, version uint64 }
 

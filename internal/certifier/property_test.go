@@ -60,7 +60,7 @@ func (s *simulation) extendLog() {
 	}
 	// The tick reveals the floors under which the batch is decided.
 	marks := s.applyEntry(encodeCommand(elapsedMs, &certifierpb.Tick{})).marks
-	records := make([]Record, s.random.IntN(5))
+	records := make([]Record, s.random.IntN(5)+decodeAheadCount*(s.random.IntN(30)/29))
 	for index := range records {
 		records[index] = s.model.generateRecord(s.random)
 	}
@@ -119,7 +119,7 @@ func (s *simulation) catchUp(voter *testVoter, maxCount int) {
 func TestFloorsFollowTheirWindows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := newSimulation(t, false)
-		const maxBatchKeyCount = 20
+		const maxBatchKeyCount = 100
 		for range 200 {
 			s.extendLog()
 			s.checkLookups(s.reference)

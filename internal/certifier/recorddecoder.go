@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"github.com/palisade-docs/quire/internal/certifier/conflict"
 	"github.com/palisade-docs/quire/internal/codec"
 	"github.com/palisade-docs/quire/internal/keyspace"
 )
@@ -10,11 +11,13 @@ const (
 	// largest request can carry.
 	maxDecodedBytes = 256 << 20
 	// maxRetainedBytes bounds the buffers that a decodedRecord keeps between entries.
-	maxRetainedBytes = 1 << 20
+	maxRetainedBytes = 64 << 10
 )
 
 // decodedRecord is a record with decompressed keys. Each decode reuses its buffers.
 type decodedRecord struct {
+	// isMalformed makes the other fields meaningless.
+	isMalformed bool
 	recordHeader
 	writeKeys [][]byte
 	// readKeys holds the read keys that are also written, then the others.
@@ -22,18 +25,30 @@ type decodedRecord struct {
 	// rangeBounds holds the start and the end of each read range.
 	rangeBounds [][]byte
 	keyBytes    []byte
+	// writeList and readList hold writeKeys and readKeys. readList may point to writeList.
+	writeList, separateReadList conflict.KeyList
+	readList                    *conflict.KeyList
 }
 
-// decode replaces the contents of d and reports whether encoded is well-formed.
-func (d *decodedRecord) decode(encoded EncodedRecord) bool {
+// decode replaces the contents of d.
+func (d *decodedRecord) decode(encoded EncodedRecord) {
 	reader := codec.NewReader(encoded)
 	d.recordHeader.decode(&reader)
 	d.writeKeys, d.readKeys, d.rangeBounds, d.keyBytes = d.writeKeys[:0], d.readKeys[:0], d.rangeBounds[:0], d.keyBytes[:0]
 	if !d.isResolve {
 		d.decodeWriteKeys(&reader)
+	}
+	writtenReadCount := len(d.readKeys)
+	if !d.isResolve {
 		d.decodeReads(&reader)
 	}
-	return reader.Finish() == nil
+	d.writeList.Assign(d.writeKeys)
+	d.readList = &d.writeList
+	if writtenReadCount != len(d.writeKeys) || writtenReadCount != len(d.readKeys) {
+		d.separateReadList.Assign(d.readKeys)
+		d.readList = &d.separateReadList
+	}
+	d.isMalformed = reader.Finish() != nil
 }
 
 func (d *decodedRecord) decodeWriteKeys(reader *codec.Reader) {

@@ -128,15 +128,3 @@ func getFolderPath(key []byte) []byte {
 	}
 	return path
 }
-
-// findFolderGroup returns the folder path of keys[0] and a number of leading keys, from 1 to
-// maxGroupKeyCount, that all have that folder.
-func findFolderGroup(keys [][]byte) (path []byte, count int) {
-	path = getFolderPath(keys[0])
-	for count = 1; count < min(len(keys), maxGroupKeyCount); count++ {
-		if key := keys[count]; !bytes.HasPrefix(key, path) || bytes.IndexByte(key[len(path):], keyspace.Delimiter) >= 0 {
-			break
-		}
-	}
-	return path, count
-}

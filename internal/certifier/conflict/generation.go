@@ -73,11 +73,23 @@ func (g *generation) markStale(parent, child *folder, id folderID) {
 	parent.pendingCount++
 }
 
+// scanChunks offers each pending name of f that is newer than snapshot to visit, or else moves it to
+// the tree. Scanning a name costs far less than indexing it, but is repeated by every check.
+func (g *generation) scanChunks(f *folder, path []byte, snapshot uint32, visit func(name []byte)) {
+	scannedCount := 0
+	for c := loadChunk(&g.chunks, f.newestChunk); c.version > snapshot; c = loadChunk(&g.chunks, c.previous) {
+		if scannedCount += c.nameCount; scannedCount > g.limits.scanCount {
+			g.indexChunks(f, path, snapshot)
+			return
+		}
+		for range c.nameCount {
+			visit(c.readName())
+		}
+	}
+}
+
 // indexChunks moves the chunks of f that are newer than snapshot to the tree.
 func (g *generation) indexChunks(f *folder, path []byte, snapshot uint32) {
-	if f.directVersion <= snapshot {
-		return
-	}
 	var folderNode *node
 	for c := loadChunk(&g.chunks, f.newestChunk); c.version > snapshot; c = loadChunk(&g.chunks, c.previous) {
 		if folderNode == nil {
@@ -115,16 +127,7 @@ func (g *generation) countCleanKeys(path []byte, keys [][]byte, snapshot uint32)
 	if f == nil || f.directVersion <= snapshot {
 		return len(keys)
 	}
-	scannedCount := 0
-	for c := loadChunk(&g.chunks, f.newestChunk); c.version > snapshot; c = loadChunk(&g.chunks, c.previous) {
-		if scannedCount += c.nameCount; scannedCount > g.limits.scanCount {
-			g.indexChunks(f, path, snapshot)
-			break
-		}
-		for range c.nameCount {
-			keys = keys[:countKeysBefore(keys, len(path), c.readName())]
-		}
-	}
+	g.scanChunks(f, path, snapshot, func(name []byte) { keys = keys[:countKeysBefore(keys, len(path), name)] })
 	folderNode := g.tree.findNewerNode(g.tree.getRoot(), path, snapshot)
 	for index := 0; folderNode != nil && index < len(keys); index++ {
 		if n := g.tree.findNewerNode(folderNode, keys[index][len(path):], snapshot); n != nil && n.keyVersion > snapshot {
@@ -146,35 +149,53 @@ func countKeysBefore(keys [][]byte, pathLength int, name []byte) int {
 
 // isRangeWritten requires start < end, and that every key between them starts with path.
 //
-// A folder that is a prefix of neither bound lies wholly inside or wholly outside the range. So the
-// tree is exact once it has the direct writes and the child folders of the prefixes of the bounds.
+// A folder that is a prefix of neither bound lies wholly inside or wholly outside the range. So only
+// the prefixes of the bounds need their direct writes and their child folders examined.
 func (g *generation) isRangeWritten(path, start, end []byte, snapshot uint32) bool {
 	if g.folders.findNewerFolder(path, snapshot) == nil {
 		return false
 	}
-	g.indexPrefixes(start, len(path), snapshot)
+	if g.scanFolders(start, len(path), start, end, snapshot) {
+		return true
+	}
 	if bytes.HasPrefix(end, path) {
 		// No key under a folder that equals end is in the range.
-		g.indexPrefixes(end[:len(end)-1], len(path), snapshot)
+		bound := end[:len(end)-1]
+		if pathLength := findNextFolder(bound, len(path)); pathLength > 0 && g.scanFolders(bound, pathLength, start, end, snapshot) {
+			return true
+		}
 	}
 	return g.tree.isSubtreeWritten(g.tree.getRoot(), start, end, snapshot)
 }
 
-// indexPrefixes updates the tree for the folders that are prefixes of bound, from the one with
-// pathLength bytes down.
-func (g *generation) indexPrefixes(bound []byte, pathLength int, snapshot uint32) {
-	for {
+// scanFolders visits the folders that are prefixes of bound, from the one with pathLength bytes
+// down. It returns true if one has a pending write in [start, end) after snapshot. Otherwise the
+// tree has their other writes after snapshot and the versions of their child folders.
+func (g *generation) scanFolders(bound []byte, pathLength int, start, end []byte, snapshot uint32) (isWritten bool) {
+	for !isWritten {
 		path := bound[:pathLength]
 		f := g.folders.findNewerFolder(path, snapshot)
 		if f == nil {
-			return
+			break
 		}
-		g.indexChunks(f, path, snapshot)
+		if startName, endName, isOverlapping := clipBounds(path, start, end); isOverlapping && f.directVersion > snapshot {
+			g.scanChunks(f, path, snapshot, func(name []byte) {
+				isWritten = isWritten || bytes.Compare(startName, name) <= 0 && (len(endName) == 0 || bytes.Compare(name, endName) < 0)
+			})
+		}
 		g.indexStaleChildren(f, path)
-		delimiterIndex := bytes.IndexByte(bound[pathLength:], keyspace.Delimiter)
-		if delimiterIndex < 0 {
-			return
+		if pathLength = findNextFolder(bound, pathLength); pathLength == 0 {
+			break
 		}
-		pathLength += delimiterIndex + 1
 	}
+	return isWritten
+}
+
+// findNextFolder returns the length of the shortest folder path in bound that is longer than
+// pathLength, or 0.
+func findNextFolder(bound []byte, pathLength int) int {
+	if index := bytes.IndexByte(bound[pathLength:], keyspace.Delimiter); index >= 0 {
+		return pathLength + index + 1
+	}
+	return 0
 }

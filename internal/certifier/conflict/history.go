@@ -23,7 +23,7 @@ type limits struct {
 	// pendingCount bounds what one check moves to the tree for one folder. Further writes to that
 	// folder go to the tree at once.
 	pendingCount int
-	// scanCount bounds the names that a check of keys compares before it uses the tree instead.
+	// scanCount bounds the names that a check compares in one folder before it uses the tree instead.
 	scanCount int
 }
 
@@ -33,6 +33,10 @@ type History struct {
 	generations []*generation
 	floor       keyspace.Version
 	limits      limits
+
+	prefetchQueue []folderID
+	// prefetchSink keeps the compiler from removing the loads of Prefetch.
+	prefetchSink uint32
 }
 
 // NewHistory returns an empty History.
@@ -41,12 +45,10 @@ func NewHistory() *History {
 }
 
 // Add records that keys were written at version, which is above every earlier version. Keys have at
-// most keyspace.MaxKeyBytes bytes. Any order is correct, and ascending order is fastest.
-func (h *History) Add(keys [][]byte, version keyspace.Version) {
-	for len(keys) > 0 {
-		path, count := findFolderGroup(keys)
-		h.getActiveGeneration(version).addGroup(path, keys[:count], version)
-		keys = keys[count:]
+// most keyspace.MaxKeyBytes bytes.
+func (h *History) Add(keys *KeyList, version keyspace.Version) {
+	for _, group := range keys.groups {
+		h.getActiveGeneration(version).addGroup(group.path, group.keys, version)
 	}
 }
 
@@ -71,18 +73,16 @@ func (h *History) getActiveGeneration(version keyspace.Version) *generation {
 }
 
 // FindWrittenKey returns the index of the first of keys that was written after snapshot, or -1.
-func (h *History) FindWrittenKey(keys [][]byte, snapshot keyspace.Version) int {
-	generations := h.getGenerationsAfter(snapshot)
-	for offset := 0; offset < len(keys) && len(generations) > 0; {
-		path, count := findFolderGroup(keys[offset:])
-		cleanCount := count
+func (h *History) FindWrittenKey(keys *KeyList, snapshot keyspace.Version) int {
+	generations, offset := h.getGenerationsAfter(snapshot), 0
+	for _, group := range keys.groups {
+		cleanCount := len(group.keys)
 		for _, g := range generations {
-			cleanCount = g.countCleanKeys(path, keys[offset:offset+cleanCount], g.getRelativeSnapshot(snapshot))
+			cleanCount = g.countCleanKeys(group.path, group.keys[:cleanCount], g.getRelativeSnapshot(snapshot))
 		}
-		if cleanCount < count {
-			return offset + cleanCount
+		if offset += cleanCount; cleanCount < len(group.keys) {
+			return offset
 		}
-		offset += count
 	}
 	return -1
 }

@@ -11,6 +11,12 @@ import (
 	"pgregory.net/rapid"
 )
 
+func newKeyList(keys [][]byte) *KeyList {
+	var list KeyList
+	list.Assign(keys)
+	return &list
+}
+
 // keyGenerator draws from a small alphabet, so that keys are often prefixes of each other, or from
 // all bytes, so that nodes have many children.
 type keyGenerator struct {
@@ -21,10 +27,10 @@ type keyGenerator struct {
 func (g keyGenerator) generateKey(minLength int) []byte {
 	var key []byte
 	for range minLength + g.IntN(6) {
-		switch {
-		case g.IntN(50) == 0:
+		switch choice := g.IntN(50); {
+		case choice == 0:
 			key = append(key, bytes.Repeat([]byte("x"), 20*g.IntN(4)+1)...)
-		case g.IntN(50) == 0:
+		case choice == 1:
 			key = append(key, bytes.Repeat([]byte("/"), maxFolderDepth-2)...)
 		case g.alphabet == "":
 			key = append(key, byte(g.Uint32()))
@@ -73,7 +79,9 @@ func TestHistoryMatchesBruteForce(t *testing.T) {
 		for range 400 {
 			version += 1 + uint64(generator.IntN(200)/199)<<32
 			keys := generator.generateKeys()
-			history.Add(keys, version)
+			history.QueuePrefetch(newKeyList(keys))
+			history.Prefetch()
+			history.Add(newKeyList(keys), version)
 			for _, key := range keys {
 				lastWrites[string(key)] = version
 			}
@@ -92,7 +100,7 @@ func TestHistoryMatchesBruteForce(t *testing.T) {
 func checkAgainstBruteForce(t *rapid.T, history *History, generator keyGenerator, lastWrites map[string]uint64, snapshot uint64) {
 	keys := generator.generateKeys()
 	expectedIndex := slices.IndexFunc(keys, func(key []byte) bool { return lastWrites[string(key)] > snapshot })
-	if index := history.FindWrittenKey(keys, snapshot); index != expectedIndex {
+	if index := history.FindWrittenKey(newKeyList(keys), snapshot); index != expectedIndex {
 		t.Fatalf("FindWrittenKey(%q, %d) = %d, expected %d", keys, snapshot, index, expectedIndex)
 	}
 	start, end := generator.generateRange()
@@ -113,10 +121,10 @@ func TestLargeCommit(t *testing.T) {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	history := NewHistory()
-	history.Add(keys, 2)
+	history.Add(newKeyList(keys), 2)
 	for index, key := range keys {
 		successor := append(slices.Clone(key), 0)
-		if history.FindWrittenKey([][]byte{successor, key}, 1) != 1 || !history.IsRangeWritten(key[:len(key)-1], successor, 1) {
+		if history.FindWrittenKey(newKeyList([][]byte{successor, key}), 1) != 1 || !history.IsRangeWritten(key[:len(key)-1], successor, 1) {
 			t.Fatalf("the write of key %.20q was missed", key)
 		}
 		if index+1 < len(keys) && history.IsRangeWritten(successor, keys[index+1], 1) {
@@ -132,7 +140,7 @@ func TestMemoryFollowsTheFloor(t *testing.T) {
 	var version uint64
 	var windowBytes int
 	for version = 1; version < 20*windowVersions; version++ {
-		history.Add(generator.generateKeys(), version)
+		history.Add(newKeyList(generator.generateKeys()), version)
 		history.Trim(max(version, windowVersions) - windowVersions)
 		if version == windowVersions {
 			windowBytes = history.GetMemoryBytes()

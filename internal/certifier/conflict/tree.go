@@ -8,14 +8,15 @@ import (
 )
 
 const (
-	nodesPerPage = 1024
-	// rootID is never a child, so it also means "no child".
-	rootID           nodeID = 0
-	minChildCapacity        = 4
-	childIDBytes            = 4
+	nodesPerPage     = 1024
+	minChildCapacity = 4
+	childIDBytes     = 4
 )
 
 type nodeID uint32
+
+// rootID is never a child, so it also means "no child".
+const rootID nodeID = 0
 
 // node stands for the byte string that the labels from the root through its own spell. Versions
 // are relative to the generation, and 0 means never.

@@ -51,14 +51,9 @@ func (s *Store) Flush(ctx context.Context, table *Table, floor keyspace.Version,
 }
 
 func (s *Store) writeTable(table *Table) (*run, error) {
-	items := make([]item, 0, len(table.values))
-	for key, value := range table.values {
-		items = append(items, item{key: key, value: value})
-	}
-	slices.SortFunc(items, func(a, b item) int { return compareKeys(a.key, b.key) })
 	info := &certifierpb.OutcomeRun{MinVersion: table.minVersion, MaxVersion: table.maxVersion}
 	return s.writeRun(info, table.chosenIDCount, func(writer *runWriter) error {
-		for _, it := range items {
+		for _, it := range table.getSortedItems() {
 			writer.add(it)
 		}
 		return nil

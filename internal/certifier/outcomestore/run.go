@@ -70,7 +70,7 @@ func (r *run) loadMetadata() error {
 	var offset uint64
 	for index := range r.blocks {
 		firstKey := Key{snapshot: reader.ReadUvarint(), high: reader.ReadUint64(), low: reader.ReadUvarint()}
-		r.blocks[index] = blockHandle{firstKey: firstKey, offset: offset, length: reader.ReadUvarint()}
+		r.blocks[index] = blockHandle{firstKey: firstKey, offset: offset, length: min(reader.ReadUvarint(), r.info.FileBytes)}
 		offset += r.blocks[index].length
 	}
 	r.filter = append(r.filter, reader.ReadBytes()...)

@@ -24,14 +24,6 @@ const (
 // ErrClosed reports a read of the runs after Close.
 var ErrClosed = errors.New("outcome store is closed")
 
-// Table is a memory table. It is immutable once Freeze has returned it.
-type Table struct {
-	values                 map[Key]Value
-	minVersion, maxVersion keyspace.Version
-	chosenIDCount          uint64
-	isFlushed              bool
-}
-
 // Store is the set of decisions. Get and OpenRuns are safe for concurrent use with every method.
 // One goroutine calls Put, Freeze and Advance. Flush, Restore and Close exclude each other.
 type Store struct {
@@ -45,6 +37,8 @@ type Store struct {
 	tables []*Table
 	// Every decision at or above memoryFloor is in tables.
 	memoryFloor keyspace.Version
+	// prefetchSink keeps the compiler from removing the loads of Prefetch.
+	prefetchSink uint64
 
 	// runMutex is held for reading while a run file is read.
 	runMutex sync.RWMutex
@@ -109,7 +103,7 @@ func (s *Store) allocateFileNumber() uint64 {
 func (s *Store) resetTables(runs []*run, floor keyspace.Version) {
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()
-	s.tables, s.memoryFloor = []*Table{{values: map[Key]Value{}}}, keyspace.InitialVersion
+	s.tables, s.memoryFloor = []*Table{newTable(0)}, keyspace.InitialVersion
 	for _, r := range runs {
 		s.memoryFloor = max(s.memoryFloor, r.info.MaxVersion+1)
 	}
@@ -180,8 +174,8 @@ func (s *Store) findInTables(key Key) (value Value, isFound, isFinal bool) {
 		if table.maxVersion < key.snapshot || key.isChosen() && (table.isFlushed || table.chosenIDCount == 0) {
 			continue // For a chosen id, the filter of the table's run is the cheaper test.
 		}
-		if value, isFound = table.values[key]; isFound {
-			return value, true, true
+		if _, it := table.probe(key, table.hashKey(key)); it != nil {
+			return it.value, true, true
 		}
 	}
 	return Value{}, false, key.snapshot >= s.memoryFloor
@@ -203,25 +197,34 @@ func (s *Store) findInRuns(key Key) (Value, bool, error) {
 	return Value{}, false, nil
 }
 
+// Prefetch loads the memory that Get and Put will need for keys into the CPU cache, so that the
+// cache misses overlap. It changes no answer.
+func (s *Store) Prefetch(keys []Key) {
+	s.tableMutex.Lock()
+	defer s.tableMutex.Unlock()
+	active := s.tables[len(s.tables)-1]
+	var buffer [32]uint32
+	hashes := buffer[:0]
+	for _, key := range keys {
+		hashes = append(hashes, active.hashKey(key))
+	}
+	for _, hash := range hashes {
+		s.prefetchSink += *active.getSlot(hash)
+	}
+}
+
 // Put adds a decision for a key that has no visible one. Versions do not fall from call to call.
 func (s *Store) Put(key Key, value Value) {
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()
-	active := s.tables[len(s.tables)-1]
-	if len(active.values) == 0 {
-		active.minVersion = value.Version
-	}
-	active.values[key], active.maxVersion = value, value.Version
-	if key.isChosen() {
-		active.chosenIDCount++
-	}
+	s.tables[len(s.tables)-1].put(key, value)
 }
 
 // GetUnfrozenCount returns the number of decisions since the last Freeze.
 func (s *Store) GetUnfrozenCount() int {
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()
-	return len(s.tables[len(s.tables)-1].values)
+	return int(s.tables[len(s.tables)-1].itemCount)
 }
 
 // Freeze returns the decisions since the last Freeze for Flush, or nil if there are none.
@@ -229,10 +232,10 @@ func (s *Store) Freeze() *Table {
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()
 	active := s.tables[len(s.tables)-1]
-	if len(active.values) == 0 {
+	if active.itemCount == 0 {
 		return nil
 	}
-	s.tables = append(s.tables, &Table{values: map[Key]Value{}})
+	s.tables = append(s.tables, newTable(active.itemCount))
 	return active
 }
 

@@ -1,0 +1,118 @@
+package certifier
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+)
+
+func convertToStrings(keys [][]byte) []string {
+	var converted []string
+	for _, key := range keys {
+		converted = append(converted, string(key))
+	}
+	return converted
+}
+
+func collectWriteKeys(record EncodedRecord) []string {
+	var keys []string
+	record.VisitWriteKeys(func(key []byte) bool {
+		keys = append(keys, string(key))
+		return true
+	})
+	return keys
+}
+
+func TestRecordRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		record := newModel().generateRecord(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
+		record.IsResolve, record.BundleHash = false, object.HashBundle([]byte("bundle"))
+		batch, err := DecodeEntry(encodeRecords(7, record))
+		requireNoError(t, err)
+		requireEqual(t, "batch reference", batch.Ref, object.BatchRef{GroupID: 1, BatchID: 2})
+		requireEqual(t, "bundle hash", batch.Records[0].GetBundleHash(), record.BundleHash)
+
+		var decoded decodedRecord
+		decoded.decode(batch.Records[0])
+		requireEqual(t, "isMalformed", decoded.isMalformed, false)
+		requireEqual(t, "id", decoded.id, record.ID)
+		var bounds []string
+		for _, readRange := range record.ReadRanges {
+			bounds = append(bounds, readRange.Start, readRange.End)
+		}
+		actual := [][]string{collectWriteKeys(batch.Records[0]), convertToStrings(decoded.writeKeys), sortDistinct(convertToStrings(decoded.readKeys)), convertToStrings(decoded.rangeBounds)}
+		requireEqual(t, "keys", fmt.Sprintf("%q", actual), fmt.Sprintf("%q", [][]string{record.WriteKeys, record.WriteKeys, record.ReadKeys, bounds}))
+	})
+}
+
+func TestReadsOfWrittenKeysAddNoBytes(t *testing.T) {
+	folder := strings.Repeat("folder/", 8)
+	record := Record{WriteKeys: []string{"elsewhere/a", folder + "a", folder + "b"}}
+	blindBytes := len(AppendRecord(nil, &record))
+	record.ReadKeys = record.WriteKeys
+	requireEqual(t, "record size with reads", len(AppendRecord(nil, &record)), blindBytes)
+	record.ReadRanges = []keyspace.Range{keyspace.NewPrefixRange(folder)}
+	requireEqual(t, "record size with a listing", len(AppendRecord(nil, &record)), blindBytes+6)
+}
+
+func TestRecordLimits(t *testing.T) {
+	voter := newTestVoter(t, nil)
+	longestKey := strings.Repeat("k", keyspace.MaxKeyBytes)
+	var manyKeys []string
+	for index := range keyspace.MaxWriteCount + 1 {
+		manyKeys = append(manyKeys, fmt.Sprintf("%06d", index))
+	}
+	for index, testCase := range []struct {
+		record   Record
+		expected Status
+	}{
+		{Record{WriteKeys: []string{longestKey}, ReadRanges: []keyspace.Range{{End: keyspace.GetSuccessor(longestKey)}}}, StatusCommitted},
+		{Record{WriteKeys: manyKeys[1:], ReadKeys: manyKeys}, StatusCommitted},
+		{Record{WriteKeys: manyKeys}, StatusInvalid},
+		{Record{WriteKeys: []string{longestKey + "k"}}, StatusInvalid},
+		{Record{WriteKeys: []string{""}}, StatusInvalid},
+	} {
+		testCase.record.ID, testCase.record.Snapshot = NewTransactionID("user", fmt.Sprint(index)), voter.GetVersion()
+		requireEqual(t, fmt.Sprint("status of case ", index), voter.applyRecord(testCase.record).Status, testCase.expected)
+	}
+}
+
+func FuzzApply(f *testing.F) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 10 {
+		entry := encodeRecords(100, newModel().generateRecord(random), newModel().generateRecord(random))
+		f.Add(entry)
+		f.Add(entry[:random.IntN(len(entry))])
+		f.Add(encodeCommand(100, generateCommand(random, &topologypb.Watermarks{Version: 1}, 1, true)))
+	}
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		voter, control := newTestVoter(t, nil), newTestVoter(t, nil)
+		voter.commitWrite("a/b")
+		control.commitWrite("a/b")
+		result := voter.applyNext(entry)
+		batch, _ := DecodeEntry(entry)
+		requireEqual(t, "outcome count", len(result.Outcomes), len(batch.Records))
+		for index, record := range batch.Records {
+			record.GetBundleHash()
+			var decoded decodedRecord
+			decoded.decode(record)
+			if keys := collectWriteKeys(record); result.Outcomes[index].Status == StatusCommitted && !slices.Equal(keys, convertToStrings(decoded.writeKeys)) {
+				t.Fatalf("VisitWriteKeys gave %q, expected %q", keys, decoded.writeKeys)
+			}
+		}
+		control.applyNext(encodeCommand(voter.GetWatermarks().LogTimeMs, &certifierpb.Tick{}))
+		if result.Err != nil && (!proto.Equal(voter.state.State, control.state.State) || voter.outcomes.GetUnfrozenCount() != 1) {
+			t.Fatalf("an entry that failed with %v left state %v, expected %v", result.Err, voter.state.State, control.state.State)
+		}
+	})
+}
