@@ -30,6 +30,7 @@ type member struct {
 	registry *prometheus.Registry
 	// While isStalled is set, writes to the log block. While isFailing is set, its syncs fail.
 	isStalled, isFailing atomic.Bool
+	syncDelay            time.Duration
 	fatalError           atomic.Pointer[error]
 }
 
@@ -37,7 +38,10 @@ func (m *member) injectFault(op errorfs.Op) error {
 	for op.Kind.ReadOrWrite() == errorfs.OpIsWrite && m.isStalled.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
-	if m.isFailing.Load() && (op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync) {
+	if op.Kind != errorfs.OpFileSyncData && op.Kind != errorfs.OpFileSync {
+		return nil
+	}
+	if time.Sleep(m.syncDelay); m.isFailing.Load() {
 		return errorfs.ErrInjected
 	}
 	return nil
@@ -56,12 +60,13 @@ func (m *member) getCounter(name string) int {
 // cluster runs nodes 1 to nodeCount, and fails the test if two of them apply different sequences.
 type cluster struct {
 	*environmenttest.Cluster
-	t               *testing.T
-	nodeCount       uint64
-	initialVoters   []uint64
-	disks           map[uint64]*vfs.MemFS
-	snapshotPadding int
-	valueCount      atomic.Int64
+	t             *testing.T
+	nodeCount     uint64
+	initialVoters []uint64
+	disks         map[uint64]*vfs.MemFS
+	// syncDelay applies to the nodes that start later.
+	syncDelay  time.Duration
+	valueCount atomic.Int64
 
 	mutex   sync.Mutex
 	members map[uint64]*member
@@ -94,7 +99,7 @@ func runCluster(t *testing.T, voterCount, nodeCount uint64, test func(t *testing
 }
 
 func (c *cluster) openMember(id uint64, isFirstStart bool) error {
-	m := &member{registry: prometheus.NewRegistry()}
+	m := &member{registry: prometheus.NewRegistry(), syncDelay: c.syncDelay}
 	env := c.RestartNode(id, errorfs.Wrap(c.disks[id], errorfs.InjectorFunc(m.injectFault)))
 	env.Metrics, env.Logger = m.registry, slog.New(slog.DiscardHandler)
 	env.OnFatal = func(err error) { m.fatalError.Store(&err) }
@@ -102,7 +107,7 @@ func (c *cluster) openMember(id uint64, isFirstStart bool) error {
 	if m.machine, err = openListMachine(c.disks[id]); err != nil {
 		return err
 	}
-	m.machine.onApply, m.machine.snapshotPadding = c.checkApplied, c.snapshotPadding
+	m.machine.onApply = c.checkApplied
 	m.Node, err = consensus.Open(consensus.Config{
 		Environment: env, Directory: logDirectory, Machine: m.machine, InitialVoters: c.initialVoters,
 		IsFirstStart: isFirstStart, SegmentBytes: 64 << 10,

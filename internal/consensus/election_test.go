@@ -100,11 +100,18 @@ func TestPartialLinkFailuresCauseFewElections(t *testing.T) {
 					c.commitValues(1, 0)
 					time.Sleep(time.Second)
 				}
+				if settledCount-initialCount > test.maxElections || c.countElections() != settledCount {
+					t.Errorf("got %d elections at first and %d later", settledCount-initialCount, c.countElections()-settledCount)
+				}
+				// Pre-votes that were delayed by the fault may still make a candidate, but of an old term.
+				leader := c.getMember(c.findLeader())
+				term := leader.GetStatus().Term
 				c.setIsolated(false, ids[0])
 				c.setIsolated(false, ids[1])
 				c.waitForCatchUp(ids...)
-				if settledCount-initialCount > test.maxElections || c.countElections() != settledCount {
-					t.Errorf("got %d elections at first and %d later", settledCount-initialCount, c.countElections()-settledCount)
+				time.Sleep(2 * time.Second)
+				if status := leader.GetStatus(); !status.IsLeader || status.Term != term {
+					t.Errorf("the end of the fault disturbed the leader of term %d: %+v", term, status)
 				}
 			})
 		})

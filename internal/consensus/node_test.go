@@ -111,14 +111,11 @@ func TestPowerLossOnAllVoters(t *testing.T) {
 
 func TestSoleVoterReadWaitsForFirstEntryOfTerm(t *testing.T) {
 	runCluster(t, 1, 1, func(_ *testing.T, c *cluster) {
-		for range 20 {
-			c.commitValues(1, 0)
-			c.cutPower(1)
-			c.restartNodes(1)
-			for c.checkRead(c.getMember(1)) != nil {
-				continue
-			}
-		}
+		c.commitValues(1, 0)
+		c.cutPower(1)
+		c.syncDelay = 50 * time.Millisecond
+		c.restartNodes(1)
+		c.requireNoError(c.checkRead(c.getMember(c.waitForLeader())))
 	})
 }
 

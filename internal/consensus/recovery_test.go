@@ -192,10 +192,15 @@ func TestOldImageVotesOnlyForLogAtFloor(t *testing.T) {
 		holderID := loseCommitOnMinority(c, false)
 		otherIDs := c.listRunning()
 		c.restartNodes(holderID)
-		// The holder answers the queries, but cannot win an election while its disk is stalled.
-		c.getMember(holderID).isStalled.Store(true)
+		// The holder answers the queries, and stops again before its election timeout.
+		c.waitUntil("both nodes are admitted", 250*time.Millisecond, func() bool {
+			return !slices.ContainsFunc(otherIDs, func(id uint64) bool {
+				return strings.Contains(c.getMember(id).GetStatus().WaitReason, "old image")
+			})
+		})
+		c.cutPower(holderID)
 		c.requireNoLeader(10*time.Second, otherIDs...)
-		c.getMember(holderID).isStalled.Store(false)
+		c.restartNodes(holderID)
 		c.commitValues(1, 0)
 		c.waitForCatchUp(1, 2, 3)
 	})

@@ -118,6 +118,7 @@ func TestRandomFaults(t *testing.T) {
 					voterIDs: slices.Clone(c.initialVoters),
 				}
 				c.Network.SetDelay(time.Millisecond, time.Duration(seed%3*10)*time.Millisecond)
+				c.syncDelay = time.Duration(seed%5*5) * time.Millisecond
 				ctx, cancel := context.WithCancel(context.Background())
 				var clients sync.WaitGroup
 				defer clients.Wait()

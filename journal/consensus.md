@@ -1,0 +1,60 @@
+# Consensus: threads, log and snapshots
+
+## Problem
+
+Every commit waits for one Raft entry, and every fresh read for one ReadIndex round. The log holds a minute
+or more of entries, up to 10,000 a second, so it cannot stay in memory.
+
+## Decisions
+
+These follow from reading etcd's Raft library v3.7.0. The alternatives were not built or timed.
+
+| Decision | Instead of | Why |
+|---|---|---|
+| One mutex; whoever has input steps Raft and sends | The library's `Node` goroutine | No handoff between a proposal or an acknowledgement and the network. Only the disk and the state machine have goroutines |
+| Entries count as stable for Raft once they are in the in-memory log; acknowledgements wait for the sync | Stable after the sync | The library applies only stable entries, so a slow local disk would delay commits that two other voters had synced |
+| Uncached entries are placeholders of the right length, loaded by the sender or the applier | Disk reads in `Storage.Entries` | A lagging follower would hold the mutex for each read, and the library panics on a read error |
+| Raft is told at once that committed entries are applied; the applier follows the commit index by itself | Acknowledging after `Apply` | Replaying a minute of log would delay configuration changes and elections |
+| A state machine ahead of the log is a normal state | An intent record around a restore | One case covers applying before the sync, a crash between restore and log reset, and a damaged log |
+| Each record carries term, vote and commit index | Separate hard state records | A change of the commit index alone writes nothing. 20 sequential entries cost a follower 20 syncs |
+| A repeated empty append or acknowledgement is sent once per tick | Sending all | The library sends an append after each heartbeat response, and acknowledges each commit notification |
+| A leader keeps up to 4 GiB below its checkpoint for live followers | Compacting to the checkpoint | Otherwise a transfer that outlasts a checkpoint is repeated forever |
+
+The tick is 30 ms and the election timeout 300 to 600 ms. Timeouts count ticks, and a starved process drops
+ticks, so its own pause expires nothing. Heartbeat responses wait for no disk.
+
+## Measurements
+
+Taken on a busy 32-core machine, as a guide only: three voters in one process on one disk, in-memory
+network, 2 KiB entries, two runs (`go test ./internal/consensus -run '^$' -bench . -benchtime 4000x`).
+
+| Operation | Time per operation | Allocations on all three nodes |
+|---|---|---|
+| Propose, 1 proposer | 0.96 and 1.27 ms | 260 |
+| Propose, 8 proposers | 0.33 and 0.35 ms | 161 |
+| ReadIndex | 18 and 29 us | 81 |
+
+In the CPU profile of those runs `fdatasync` took 34%, `pwrite` 8%, and everything under the mutex 22%.
+The first lever is therefore fewer and cheaper syncs. The segments were new, not yet recycled.
+
+In simulated time, 20 leader failures cost a mean of 385 ms (maximum 505) with 3 voters and 362 ms
+(maximum 480) with 5, from the power loss to the next commit.
+
+## Defects found
+
+- The library answers a sole voter's ReadIndex from the commit index before the term's first entry commits.
+  After a restart that index lags, which gives a stale read. Reads now also wait for that entry.
+- The library refuses a snapshot whose configuration omits the receiver, as any checkpoint from before its
+  addition does. The receiver adds itself as a learner.
+- Ours, found in 2 of 300 seeds of `TestRandomFaults`: a restarted leader refused to send a checkpoint above
+  its stored commit index, and could not commit until a follower had that checkpoint.
+- Not a defect: when a one-way loss ends, delayed pre-votes can make the old leader a candidate of an old
+  term (10 of 60 runs). The test first counted that as an election. It now requires no election while the
+  fault lasts, and the same leader and term after it ends.
+
+## Planted defects
+
+Each of these was planted alone and failed the tests: acknowledging before the sync, skipping recovery, no
+floor, acknowledging while recovering, counting a restarted voter's vote, keeping the match index, trusting a
+heartbeat's commit index, only clamping it, reading before the term's first entry, and compacting during a
+transfer.

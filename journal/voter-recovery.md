@@ -1,0 +1,90 @@
+# Voter recovery
+
+## Problem
+
+A voter may start on an old, valid disk image, and no local check detects that. It has then forgotten
+votes and acknowledged entries. The starting design was: a restarted voter does not vote until it has the
+term and last log position of f+1 recovered voters, or of all other voters; afterwards it votes only in
+terms more than one above the highest heard, and only for a log at least as recent as any heard.
+
+## Check
+
+`internal/consensus/model_test.go` explores an abstract Raft exhaustively: one entry per leader, any
+node may campaign at any time, any node may restart on any earlier image, and at most f nodes lack
+acknowledged state at once. It checks one leader per term, leader completeness, and that no superseded
+leader confirms a read.
+
+The starting rule showed no violation with 3 voters (10.5 million states), once a recovering voter also
+acknowledges nothing. **It loses a commit with 5 voters and one rollback**, in two ways:
+
+- A forgotten acknowledgement. Leader A replicates to B. B rolls back and hears from C, D and E, none of
+  which has the entry. A replicates to D and commits, counting B. B, C and E elect C.
+- A forgotten vote. D votes for C in term 2, rolls back, and hears only term 1. It acknowledges leader A's
+  entry, which commits. E votes for C, and C wins with D's old vote. Skipping one term does not help,
+  because the broken promise is the one not to follow A.
+
+## The rule that was built
+
+1. A restarted node ignores all Raft messages until it is admitted.
+2. It is admitted by a leader that a quorum confirmed after the request arrived (one ReadIndex round),
+   or by two answers from every other voter with no restart in between.
+3. It adopts the highest term heard and votes only in later ones. It votes only for a log at or above the
+   most recent position heard (the floor), and campaigns only once its own log is there.
+4. A candidate that needs two or more other votes asks those voters again, and counts the votes only if
+   none of them has restarted. This costs one round trip and no sync per election, and nothing with 3 voters.
+
+Requiring a leader costs no liveness, because f+1 recovered voters elect one by themselves.
+
+| Voters | Terms | Campaigns | Restarts | States | Violation |
+|---|---|---|---|---|---|
+| 3 | 3 | 3 | 2 | 624,456 | none |
+| 5 | 2 | 2 | 1 | 242,153 | none |
+| 3 | 3 | 4 | 4 | 16,395,108 | none |
+| 5 | 3 | 3 | 1 | 13,416,871 | none |
+| 5 | 2 | 2 | 2 | 17,998,553 | none |
+
+The last three rows need `go test ./internal/consensus -run RecoveryRule -consensus.fullmodel`.
+
+| Part removed | Shortest counterexample |
+|---|---|
+| All | A wins term 1, rolls back, and wins term 1 again |
+| The floor | A commits on A and B, rolls back, and wins with C's vote |
+| No appends before admission | B wins term 2, rolls back, and acknowledges an entry of term 1's leader |
+| No heartbeats before admission | The same, and the old leader confirms a stale read |
+| The leader's answer | The forgotten acknowledgement above |
+| The second look at votes | The forgotten vote above |
+
+The second answer in step 2 rests on an argument, not on the model: with one answer each, B can hear
+from C after C's rollback and from A after A's, although the two were never faulty together. That needs
+5 voters and 3 rollbacks, and the search was stopped unfinished.
+
+## Membership
+
+The model has a fixed configuration; only the random fault simulation combines rollbacks with membership
+changes. "Every other voter" means the voters of the newest committed configuration in any answer, and
+of every later uncommitted one. The newest alone is not enough: if {A, B, C} -> {A, B} is only in A's log,
+B could roll back and hear from A alone while C holds a commit. The commit of a configuration is synced,
+so that a removed dead voter is not waited for after a power loss.
+
+## The library's three problems
+
+| Problem | Handling |
+|---|---|
+| A heartbeat's commit index is above a shortened log, and the follower panics | The follower accepts a heartbeat's commit index only up to an entry of the leader's term. Clamping to the last index is not enough: an old image may hold other, uncommitted entries there |
+| The match index never moves back within a term | Messages carry a random number drawn at each start. When it changes, the leader removes and adds the follower in its own memory, with an absent voter in its seat so that the quorum never shrinks. No election is needed |
+| A rolled-back voter elects a peer that lacks commits | Steps 1 and 3 |
+
+## Limits
+
+- With 3 voters, one dead and another restarted, the cluster waits. `ForceRecovery` is the override.
+  It skips 1,000 terms so that no term is reused. A voter that later returns with dropped entries that it
+  knows as committed stops with an error.
+- An image from a time when the node was the only voter is not detected, even if the cluster has grown
+  since. A damaged log is different: the known peers are stored until the repair is complete.
+
+## Wrong guesses
+
+- The model first reported a violation without any restart. Its property was wrong: an entry that a later
+  term commits need not be in the log of a leader between the two terms.
+- A test of the floor stalled the disk of the only voter with the entry, to keep it from winning. It won on
+  the other two votes, replicated, and handed over, which is correct. The test now stops that voter.
