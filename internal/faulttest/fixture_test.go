@@ -31,6 +31,8 @@ const (
 	warmUpDuration = 2 * time.Second
 	// failoverTimeout bounds the time until a majority commits again.
 	failoverTimeout = 5 * time.Second
+	// maxShortNodeCount keeps -short usable with the race detector, which slows a bubble over tenfold.
+	maxShortNodeCount = 3
 )
 
 // recording is a load and its history.
@@ -156,6 +158,9 @@ type fixture struct {
 
 // runScenario runs scenario in a bubble, in parallel with other tests. scenario must heal its faults.
 func runScenario(t *testing.T, nodeCount int, seed uint64, scenario func(*testing.T, *fixture)) {
+	if testing.Short() && nodeCount > maxShortNodeCount {
+		t.Skipf("-short skips clusters of more than %d nodes", maxShortNodeCount)
+	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startSimulatedCluster(t, testcluster.Options{NodeCount: nodeCount, Seed: seed, LogLevel: slog.LevelInfo, Init: quire.InitOptions{
