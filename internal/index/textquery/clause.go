@@ -1,0 +1,239 @@
+package textquery
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/index/segment"
+)
+
+// termWork is the cost of starting to read a term, in units of limits.work.
+const termWork = 32
+
+// evaluateClause returns the documents that contain c, and records the hits and the object
+// frequency of a scoring clause.
+func (e *evaluator) evaluateClause(c *clause) ordinalSet {
+	result := e.newSet()
+	if e.err != nil {
+		return result
+	}
+	exactTerms := c.terms
+	if c.isPrefix {
+		exactTerms = c.terms[:len(c.terms)-1]
+	}
+	infos := make([]segment.TermInfo, 0, 4)
+	for _, term := range exactTerms {
+		if infos = append(infos, e.findTerm(term)); infos[len(infos)-1].DocumentCount == 0 {
+			return result
+		}
+	}
+	// An object frequency needs the whole scope, unless it is the dictionary's document count.
+	isScoring, isCountKnown := c.scoringIndex >= 0, e.isUniform && len(c.terms) == 1 && !c.isPrefix
+	filter, hits := e.candidates, &e.hits[len(e.hits)-1]
+	if isScoring {
+		hits = &e.hits[c.scoringIndex]
+		if !isCountKnown {
+			filter = e.inScope
+		}
+	}
+	if c.isPrefix {
+		*hits = e.appendPrefixHits((*hits)[:0], infos, []byte(c.terms[len(exactTerms)]), filter)
+	} else {
+		*hits = e.appendHits((*hits)[:0], infos, filter)
+	}
+	for _, h := range *hits {
+		result.add(h.index)
+	}
+	if !isScoring {
+		return result
+	}
+	if isCountKnown {
+		e.matches.Statistics.ObjectFrequencies[c.scoringIndex] += uint64(infos[0].DocumentCount)
+	} else {
+		e.matches.Statistics.ObjectFrequencies[c.scoringIndex] += e.countObjects(*hits)
+	}
+	if e.remaining.hits -= len(*hits); e.remaining.hits < 0 {
+		e.recordError(errcode.New(errcode.TooLarge, "text query has too many words that occur in too many objects; use fewer words or a narrower scope"))
+	}
+	return result
+}
+
+func (e *evaluator) countObjects(hits []hit) uint64 {
+	count := uint64(len(hits))
+	if e.repeated != nil {
+		for _, h := range hits {
+			if e.repeated.contains(h.index) {
+				count += uint64(e.scope.ExtraCounts[e.segment.GetIDs()[h.index]])
+			}
+		}
+	}
+	return count
+}
+
+func (e *evaluator) findTerm(term string) segment.TermInfo {
+	info := e.terms.Find([]byte(term))
+	e.recordError(e.terms.Err())
+	return info
+}
+
+// startPostings returns one iterator for each term.
+func (e *evaluator) startPostings(infos []segment.TermInfo) []*segment.PostingIterator {
+	for len(e.postings) < len(infos) {
+		postings := new(segment.PostingIterator)
+		postings.Reset(e.segment)
+		e.postings = append(e.postings, postings)
+	}
+	for index, info := range infos {
+		e.postings[index].Start(info)
+	}
+	return e.postings[:len(infos)]
+}
+
+// chargeIterators accounts for what iterators have read, records their errors, and reports whether
+// the evaluation may continue.
+func (e *evaluator) chargeIterators(iterators []*segment.PostingIterator, work int64) bool {
+	for _, postings := range iterators {
+		work += postings.DecodedCount
+		postings.DecodedCount = 0
+		if err := postings.Err(); err != nil {
+			e.recordError(err)
+		}
+	}
+	return e.chargeWork(work)
+}
+
+// appendHits appends the documents of filter that have the terms at consecutive positions.
+func (e *evaluator) appendHits(hits []hit, infos []segment.TermInfo, filter ordinalSet) []hit {
+	iterators := e.startPostings(infos)
+	if len(infos) == 1 {
+		hits = appendTermHits(hits, iterators[0], filter)
+	} else {
+		hits = e.appendPhraseHits(hits, iterators, infos, filter)
+	}
+	e.chargeIterators(iterators, termWork*int64(len(infos)))
+	return hits
+}
+
+// appendTermHits decodes only the blocks of postings that overlap filter.
+func appendTermHits(hits []hit, postings *segment.PostingIterator, filter ordinalSet) []hit {
+	for target := uint32(0); ; {
+		// Searching a sparse filter costs more than decoding one block.
+		if postings.GetRemainingBlockCount() > 1 {
+			var isFound bool
+			if target, isFound = filter.findNext(target); !isFound {
+				return hits
+			}
+		}
+		if !postings.Seek(target) {
+			return hits
+		}
+		ordinals, frequencies := postings.TakeBlock()
+		for index, ordinal := range ordinals {
+			if filter.contains(ordinal) {
+				hits = append(hits, hit{ordinal, frequencies[index]})
+			}
+		}
+		target = ordinals[len(ordinals)-1] + 1
+	}
+}
+
+// appendPhraseHits intersects filter and the document lists, rarest first, and reads positions only
+// for the documents in all of them.
+func (e *evaluator) appendPhraseHits(hits []hit, iterators []*segment.PostingIterator, infos []segment.TermInfo, filter ordinalSet) []hit {
+	order := make([]int, 0, MaxClauseTerms)
+	for index := range infos {
+		order = append(order, index)
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(infos[a].DocumentCount, infos[b].DocumentCount) })
+	e.chargeWork(int64(len(filter)) / 4)
+nextTarget:
+	for target, isFound := filter.findNext(0); isFound; target, isFound = filter.findNext(target) {
+		for _, index := range order {
+			if !iterators[index].Seek(target) {
+				return hits
+			}
+			if ordinal := iterators[index].GetOrdinal(); ordinal > target {
+				target = ordinal
+				continue nextTarget
+			}
+		}
+		if frequency := e.countPhrases(iterators, order); frequency > 0 {
+			hits = append(hits, hit{target, frequency})
+		}
+		if !e.chargeIterators(iterators, 2*int64(len(iterators))) {
+			break
+		}
+		target++
+	}
+	return hits
+}
+
+// countPhrases counts the occurrences, overlapping ones included, in the iterators' document.
+func (e *evaluator) countPhrases(iterators []*segment.PostingIterator, order []int) (frequency uint32) {
+	const stepsPerCharge = 1024
+	for _, postings := range iterators {
+		postings.StartPositions()
+	}
+	start := uint64(1)
+nextStart:
+	for step := 1; step%stepsPerCharge != 0 || e.chargeIterators(iterators, 0); step++ {
+		for _, index := range order {
+			position := iterators[index].SeekPosition(start + uint64(index))
+			if position == 0 {
+				return frequency
+			}
+			if position > start+uint64(index) {
+				start = position - uint64(index)
+				continue nextStart
+			}
+		}
+		frequency = addSaturating(frequency, 1)
+		start++
+	}
+	return frequency
+}
+
+// appendPrefixHits sums the hits of the phrases that consist of head and a term with the prefix.
+func (e *evaluator) appendPrefixHits(hits []hit, head []segment.TermInfo, prefix []byte, filter ordinalSet) []hit {
+	if len(head) > 0 {
+		e.termHits = e.appendHits(e.termHits[:0], head, filter)
+		filter = e.newSet()
+		for _, h := range e.termHits {
+			filter.add(h.index)
+		}
+	}
+	if _, isFound := filter.findNext(0); !isFound {
+		return hits
+	}
+	// frequencies is all zero between calls.
+	if len(e.frequencies) < 64*len(filter) {
+		e.frequencies = make([]uint32, 64*len(filter))
+	}
+	found, infos, termCount := e.newSet(), append(slices.Clip(head), segment.TermInfo{}), 0
+	for hasTerm := e.terms.Seek(prefix); hasTerm && bytes.HasPrefix(e.terms.Term, prefix) && e.err == nil; hasTerm = e.terms.Next() {
+		if termCount++; termCount > e.remaining.prefixTerms {
+			e.recordError(errcode.New(errcode.TooLarge, "prefix %q matches more than %d terms; use a longer prefix", prefix, e.remaining.prefixTerms))
+		}
+		infos[len(head)] = e.terms.Info
+		e.termHits = e.appendHits(e.termHits[:0], infos, filter)
+		for _, h := range e.termHits {
+			found.add(h.index)
+			e.frequencies[h.index] = addSaturating(e.frequencies[h.index], h.frequency)
+		}
+	}
+	e.recordError(e.terms.Err())
+	for index, word := range found {
+		for ; word != 0; word &= word - 1 {
+			ordinal := index*64 + bits.TrailingZeros64(word)
+			hits = append(hits, hit{uint32(ordinal), e.frequencies[ordinal]})
+			e.frequencies[ordinal] = 0
+		}
+	}
+	return hits
+}
+
+func addSaturating(a, b uint32) uint32 { return uint32(min(uint64(a)+uint64(b), math.MaxUint32)) }

@@ -1,0 +1,264 @@
+package textquery
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/index/segment"
+)
+
+// Scope is the set of text objects that a query searches.
+type Scope struct {
+	// Documents holds the documents that are bound to a key in scope.
+	Documents *roaring.Bitmap
+	// ExtraCounts holds, for a document with several keys in scope, their number minus one.
+	ExtraCounts map[uint32]uint32
+}
+
+// limits bounds one evaluation.
+type limits struct {
+	// prefixTerms bounds the terms that one prefix expands to in one segment.
+	prefixTerms int
+	// work bounds the list entries and position bytes read, at a few nanoseconds each.
+	work int64
+	// hits bounds the pairs of a scoring clause and a document that contains it, at 8 bytes each.
+	hits int
+}
+
+var defaultLimits = limits{prefixTerms: 100_000, work: 400_000_000, hits: 16_000_000}
+
+// evaluator evaluates one query, a segment at a time. Its buffers are reused between queries.
+type evaluator struct {
+	ctx       context.Context
+	scope     Scope
+	matches   *Matches
+	remaining limits
+	// nextCheckWork is the value of remaining.work at which ctx is checked next.
+	nextCheckWork int64
+	err           error
+
+	segment *segment.Segment
+	// inScope holds the segment's documents in scope. repeated holds those with ExtraCounts, or is nil.
+	inScope, repeated ordinalSet
+	// isUniform is set if every document of the segment is exactly one object in scope.
+	isUniform bool
+	// candidates is a superset of the matches. Sets returned by evaluateNode are exact within it.
+	candidates ordinalSet
+	// hits holds the frequencies by ordinal for each scoring clause, and then for other clauses.
+	hits [][]hit
+
+	terms       segment.TermIterator
+	postings    []*segment.PostingIterator
+	setBuffer   []uint64
+	ranks       []uint32
+	frequencies []uint32
+	termHits    []hit
+}
+
+var evaluatorPool = sync.Pool{New: func() any { return new(evaluator) }}
+
+// Evaluate returns the documents in scope that match. Each document in scope must be in exactly one
+// segment, or the result is errcode.IndexUnavailable. A query that exceeds a limit fails with
+// errcode.TooLarge, and one that reads a damaged file with segment.ErrCorrupt.
+func (q *Query) Evaluate(ctx context.Context, segments []*segment.Segment, scope Scope) (*Matches, error) {
+	return q.evaluateWithLimits(ctx, segments, scope, defaultLimits)
+}
+
+func (q *Query) evaluateWithLimits(ctx context.Context, segments []*segment.Segment, scope Scope, limits limits) (*Matches, error) {
+	if scope.Documents == nil {
+		scope.Documents = roaring.New()
+	}
+	clauseCount := len(q.scoringClauses)
+	matches := &Matches{Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}, hits: make([][]hit, clauseCount)}
+	e := evaluatorPool.Get().(*evaluator)
+	defer e.release()
+	e.ctx, e.scope, e.matches, e.remaining, e.nextCheckWork, e.err = ctx, scope, matches, limits, limits.work, ctx.Err()
+	e.hits = slices.Grow(e.hits[:0], clauseCount+1)[:clauseCount+1]
+	repeatedIDs := roaring.New()
+	for id, count := range scope.ExtraCounts {
+		if count > 0 && scope.Documents.Contains(id) {
+			repeatedIDs.Add(id)
+		}
+	}
+	var coveredCount uint64
+	for _, s := range segments {
+		if count := s.GetDocuments().AndCardinality(scope.Documents); count > 0 && e.err == nil {
+			coveredCount += count
+			e.startSegment(s)
+			e.selectScope(int(count), repeatedIDs)
+			e.evaluateRoot(q.root)
+			e.collectMatches()
+		}
+	}
+	if e.err != nil {
+		return nil, e.err
+	}
+	if expectedCount := scope.Documents.GetCardinality(); coveredCount != expectedCount {
+		return nil, errcode.New(errcode.IndexUnavailable, "the text segments hold %d documents of the scope, expected %d", coveredCount, expectedCount)
+	}
+	matches.Documents = roaring.BitmapOf(matches.ids...)
+	return matches, nil
+}
+
+func (e *evaluator) release() {
+	e.startSegment(nil)
+	e.ctx, e.scope, e.matches = nil, Scope{}, nil
+	evaluatorPool.Put(e)
+}
+
+func (e *evaluator) startSegment(s *segment.Segment) {
+	e.segment, e.setBuffer, e.repeated = s, e.setBuffer[:0], nil
+	e.terms.Reset(s)
+	for _, postings := range e.postings {
+		postings.Reset(s)
+	}
+	for index := range e.hits {
+		e.hits[index] = e.hits[index][:0]
+	}
+}
+
+// newSet returns an empty set that is valid until the next segment.
+func (e *evaluator) newSet() ordinalSet {
+	wordCount := (len(e.segment.GetIDs()) + 63) / 64
+	if cap(e.setBuffer)-len(e.setBuffer) < wordCount {
+		e.setBuffer = make([]uint64, 0, max(2*cap(e.setBuffer), 4*wordCount))
+	}
+	start := len(e.setBuffer)
+	e.setBuffer = e.setBuffer[:start+wordCount]
+	clear(e.setBuffer[start:])
+	e.chargeWork(int64(wordCount))
+	return e.setBuffer[start:]
+}
+
+// selectScope sets inScope and repeated, and adds the segment's objects to the statistics. It visits
+// the documents in scope or those outside it, whichever are fewer.
+func (e *evaluator) selectScope(scopeCount int, repeatedIDs *roaring.Bitmap) {
+	s, statistics := e.segment, &e.matches.Statistics
+	ids, tokenCounts, inScope := s.GetIDs(), s.GetTokenCounts(), e.newSet()
+	statistics.ObjectCount += uint64(scopeCount)
+	if 2*scopeCount <= len(ids) {
+		s.VisitOrdinals(roaring.And(s.GetDocuments(), e.scope.Documents), func(ordinal uint32) {
+			inScope.add(ordinal)
+			statistics.TokenCount += uint64(tokenCounts[ordinal])
+		})
+	} else {
+		inScope.fill(len(ids))
+		statistics.TokenCount += s.GetTotalTokenCount()
+		if scopeCount < len(ids) {
+			s.VisitOrdinals(roaring.AndNot(s.GetDocuments(), e.scope.Documents), func(ordinal uint32) {
+				inScope.remove(ordinal)
+				statistics.TokenCount -= uint64(tokenCounts[ordinal])
+			})
+		}
+	}
+	if s.GetDocuments().Intersects(repeatedIDs) {
+		e.repeated = e.newSet()
+		s.VisitOrdinals(roaring.And(s.GetDocuments(), repeatedIDs), func(ordinal uint32) {
+			e.repeated.add(ordinal)
+			extraCount := uint64(e.scope.ExtraCounts[ids[ordinal]])
+			statistics.ObjectCount += extraCount
+			statistics.TokenCount += extraCount * uint64(tokenCounts[ordinal])
+		})
+	}
+	e.inScope, e.isUniform = inScope, scopeCount == len(ids) && e.repeated == nil
+	e.candidates = e.newSet()
+	copy(e.candidates, inScope)
+}
+
+// evaluateRoot reduces candidates to the matches. Only the operands of a top-level AND narrow the
+// candidates of later ones: a clause under an OR adds to a score even if its own branch fails.
+func (e *evaluator) evaluateRoot(root *node) {
+	if root.operator != operatorAnd {
+		e.candidates.intersectWith(e.evaluateNode(root))
+		return
+	}
+	type operand struct {
+		node          *node
+		documentCount uint32
+	}
+	operands := make([]operand, 0, MaxClauses)
+	for _, child := range root.children {
+		documentCount := uint32(math.MaxUint32)
+		if c := child.clause; c != nil && len(c.terms) == 1 && !c.isPrefix {
+			documentCount = e.findTerm(c.terms[0]).DocumentCount
+		}
+		operands = append(operands, operand{child, documentCount})
+	}
+	slices.SortStableFunc(operands, func(a, b operand) int { return cmp.Compare(a.documentCount, b.documentCount) })
+	for _, operand := range operands {
+		e.candidates.intersectWith(e.evaluateNode(operand.node))
+	}
+}
+
+func (e *evaluator) evaluateNode(n *node) ordinalSet {
+	if n.operator == operatorClause {
+		return e.evaluateClause(n.clause)
+	}
+	result := e.evaluateNode(n.children[0])
+	if n.operator == operatorNot {
+		result.complementWithin(e.candidates)
+	}
+	for _, child := range n.children[1:] {
+		if n.operator == operatorAnd {
+			result.intersectWith(e.evaluateNode(child))
+		} else {
+			result.uniteWith(e.evaluateNode(child))
+		}
+	}
+	return result
+}
+
+// collectMatches appends the candidates and their hits to the result.
+func (e *evaluator) collectMatches() {
+	m, ids, tokenCounts := e.matches, e.segment.GetIDs(), e.segment.GetTokenCounts()
+	e.ranks = e.ranks[:0]
+	rank := len(m.ids)
+	for _, word := range e.candidates {
+		e.ranks = append(e.ranks, uint32(rank))
+		rank += bits.OnesCount64(word)
+	}
+	matchCount := rank - len(m.ids)
+	m.ids, m.tokenCounts = slices.Grow(m.ids, matchCount), slices.Grow(m.tokenCounts, matchCount)
+	for index, word := range e.candidates {
+		for ; word != 0; word &= word - 1 {
+			ordinal := index*64 + bits.TrailingZeros64(word)
+			m.ids, m.tokenCounts = append(m.ids, ids[ordinal]), append(m.tokenCounts, tokenCounts[ordinal])
+		}
+	}
+	for clauseIndex, kept := range m.hits {
+		kept = slices.Grow(kept, min(matchCount, len(e.hits[clauseIndex])))
+		for _, h := range e.hits[clauseIndex] {
+			if e.candidates.contains(h.index) {
+				lowerBits := e.candidates[h.index/64] & (1<<(h.index%64) - 1)
+				kept = append(kept, hit{e.ranks[h.index/64] + uint32(bits.OnesCount64(lowerBits)), h.frequency})
+			}
+		}
+		m.hits[clauseIndex] = kept
+	}
+}
+
+func (e *evaluator) recordError(err error) {
+	if e.err == nil {
+		e.err = err
+	}
+}
+
+// chargeWork accounts for work and reports whether the evaluation may continue.
+func (e *evaluator) chargeWork(work int64) bool {
+	const checkInterval = 1 << 16
+	if e.remaining.work -= work; e.remaining.work < e.nextCheckWork {
+		e.nextCheckWork = max(0, e.remaining.work-checkInterval)
+		e.recordError(e.ctx.Err())
+		if e.remaining.work < 0 {
+			e.recordError(errcode.New(errcode.TooLarge, "text query reads too many postings; use rarer words or a narrower scope"))
+		}
+	}
+	return e.err == nil
+}

@@ -1,0 +1,73 @@
+package textquery
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/index/analysis"
+)
+
+// Query is a parsed query.
+type Query struct {
+	root *node
+	// scoringClauses lists the clauses under an even number of NOT operators, in query order.
+	scoringClauses []*clause
+}
+
+type operator uint8
+
+const (
+	operatorClause operator = iota
+	operatorAnd
+	operatorOr
+	operatorNot
+)
+
+type node struct {
+	operator operator
+	children []*node
+	clause   *clause
+}
+
+// clause is a word or a phrase: terms at consecutive positions.
+type clause struct {
+	terms []string
+	// isPrefix makes the last term match every term that starts with it.
+	isPrefix bool
+	// scoringIndex is the index in Query.scoringClauses, or -1.
+	scoringIndex int
+}
+
+// isAtStart reports whether terms starts with an occurrence of the clause.
+func (c *clause) isAtStart(terms []string) bool {
+	last := len(c.terms) - 1
+	if len(terms) <= last || !slices.Equal(terms[:last], c.terms[:last]) {
+		return false
+	}
+	return terms[last] == c.terms[last] || (c.isPrefix && strings.HasPrefix(terms[last], c.terms[last]))
+}
+
+// MatchBody reports whether body matches the query, without an index.
+func (q *Query) MatchBody(body []byte, contentType string) bool {
+	return q.MatchTerms(analysis.ListTerms(body, contentType))
+}
+
+// MatchTerms is MatchBody for the result of analysis.ListTerms.
+func (q *Query) MatchTerms(terms []string) bool { return q.root.matchTerms(terms) }
+
+func (n *node) matchTerms(terms []string) bool {
+	switch n.operator {
+	case operatorAnd:
+		return !slices.ContainsFunc(n.children, func(child *node) bool { return !child.matchTerms(terms) })
+	case operatorOr:
+		return slices.ContainsFunc(n.children, func(child *node) bool { return child.matchTerms(terms) })
+	case operatorNot:
+		return !n.children[0].matchTerms(terms)
+	}
+	for index := range terms {
+		if n.clause.isAtStart(terms[index:]) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,76 @@
+package textquery
+
+import (
+	"math"
+
+	"github.com/RoaringBitmap/roaring/v2"
+)
+
+// The BM25 parameters k1 and b.
+const (
+	frequencySaturation = 1.2
+	lengthNormalization = 0.75
+)
+
+// Statistics describes the text objects in a scope. A document counts once for each of its keys.
+type Statistics struct {
+	ObjectCount, TokenCount uint64
+	// ObjectFrequencies holds, for each scoring clause, the number of objects that contain it.
+	ObjectFrequencies []uint64
+}
+
+// Add adds the statistics of the same query in another partition.
+func (s *Statistics) Add(other Statistics) {
+	s.ObjectCount += other.ObjectCount
+	s.TokenCount += other.TokenCount
+	sums := make([]uint64, max(len(s.ObjectFrequencies), len(other.ObjectFrequencies)))
+	copy(sums, s.ObjectFrequencies)
+	for index, frequency := range other.ObjectFrequencies {
+		sums[index] += frequency
+	}
+	s.ObjectFrequencies = sums
+}
+
+// Matches is the result of Evaluate. It does not refer to the segments.
+type Matches struct {
+	Documents  *roaring.Bitmap
+	Statistics Statistics
+
+	// ids and tokenCounts describe the matches.
+	ids, tokenCounts []uint32
+	// hits holds, for each scoring clause, its frequencies by index in ids.
+	hits [][]hit
+}
+
+// hit is the frequency of a clause in a document.
+type hit struct{ index, frequency uint32 }
+
+// GetMemoryBytes estimates the heap memory that the matches retain.
+func (m *Matches) GetMemoryBytes() int64 {
+	byteCount := 10 * cap(m.ids)
+	for _, hits := range m.hits {
+		byteCount += 8 * cap(hits)
+	}
+	return int64(byteCount)
+}
+
+// VisitScores calls visit once for each match, in no particular order. total is the sum of the
+// Statistics of all partitions in scope. It is safe for concurrent use.
+func (m *Matches) VisitScores(total Statistics, visit func(document uint32, score float64)) {
+	scores := make([]float64, len(m.ids))
+	objectCount := float64(total.ObjectCount)
+	lengthWeight := frequencySaturation * lengthNormalization * objectCount / float64(max(1, total.TokenCount))
+	for clauseIndex, hits := range m.hits[:min(len(m.hits), len(total.ObjectFrequencies))] {
+		objectFrequency := float64(total.ObjectFrequencies[clauseIndex])
+		weight := (frequencySaturation + 1) * math.Log(1+(objectCount-objectFrequency+0.5)/(objectFrequency+0.5))
+		for _, hit := range hits {
+			frequency := float64(hit.frequency)
+			// The conversion forbids a fused multiply-add, whose rounding differs by architecture.
+			lengthTerm := float64(lengthWeight * float64(m.tokenCounts[hit.index]))
+			scores[hit.index] += weight * frequency / (frequency + frequencySaturation*(1-lengthNormalization) + lengthTerm)
+		}
+	}
+	for index, id := range m.ids {
+		visit(id, scores[index])
+	}
+}
