@@ -1,0 +1,100 @@
+package bindings
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/palisade-docs/quire/internal/keyspace"
+)
+
+const (
+	// containerBits is the number of low document bits that one roaring container spans.
+	containerBits = 16
+	// minDenseCount is the number of documents from which a dense bitset beats sorting.
+	minDenseCount = 256
+)
+
+// DocumentSet is the multiset of the documents that are bound to some keys.
+type DocumentSet struct {
+	Documents *roaring.Bitmap
+	// ExtraCounts holds the number of keys beyond the first, for the documents that have any.
+	ExtraCounts map[uint32]uint32
+}
+
+// GetDocuments returns the documents of the keys in the view. The caller must not modify them.
+func (v *View) GetDocuments() DocumentSet {
+	v.documentsOnce.Do(func() { v.documents = buildDocumentSet(v.listDocuments()) })
+	return v.documents
+}
+
+func (v *View) listDocuments() []uint32 {
+	documents := make([]uint32, 0, sumTotals(v.root, keyspace.FullRange, v.keyRange).Count)
+	v.visitLeaves("", func(leaf *node, start, end int) bool {
+		listed, records := documents, leaf.records
+		for _, index := range leaf.slots[start:end] {
+			if document := records[index].document; document != 0 {
+				listed = append(listed, document)
+			}
+		}
+		documents = listed
+		return true
+	})
+	return documents
+}
+
+// buildDocumentSet reorders documents. A long list is first distributed by roaring container, so
+// that the cost is linear however the ids are spread.
+func buildDocumentSet(documents []uint32) DocumentSet {
+	set := DocumentSet{Documents: roaring.New(), ExtraCounts: map[uint32]uint32{}}
+	if len(documents) < minDenseCount {
+		set.addSparse(documents)
+		return set
+	}
+	offsets := make([]uint32, slices.Max(documents)>>containerBits+2)
+	for _, document := range documents {
+		offsets[document>>containerBits+1]++
+	}
+	for index := 1; index < len(offsets); index++ {
+		offsets[index] += offsets[index-1]
+	}
+	distributed := make([]uint32, len(documents))
+	for _, document := range documents {
+		distributed[offsets[document>>containerBits]] = document
+		offsets[document>>containerBits]++
+	}
+	start := uint32(0)
+	for _, end := range offsets[:len(offsets)-1] {
+		if end-start >= minDenseCount {
+			set.addDense(distributed[start:end])
+		} else if end > start {
+			set.addSparse(distributed[start:end])
+		}
+		start = end
+	}
+	return set
+}
+
+func (s DocumentSet) addSparse(documents []uint32) {
+	slices.Sort(documents)
+	for index := 1; index < len(documents); index++ {
+		if documents[index] == documents[index-1] {
+			s.ExtraCounts[documents[index]]++
+		}
+	}
+	s.Documents.AddMany(documents)
+}
+
+// addDense adds documents that all belong to one container.
+func (s DocumentSet) addDense(documents []uint32) {
+	var words [1 << containerBits / 64]uint64
+	for _, document := range documents {
+		word, bit := &words[uint16(document)/64], uint64(1)<<(document%64)
+		if *word&bit != 0 {
+			s.ExtraCounts[document]++
+		}
+		*word |= bit
+	}
+	containerStart := documents[0] >> containerBits << containerBits
+	s.Documents.Or(roaring.AddOffset(roaring.FromDense(words[:], true), containerStart))
+}

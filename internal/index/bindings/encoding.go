@@ -1,0 +1,175 @@
+package bindings
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/keyspace"
+)
+
+// An encoded Set is a header block (format version, version, count) and then blocks of bindings.
+// A block is a 4-byte length, the payload, and the CRC-32C of all lengths and payloads so far.
+const (
+	formatVersion    = 1
+	targetBlockBytes = 64 << 10
+	maxBlockBytes    = 2 * targetBlockBytes
+	blockFieldBytes  = 4
+)
+
+// ErrCorrupt reports an encoded Set that is truncated, damaged or in an unknown format.
+var ErrCorrupt = errors.New("corrupt path index")
+
+func appendBinding(buffer []byte, previousKey string, binding *Binding) []byte {
+	buffer = binary.AppendUvarint(codec.AppendKey(buffer, previousKey, binding.Key), binding.Version)
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, binding.Size), uint64(binding.Document))
+}
+
+// readBinding overwrites key, which holds the previous key. The binding's Key aliases it.
+func readBinding(reader *codec.Reader, key *[]byte) Binding {
+	*key = reader.ReadKey(*key)
+	version, size, document := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	if document > math.MaxUint32 {
+		reader.Fail()
+	}
+	return Binding{Key: aliasString(*key), Version: version, Size: size, Document: uint32(document)}
+}
+
+// redoLog holds changes in version order, with prefix-compressed keys.
+type redoLog []byte
+
+var logBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func encodeRedoLog(changes []Change) redoLog {
+	if len(changes) == 0 {
+		return nil
+	}
+	pooled := logBufferPool.Get().(*[]byte)
+	defer logBufferPool.Put(pooled)
+	buffer, previousKey := (*pooled)[:0], ""
+	for index := range changes {
+		if change := &changes[index]; change.IsDelete {
+			buffer = appendBinding(append(buffer, 1), previousKey, &Binding{Key: change.Key, Version: change.Version})
+		} else {
+			buffer = appendBinding(append(buffer, 0), previousKey, &change.Binding)
+		}
+		previousKey = changes[index].Key
+	}
+	*pooled = buffer
+	return bytes.Clone(buffer)
+}
+
+// visitChanges visits the changes with a version up to through. A change is valid only during its visit.
+func (l redoLog) visitChanges(through uint64, visit func(*Change)) {
+	var key []byte
+	var change Change
+	for reader := codec.NewReader(l); len(reader.GetRemaining()) > 0; {
+		change.IsDelete = reader.ReadUint8() == 1
+		if change.Binding = readBinding(&reader, &key); change.Version > through {
+			return
+		}
+		visit(&change)
+	}
+}
+
+// Encode writes the state at the last version of the interval.
+func (s *Set) Encode(w io.Writer) error {
+	var checksum uint32
+	var err error
+	block := make([]byte, blockFieldBytes)
+	writeBlock := func() {
+		binary.LittleEndian.PutUint32(block, uint32(len(block)-blockFieldBytes))
+		checksum = codec.UpdateChecksum(checksum, block)
+		_, err = w.Write(binary.LittleEndian.AppendUint32(block, checksum))
+		block = block[:blockFieldBytes]
+	}
+	block = binary.AppendUvarint(binary.AppendUvarint(append(block, formatVersion), s.through), s.GetCount())
+	if writeBlock(); err != nil {
+		return err
+	}
+	var previousKey []byte
+	s.Scan(s.through, keyspace.FullRange, func(binding Binding) bool {
+		block = appendBinding(block, aliasString(previousKey), &binding)
+		previousKey = append(previousKey[:0], binding.Key...)
+		if len(block) >= targetBlockBytes {
+			writeBlock()
+		}
+		return err == nil
+	})
+	if len(block) > blockFieldBytes {
+		writeBlock()
+	}
+	return err
+}
+
+// Decode reads exactly the bytes that Encode wrote. The Set's interval is a single version.
+func Decode(r io.Reader) (*Set, error) {
+	blocks := blockReader{source: r}
+	header, err := blocks.readBlock()
+	if err != nil {
+		return nil, err
+	}
+	format, version, remainingCount := header.ReadUint8(), header.ReadUvarint(), header.ReadUvarint()
+	if format != formatVersion || header.Finish() != nil {
+		return nil, fmt.Errorf("%w: header of format version %d is invalid; expected version %d", ErrCorrupt, format, formatVersion)
+	}
+	loader := NewLoader(version)
+	var key []byte
+	for remainingCount > 0 {
+		block, err := blocks.readBlock()
+		if err != nil {
+			return nil, err
+		}
+		for ; len(block.GetRemaining()) > 0; remainingCount-- {
+			binding := readBinding(&block, &key)
+			if block.Err() != nil || remainingCount == 0 || binding.Key <= string(loader.lastKey) || binding.Key >= keyspace.MaxBound {
+				return nil, fmt.Errorf("%w: invalid binding after key %q", ErrCorrupt, loader.lastKey)
+			}
+			loader.Add(binding)
+		}
+	}
+	return loader.Finish(), nil
+}
+
+type blockReader struct {
+	source   io.Reader
+	buffer   []byte
+	checksum uint32
+}
+
+// readBlock returns a verified payload, which is valid until the next call.
+func (b *blockReader) readBlock() (codec.Reader, error) {
+	b.buffer = b.buffer[:0]
+	if err := b.readMore(blockFieldBytes); err != nil {
+		return codec.Reader{}, err
+	}
+	length := binary.LittleEndian.Uint32(b.buffer)
+	if length > maxBlockBytes {
+		return codec.Reader{}, fmt.Errorf("%w: block has %d bytes; the limit is %d", ErrCorrupt, length, maxBlockBytes)
+	}
+	if err := b.readMore(int(length) + blockFieldBytes); err != nil {
+		return codec.Reader{}, err
+	}
+	end := blockFieldBytes + length
+	b.checksum = codec.UpdateChecksum(b.checksum, b.buffer[:end])
+	if b.checksum != binary.LittleEndian.Uint32(b.buffer[end:]) {
+		return codec.Reader{}, fmt.Errorf("%w: block checksum mismatch", ErrCorrupt)
+	}
+	return codec.NewReader(b.buffer[blockFieldBytes:end]), nil
+}
+
+func (b *blockReader) readMore(length int) error {
+	start := len(b.buffer)
+	b.buffer = slices.Grow(b.buffer, length)[:start+length]
+	_, err := io.ReadFull(b.source, b.buffer[start:])
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: input is truncated", ErrCorrupt)
+	}
+	return err
+}

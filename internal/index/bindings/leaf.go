@@ -1,0 +1,192 @@
+package bindings
+
+import (
+	"encoding/binary"
+	"strings"
+	"unsafe"
+
+	"github.com/palisade-docs/quire/internal/keyspace"
+)
+
+const (
+	maxSlotCount = 128
+	// lengthBytes is the size of the length that precedes a directory or a name in page data.
+	lengthBytes = 2
+	// maxEntryOverheadBytes bounds the page data of one entry beyond its key.
+	maxEntryOverheadBytes = 2*lengthBytes + 2*binary.MaxVarintLen64
+	// nodeBytes is the allocation size of a node, and separatorBytes a leaf's typical cost in its parent.
+	nodeBytes      = 256
+	separatorBytes = 96
+)
+
+// Totals are the number and the summed size of objects.
+type Totals struct {
+	Count, Bytes uint64
+}
+
+// node is a branch if branch is set, and otherwise a leaf.
+type node struct {
+	totals Totals
+	// editorID identifies the editor that may modify the node.
+	editorID uint64
+	branch   *branch
+	page
+	// slots[:totals.Count] are the indexes of a leaf's live records, in key order.
+	slots [maxSlotCount]uint8
+}
+
+type branch struct {
+	// separators[i] is the lower bound of children[i+1]. The slice is never modified in place.
+	separators []string
+	children   []*node
+}
+
+// page is the append-only storage of a leaf.
+type page struct {
+	// data holds directories (length, bytes) and entries (length, name, size, version).
+	data    []byte
+	records []record
+	// filter covers data[:filteredBytes].
+	filter        *gramFilter
+	filteredBytes int
+	// lineageID identifies the sequence of editors that may append.
+	lineageID uint64
+}
+
+// record locates one entry in page data. A key is its directory, through the last "/", and its name.
+type record struct {
+	nameOffset, directoryOffset uint16
+	document                    uint32
+}
+
+func (n *node) getSlots() []uint8 { return n.slots[:n.totals.Count] }
+
+func (n *node) getEntry(slot int) Entry {
+	return Entry{page: &n.page, record: n.records[n.slots[slot]]}
+}
+
+func (p *page) getMemoryBytes() int64 {
+	return int64(nodeBytes + separatorBytes + cap(p.data) + cap(p.records)*int(unsafe.Sizeof(record{})) + int(unsafe.Sizeof(gramFilter{})))
+}
+
+func (p *page) getText(offset uint16) []byte {
+	start := int(offset) + lengthBytes
+	return p.data[start : start+int(binary.LittleEndian.Uint16(p.data[offset:]))]
+}
+
+// appendText appends a directory or a name, and returns its offset.
+func (p *page) appendText(text string) uint16 {
+	offset := len(p.data)
+	p.data = append(binary.LittleEndian.AppendUint16(p.data, uint16(len(text))), text...)
+	return uint16(offset)
+}
+
+func (p *page) appendEntry(directoryOffset uint16, name string, binding *Binding) {
+	p.records = append(p.records, record{nameOffset: p.appendText(name), directoryOffset: directoryOffset, document: binding.Document})
+	p.data = binary.AppendUvarint(binary.AppendUvarint(p.data, binding.Size), binding.Version)
+}
+
+// findSlot returns the first slot of a leaf whose key is at least key, and whether it equals key.
+func (n *node) findSlot(key string) (slot int, isFound bool) {
+	low, high := 0, int(n.totals.Count)
+	// Most probes have the directory of the previous one, so its comparison is reused.
+	directoryOffset, directoryOrder, remainder := -1, 0, ""
+	for low < high {
+		middle := (low + high) / 2
+		probe := n.records[n.slots[middle]]
+		if int(probe.directoryOffset) != directoryOffset {
+			directoryOffset = int(probe.directoryOffset)
+			directoryOrder, remainder = compareDirectory(n.getText(probe.directoryOffset), key)
+		}
+		order := directoryOrder
+		if order == 0 {
+			order = strings.Compare(aliasString(n.getText(probe.nameOffset)), remainder)
+		}
+		switch {
+		case order == 0:
+			return middle, true
+		case order < 0:
+			low = middle + 1
+		default:
+			high = middle
+		}
+	}
+	return low, false
+}
+
+// compareDirectory returns 0 and the rest of key if directory is a prefix of key, and otherwise
+// the order of every key in directory relative to key.
+func compareDirectory(directory []byte, key string) (order int, remainder string) {
+	length := min(len(directory), len(key))
+	return strings.Compare(aliasString(directory), key[:length]), key[length:]
+}
+
+func splitKey(key string) (directory, name string) {
+	length := strings.LastIndexByte(key, keyspace.Delimiter) + 1
+	return key[:length], key[length:]
+}
+
+// aliasString returns a string that shares the memory of data.
+func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// Entry refers to one binding and decodes its fields on demand. It stays valid after the visit
+// that produced it.
+type Entry struct {
+	page   *page
+	record record
+}
+
+// GetDocument returns the text document, or 0.
+func (e Entry) GetDocument() uint32 { return e.record.document }
+
+// GetSize returns the object's size.
+func (e Entry) GetSize() uint64 {
+	size, _ := binary.Uvarint(e.getFields())
+	return size
+}
+
+// GetBinding returns the binding with a newly allocated key.
+func (e Entry) GetBinding() Binding {
+	return e.decodeBinding(string(e.getDirectory()) + string(e.getName()))
+}
+
+// CompareKey compares the entry's key with key, as strings.Compare does.
+func (e Entry) CompareKey(key string) int {
+	order, remainder := compareDirectory(e.getDirectory(), key)
+	if order != 0 {
+		return order
+	}
+	return strings.Compare(aliasString(e.getName()), remainder)
+}
+
+func (e Entry) getDirectory() []byte { return e.page.getText(e.record.directoryOffset) }
+
+func (e Entry) getName() []byte { return e.page.getText(e.record.nameOffset) }
+
+func (e Entry) appendKey(buffer []byte) []byte {
+	return append(append(buffer, e.getDirectory()...), e.getName()...)
+}
+
+// getFields returns the page data from the entry's size onward.
+func (e Entry) getFields() []byte {
+	return e.page.data[int(e.record.nameOffset)+lengthBytes+len(e.getName()):]
+}
+
+// getEncoding returns the entry's name, size and version as they are stored.
+func (e Entry) getEncoding() []byte {
+	data := e.page.data[e.record.nameOffset:]
+	end := lengthBytes + int(binary.LittleEndian.Uint16(data))
+	for varintCount := 0; varintCount < 2; end++ {
+		if data[end] < 0x80 {
+			varintCount++
+		}
+	}
+	return data[:end]
+}
+
+func (e Entry) decodeBinding(key string) Binding {
+	fields := e.getFields()
+	size, length := binary.Uvarint(fields)
+	version, _ := binary.Uvarint(fields[length:])
+	return Binding{Key: key, Version: version, Size: size, Document: e.record.document}
+}

@@ -1,0 +1,136 @@
+package bindings
+
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/keyspace"
+)
+
+const (
+	// maxPackedCount and maxPackedBytes end a leaf while packing. With the spare capacity, record
+	// indexes stay within 8 bits and data offsets within 16.
+	maxPackedCount = 96
+	maxPackedBytes = 24 << 10
+	// A repacked page has 1/spareDivisor of spare capacity, and at least minSpareRecordCount records.
+	spareDivisor        = 3
+	minSpareRecordCount = 8
+	maxChildCount       = 32
+)
+
+// packer builds leaves from entries in key order.
+type packer struct {
+	editorID, lineageID uint64
+	// countLimit is the number of entries that ends a leaf.
+	countLimit int
+	// reservedBytes is the least spare data capacity of a leaf. 0 builds leaves without spare capacity.
+	reservedBytes int
+
+	scratch     page
+	objectBytes uint64
+	leaves      []*node
+}
+
+// internDirectory returns the offset of directory in the leaf that takes the next entry.
+func (p *packer) internDirectory(directory string) uint16 {
+	if len(p.scratch.records) >= p.countLimit || len(p.scratch.data) >= maxPackedBytes {
+		p.finishLeaf()
+	}
+	if count := len(p.scratch.records); count > 0 {
+		if offset := p.scratch.records[count-1].directoryOffset; string(p.scratch.getText(offset)) == directory {
+			return offset
+		}
+	}
+	return p.scratch.appendText(directory)
+}
+
+func (p *packer) addBinding(binding *Binding) {
+	directory, name := splitKey(binding.Key)
+	p.scratch.appendEntry(p.internDirectory(directory), name, binding)
+	p.objectBytes += binding.Size
+}
+
+func (p *packer) addLeaf(leaf *node) {
+	for slot := range leaf.getSlots() {
+		entry := leaf.getEntry(slot)
+		directoryOffset := p.internDirectory(aliasString(entry.getDirectory()))
+		p.scratch.records = append(p.scratch.records,
+			record{nameOffset: uint16(len(p.scratch.data)), directoryOffset: directoryOffset, document: entry.GetDocument()})
+		p.scratch.data = append(p.scratch.data, entry.getEncoding()...)
+		p.objectBytes += entry.GetSize()
+	}
+}
+
+func (p *packer) finishLeaf() {
+	data, records := p.scratch.data, p.scratch.records
+	spareBytes, spareRecordCount := 0, 0
+	if p.reservedBytes > 0 {
+		spareBytes = max(len(data)/spareDivisor, p.reservedBytes)
+		spareRecordCount = max(len(records)/spareDivisor, minSpareRecordCount)
+	}
+	leaf := &node{totals: Totals{Count: uint64(len(records)), Bytes: p.objectBytes}, editorID: p.editorID, page: page{
+		data:    append(slices.Grow([]byte(nil), len(data)+spareBytes), data...),
+		records: append(slices.Grow([]record(nil), len(records)+spareRecordCount), records...),
+		filter:  newGramFilter(data), filteredBytes: len(data), lineageID: p.lineageID,
+	}}
+	for index := range records {
+		leaf.slots[index] = uint8(index)
+	}
+	p.leaves = append(p.leaves, leaf)
+	p.scratch.data, p.scratch.records, p.objectBytes = data[:0], records[:0], 0
+}
+
+// takeLeaves returns at least one leaf and the separators between the leaves, and resets p.
+func (p *packer) takeLeaves() branch {
+	p.finishLeaf()
+	packed := branch{children: p.leaves}
+	p.leaves = nil
+	var lastKey, firstKey []byte
+	for index, right := range packed.children[1:] {
+		left := packed.children[index]
+		lastKey = left.getEntry(int(left.totals.Count) - 1).appendKey(lastKey[:0])
+		firstKey = right.getEntry(0).appendKey(firstKey[:0])
+		packed.separators = append(packed.separators, string(firstKey[:keyspace.GetCommonPrefixLength(lastKey, firstKey)+1]))
+	}
+	return packed
+}
+
+func newBranchNode(editorID uint64, contents branch) *node {
+	parent := &node{editorID: editorID, branch: &contents}
+	for _, child := range contents.children {
+		parent.totals.Count += child.totals.Count
+		parent.totals.Bytes += child.totals.Bytes
+	}
+	return parent
+}
+
+// groupChildren distributes the children of level evenly over the fewest branch nodes.
+func groupChildren(editorID uint64, level branch) branch {
+	var parents branch
+	childCount := len(level.children)
+	parentCount := (childCount + maxChildCount - 1) / maxChildCount
+	for index := range parentCount {
+		start, end := index*childCount/parentCount, (index+1)*childCount/parentCount
+		if index > 0 {
+			parents.separators = append(parents.separators, level.separators[start-1])
+		}
+		parents.children = append(parents.children, newBranchNode(editorID,
+			branch{separators: slices.Clone(level.separators[start : end-1]), children: slices.Clone(level.children[start:end])}))
+	}
+	return parents
+}
+
+// buildRoot returns a branch node above all children of level.
+func buildRoot(editorID uint64, level branch) *node {
+	for len(level.children) > maxChildCount {
+		level = groupChildren(editorID, level)
+	}
+	return newBranchNode(editorID, level)
+}
+
+func sumMemoryBytes(leaves []*node) int64 {
+	var memoryBytes int64
+	for _, leaf := range leaves {
+		memoryBytes += leaf.getMemoryBytes()
+	}
+	return memoryBytes
+}

@@ -1,0 +1,134 @@
+package bindings
+
+import (
+	"context"
+	"sync"
+
+	"github.com/palisade-docs/quire/internal/index/glob"
+	"github.com/palisade-docs/quire/internal/keyspace"
+)
+
+// minCachedCount is the number of keys from which a View is worth caching for its DocumentSet.
+const minCachedCount = 20_000
+
+// View is the state of one key range at one version. It is immutable and safe for concurrent use.
+type View struct {
+	// root is exact only within keyRange.
+	root     *node
+	version  uint64
+	keyRange keyspace.Range
+	totals   Totals
+
+	documentsOnce sync.Once
+	documents     DocumentSet
+}
+
+// GetTotals returns the number and the summed size of the objects in the view.
+func (v *View) GetTotals() Totals { return v.totals }
+
+// sumTotals visits only the nodes on the two boundaries of keyRange, and their children.
+func sumTotals(subtree *node, subtreeRange, keyRange keyspace.Range) (totals Totals) {
+	switch {
+	case keyRange.Covers(subtreeRange):
+		return subtree.totals
+	case subtree.branch == nil:
+		start, end := subtree.findSlots(subtreeRange, keyRange)
+		for slot := start; slot < end; slot++ {
+			totals.Count++
+			totals.Bytes += subtree.getEntry(slot).GetSize()
+		}
+		return totals
+	}
+	for index, last := subtree.branch.findChild(keyRange.Start), subtree.branch.findChild(keyRange.End); index <= last; index++ {
+		childTotals := sumTotals(subtree.branch.children[index], subtree.branch.getChildRange(index, subtreeRange), keyRange)
+		totals.Count += childTotals.Count
+		totals.Bytes += childTotals.Bytes
+	}
+	return totals
+}
+
+// findSlots returns the slots [start, end) of a leaf that lie in keyRange.
+func (n *node) findSlots(leafRange, keyRange keyspace.Range) (start, end int) {
+	end = int(n.totals.Count)
+	if leafRange.Start < keyRange.Start {
+		start, _ = n.findSlot(keyRange.Start)
+	}
+	if keyRange.End < leafRange.End {
+		end, _ = n.findSlot(keyRange.End)
+	}
+	return start, max(start, end)
+}
+
+// leafVisitor receives the slots [start, end) of a leaf, and returns false to stop.
+type leafVisitor func(leaf *node, start, end int) bool
+
+// visitLeaves visits the part of the view from startKey onward, in key order.
+func (v *View) visitLeaves(startKey string, visit leafVisitor) {
+	visitSubtree(v.root, keyspace.FullRange, keyspace.Range{Start: max(startKey, v.keyRange.Start), End: v.keyRange.End}, visit)
+}
+
+func visitSubtree(subtree *node, subtreeRange, keyRange keyspace.Range, visit leafVisitor) bool {
+	switch {
+	case keyRange.Covers(subtreeRange):
+		return visitWholeSubtree(subtree, visit)
+	case subtree.branch == nil:
+		start, end := subtree.findSlots(subtreeRange, keyRange)
+		return visit(subtree, start, end)
+	}
+	for index, last := subtree.branch.findChild(keyRange.Start), subtree.branch.findChild(keyRange.End); index <= last; index++ {
+		if !visitSubtree(subtree.branch.children[index], subtree.branch.getChildRange(index, subtreeRange), keyRange, visit) {
+			return false
+		}
+	}
+	return true
+}
+
+func visitWholeSubtree(subtree *node, visit leafVisitor) bool {
+	if subtree.branch == nil {
+		return visit(subtree, 0, int(subtree.totals.Count))
+	}
+	for _, child := range subtree.branch.children {
+		if !visitWholeSubtree(child, visit) {
+			return false
+		}
+	}
+	return true
+}
+
+// VisitEntries visits the entries from startKey onward, in key order, until visit returns false.
+func (v *View) VisitEntries(startKey string, visit func(Entry) bool) {
+	v.visitLeaves(startKey, func(leaf *node, start, end int) bool {
+		for _, index := range leaf.slots[start:end] {
+			if !visit(Entry{page: &leaf.page, record: leaf.records[index]}) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// VisitMatches is VisitEntries for the keys that match pattern. It skips the leaves that lack one
+// of the pattern's literals. It returns ctx.Err() if ctx ends first.
+func (v *View) VisitMatches(ctx context.Context, startKey string, pattern *glob.Pattern, visit func(Entry) bool) (err error) {
+	matcher := pattern.NewMatcher()
+	v.visitLeaves(startKey, func(leaf *node, start, end int) bool {
+		if err = ctx.Err(); err != nil {
+			return false
+		}
+		if !leaf.maySatisfy(pattern.GetRequirements()) {
+			return true
+		}
+		directoryOffset, canMatch := -1, false
+		for slot := start; slot < end; slot++ {
+			entry := leaf.getEntry(slot)
+			if int(entry.record.directoryOffset) != directoryOffset {
+				directoryOffset, canMatch = int(entry.record.directoryOffset), matcher.SetDirectory(entry.getDirectory())
+			}
+			if canMatch && matcher.MatchName(entry.getName()) && !visit(entry) {
+				return false
+			}
+		}
+		return true
+	})
+	return err
+}

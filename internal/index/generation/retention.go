@@ -1,0 +1,144 @@
+package generation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// LeaseDuration is how long a lease keeps a generation, unless the memory bound evicts it.
+	LeaseDuration = time.Minute
+	// historyDuration is how long a superseded generation stays without a lease. During the first
+	// recentDuration of it, the generation is the last to be evicted.
+	historyDuration = 10 * time.Second
+	recentDuration  = time.Second
+	expiryInterval  = time.Second
+	// Superseded generations may use defaultRetainedByteLimit plus the memory of the current
+	// bindings, so that one lease fits whatever the size of its partition.
+	defaultRetainedByteLimit = 256 << 20
+	// entryBytes is the fixed cost of a retained generation.
+	entryBytes = 1 << 10
+)
+
+// Priority orders superseded generations for eviction, lowest first.
+type Priority uint8
+
+const (
+	priorityUnleased Priority = iota
+	// PriorityFirstPage is for an answer whose further pages may never be requested.
+	PriorityFirstPage
+	// PriorityLaterPage is for an answer whose reader has requested a further page.
+	PriorityLaterPage
+	priorityRecent
+)
+
+// entry is a generation in the Catalog.
+type entry struct {
+	generation *Generation
+	// supersededAt is zero for a current generation.
+	supersededAt time.Time
+	// leaseExpiries is indexed by Priority.
+	leaseExpiries [priorityRecent]time.Time
+	// unsharedBytes is the memory that generation adds to the next entry, whose generation is successor.
+	unsharedBytes int64
+	successor     *Generation
+}
+
+// Lease keeps g for LeaseDuration from now, if it is still in the Catalog.
+func (c *Catalog) Lease(selector Selector, g *Generation, priority Priority) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, candidate := range slices.Backward(c.histories[selector.getHistoryKey()]) {
+		if candidate.generation == g {
+			candidate.leaseExpiries[priority] = time.Now().Add(LeaseDuration)
+			return
+		}
+	}
+}
+
+func (e *entry) getPriority(now time.Time) Priority {
+	switch {
+	case now.Sub(e.supersededAt) < recentDuration:
+		return priorityRecent
+	case now.Before(e.leaseExpiries[PriorityLaterPage]):
+		return PriorityLaterPage
+	case now.Before(e.leaseExpiries[PriorityFirstPage]):
+		return PriorityFirstPage
+	}
+	return priorityUnleased
+}
+
+func (e *entry) isExpired(now time.Time) bool {
+	return now.Sub(e.supersededAt) >= historyDuration && e.getPriority(now) == priorityUnleased
+}
+
+func (e *entry) getUnsharedBytes(successor *Generation) int64 {
+	if e.successor != successor {
+		e.successor = successor
+		e.unsharedBytes = entryBytes + e.generation.Bindings.GetUnsharedBytes(successor.Bindings)
+		for _, textSegment := range e.generation.Segments {
+			if !slices.Contains(successor.Segments, textSegment) {
+				e.unsharedBytes += textSegment.GetMemoryBytes()
+			}
+		}
+	}
+	return e.unsharedBytes
+}
+
+// enforceRetention removes and returns the expired entries, and those beyond the memory bound.
+func (c *Catalog) enforceRetention() (removed []*entry) {
+	now := time.Now()
+	hasSuperseded := false
+	for key, history := range c.histories {
+		current := history[len(history)-1]
+		c.histories[key] = slices.DeleteFunc(history, func(candidate *entry) bool {
+			isExpired := candidate != current && candidate.isExpired(now)
+			if isExpired {
+				removed = append(removed, candidate)
+			}
+			return isExpired
+		})
+		hasSuperseded = hasSuperseded || len(c.histories[key]) > 1
+	}
+	for c.exceedsMemoryBound() {
+		removed = append(removed, c.evictEntry(now))
+	}
+	if hasSuperseded && c.expiryTimer == nil {
+		c.expiryCalls.Add(1)
+		c.expiryTimer = time.AfterFunc(expiryInterval, func() {
+			defer c.expiryCalls.Done()
+			c.updateEntries(func() []*entry {
+				c.expiryTimer = nil
+				return c.enforceRetention()
+			})
+		})
+	}
+	return removed
+}
+
+func (c *Catalog) exceedsMemoryBound() bool {
+	availableBytes := c.retainedByteLimit
+	for _, history := range c.histories {
+		availableBytes += history[len(history)-1].generation.Bindings.GetMemoryBytes()
+		for index, successor := range history[1:] {
+			availableBytes -= history[index].getUnsharedBytes(successor.generation)
+		}
+	}
+	return availableBytes < 0
+}
+
+// evictEntry removes the oldest of the superseded entries with the lowest priority. There is at least one.
+func (c *Catalog) evictEntry(now time.Time) *entry {
+	var victim *entry
+	var victimKey historyKey
+	for key, history := range c.histories {
+		for _, candidate := range history[:len(history)-1] {
+			if victim == nil || cmp.Or(cmp.Compare(candidate.getPriority(now), victim.getPriority(now)), candidate.supersededAt.Compare(victim.supersededAt)) < 0 {
+				victim, victimKey = candidate, key
+			}
+		}
+	}
+	c.histories[victimKey] = slices.DeleteFunc(c.histories[victimKey], func(candidate *entry) bool { return candidate == victim })
+	return victim
+}

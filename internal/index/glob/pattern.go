@@ -1,0 +1,96 @@
+package glob
+
+import (
+	"fmt"
+	"regexp"
+	"regexp/syntax"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+)
+
+// Limits of a pattern.
+const (
+	MaxPatternBytes = 4096
+	MaxBraceDepth   = 16
+)
+
+const metacharacters = `*?[{\`
+
+// Pattern is a compiled glob. It is safe for concurrent use.
+type Pattern struct {
+	// prefix and suffix are the literal text at the two ends of every match.
+	prefix, suffix string
+	isExact        bool
+	requirements   []Requirement
+	program        *syntax.Prog
+	getRegexp      func() *regexp.Regexp
+}
+
+// Requirement lists literals without "/", at least one of which occurs in every matching key.
+type Requirement [][]byte
+
+// Compile parses text. The error has the code InvalidArgument or TooLarge.
+func Compile(text string) (*Pattern, error) {
+	switch {
+	case text == "":
+		return nil, errcode.New(errcode.InvalidArgument, "path pattern is empty")
+	case len(text) > MaxPatternBytes:
+		return nil, errcode.New(errcode.TooLarge, "path pattern has %d bytes; the limit is %d", len(text), MaxPatternBytes)
+	case !utf8.ValidString(text):
+		return nil, errcode.New(errcode.InvalidArgument, "path pattern %.80q is not valid UTF-8", text)
+	}
+	p := parser{text: text}
+	parsed, err := p.parseSequence(0, true)
+	if err != nil {
+		return nil, err
+	}
+	expression := "(?s:" + parsed.expression + ")"
+	tree, err := syntax.Parse(expression, syntax.Perl)
+	if err != nil {
+		return nil, fmt.Errorf("translate path pattern %.80q: %w", text, err)
+	}
+	program, err := syntax.Compile(tree.Simplify())
+	if err != nil {
+		return nil, fmt.Errorf("compile path pattern %.80q: %w", text, err)
+	}
+	pattern := &Pattern{
+		prefix: parsed.literals[0], suffix: parsed.literals[len(parsed.literals)-1], isExact: len(parsed.literals) == 1,
+		requirements: parsed.braceRequirements, program: program,
+		getRegexp: sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile("^" + expression + "$") }),
+	}
+	for _, fragment := range splitLiterals(parsed.literals[1:]) {
+		pattern.requirements = append(pattern.requirements, Requirement{fragment})
+	}
+	return pattern, nil
+}
+
+// Escape returns the pattern that matches only literal, also inside braces.
+func Escape(literal string) string {
+	var escaped strings.Builder
+	for index := range len(literal) {
+		if strings.IndexByte(metacharacters+",}]", literal[index]) >= 0 {
+			escaped.WriteByte('\\')
+		}
+		escaped.WriteByte(literal[index])
+	}
+	return escaped.String()
+}
+
+// Match reports whether the whole of key matches.
+func (p *Pattern) Match(key string) bool { return p.getRegexp().MatchString(key) }
+
+// GetRange returns a range that contains every matching key.
+func (p *Pattern) GetRange() keyspace.Range {
+	if p.isExact {
+		return keyspace.Range{Start: p.prefix, End: keyspace.GetSuccessor(p.prefix)}
+	}
+	return keyspace.NewPrefixRange(p.prefix)
+}
+
+// GetRequirements returns conditions that every matching key satisfies. They omit the literal
+// prefix, which GetRange accounts for.
+func (p *Pattern) GetRequirements() []Requirement { return p.requirements }

@@ -1,0 +1,109 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	"github.com/palisade-docs/quire/internal/object"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// maxConcurrentSearches bounds the searches that one node coordinates, waiting ones included.
+const maxConcurrentSearches = 2048
+
+var latencyBuckets = prometheus.ExponentialBuckets(64e-6, 2, 18)
+
+// ObjectSource reads descriptors at a version. *shard.Router implements it.
+type ObjectSource interface {
+	Get(ctx context.Context, version uint64, keys []string) ([]object.Entry, error)
+}
+
+// ChunkSource reads chunks of bodies. *blob.Client implements it.
+type ChunkSource interface {
+	GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, error)
+}
+
+// Coordinator answers the public searches that arrive at one node.
+type Coordinator struct {
+	env           environment.Environment
+	checkVersion  func(context.Context, uint64) (uint64, error)
+	searches      *semaphore.Weighted
+	snippets      *snippetBuilder
+	searchSeconds *prometheus.HistogramVec
+}
+
+// NewCoordinator returns a Coordinator. checkVersion returns the store's version for 0, and
+// otherwise its argument, or InvalidArgument if that is in the future.
+func NewCoordinator(
+	env environment.Environment, objects ObjectSource, chunks ChunkSource, checkVersion func(context.Context, uint64) (uint64, error),
+) *Coordinator {
+	return &Coordinator{
+		env: env, checkVersion: checkVersion, searches: semaphore.NewWeighted(maxConcurrentSearches),
+		snippets: &snippetBuilder{objects: objects, chunks: chunks, readers: semaphore.NewWeighted(maxSnippetReaders), workers: semaphore.NewWeighted(getWorkerCount())},
+		searchSeconds: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
+			Name: "quire_query_search_seconds", Help: "Time to answer one page of a search, by result: ok or an error code.", Buckets: latencyBuckets,
+		}, []string{"result"}),
+	}
+}
+
+// Search returns one page of an answer.
+func (c *Coordinator) Search(ctx context.Context, request *quirev1.SearchRequest) (response *quirev1.SearchResponse, err error) {
+	defer func(start time.Time) {
+		result := "ok"
+		if err != nil {
+			result = string(errcode.From(err).Code)
+		}
+		c.searchSeconds.WithLabelValues(result).Observe(time.Since(start).Seconds())
+	}(time.Now())
+	if !c.searches.TryAcquire(1) {
+		return nil, errcode.New(errcode.Overloaded, "%d searches are in progress on node %d; retry later", maxConcurrentSearches, c.env.NodeID)
+	}
+	defer c.searches.Release(1)
+	p, err := newPlan(request)
+	if err != nil {
+		return nil, err
+	}
+	if p.keyRange.IsEmpty() || p.minVersion != 0 && p.token == nil {
+		version, err := c.checkVersion(ctx, p.minVersion)
+		if err != nil {
+			return nil, err
+		}
+		if p.keyRange.IsEmpty() {
+			// The query contradicts its scope, so the empty answer is exact at every version.
+			return &quirev1.SearchResponse{Version: version}, nil
+		}
+	}
+	s, err := newSearch(c.env, p)
+	if err != nil {
+		return nil, err
+	}
+	hits, err := s.collectPage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if response, err = buildResponse(p, s.state, hits); err == nil && request.WithSnippets && p.textQuery != nil {
+		c.snippets.addSnippets(ctx, p.textQuery, response)
+	}
+	return response, err
+}
+
+// buildResponse advances state, which describes the earlier pages, past hits.
+func buildResponse(p *plan, state *querypb.PageToken, hits []*querypb.Hit) (response *quirev1.SearchResponse, err error) {
+	response = &quirev1.SearchResponse{Version: state.Version, Total: state.Total, TotalBytes: state.TotalBytes, Hits: make([]*quirev1.SearchHit, len(hits))}
+	for index, hit := range hits {
+		response.Hits[index] = &quirev1.SearchHit{Key: hit.Key, Size: hit.Size, Version: hit.Version, Score: hit.Score}
+	}
+	if state.ReturnedCount += uint64(len(hits)); state.ReturnedCount < state.Total && len(hits) > 0 {
+		last := hits[len(hits)-1]
+		state.LastHit = &querypb.Hit{Key: last.Key, Score: last.Score}
+		response.NextPageToken, err = p.encodeToken(state)
+	}
+	return response, err
+}

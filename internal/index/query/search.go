@@ -1,0 +1,192 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/topology"
+)
+
+const (
+	maxParallelCalls = 64
+	// callTimeout applies to a call in addition to its wait for a version.
+	callTimeout = queueTimeout + evaluationTimeout + time.Second
+	// catchUpWaitMs is how long lagging partitions get to reach a version that the others cover.
+	catchUpWaitMs = 1000
+)
+
+// search is the state of one page's calls.
+type search struct {
+	env   environment.Environment
+	plan  *plan
+	parts []*part
+	// state has the version, the totals and the statistics of the answer, once they are known.
+	state *querypb.PageToken
+}
+
+// part is the part of a search that lies in one partition.
+type part struct {
+	partitionID uint64
+	builder     topology.NodeID
+	keyRange    keyspace.Range
+	// limit is the hit limit of the next call, and response the result of the last.
+	limit    int
+	response *querypb.PartitionResponse
+}
+
+// newSearch splits the plan's range over the partitions, in key order.
+func newSearch(env environment.Environment, p *plan) (*search, error) {
+	s := &search{env: env, plan: p, state: p.token}
+	if p.token == nil {
+		s.state = &querypb.PageToken{}
+	}
+	coveredEnd := p.keyRange.Start
+	for _, partition := range env.View.GetState().Map.IndexPartitions {
+		keyRange := topology.DecodeRange(partition.Range).Intersect(p.keyRange)
+		if keyRange.IsEmpty() {
+			continue
+		}
+		if keyRange.Start != coveredEnd {
+			break
+		}
+		coveredEnd = keyRange.End
+		if isFinished := p.token != nil && p.textQuery == nil && keyRange.End <= p.token.LastHit.Key; !isFinished {
+			s.parts = append(s.parts, &part{partitionID: partition.Id, builder: partition.Builder, keyRange: keyRange})
+		}
+	}
+	if coveredEnd != p.keyRange.End {
+		return nil, errcode.New(errcode.IndexUnavailable, "no index partition starts at key %q; see `quire index status`", coveredEnd)
+	}
+	return s, nil
+}
+
+func (s *search) collectPage(ctx context.Context) ([]*querypb.Hit, error) {
+	if s.plan.textQuery != nil {
+		return s.collectRankedPage(ctx)
+	}
+	return s.collectOrderedPage(ctx)
+}
+
+// runStep runs step in all parts at the answer's version, which it first chooses if there is none.
+//
+// With one part, or a cheap step, the step runs in the round trip that reports the coverage, and
+// again only where the partition's newest version was not the chosen one.
+func (s *search) runStep(ctx context.Context, step querypb.Step) error {
+	if s.state.Version != 0 {
+		return s.callParts(ctx, s.parts, step)
+	}
+	firstStep := querypb.Step_STEP_COVERAGE
+	if len(s.parts) == 1 || s.plan.glob == "" && s.plan.text == "" {
+		firstStep = step
+	}
+	if err := s.chooseVersion(ctx, firstStep); err != nil {
+		return err
+	}
+	var outdated []*part
+	for _, candidate := range s.parts {
+		if candidate.response.Version != s.state.Version {
+			outdated = append(outdated, candidate)
+		}
+	}
+	return s.callParts(ctx, outdated, step)
+}
+
+// chooseVersion sets the answer's version to the newest that all parts cover.
+func (s *search) chooseVersion(ctx context.Context, step querypb.Step) error {
+	for attempt := 0; ; attempt++ {
+		if err := s.callParts(ctx, s.parts, step); err != nil {
+			return err
+		}
+		if len(s.parts) == 1 {
+			s.state.Version = s.parts[0].response.Version
+			return nil
+		}
+		common := s.parts[0].getCoverage()
+		leading := s.parts[0]
+		for _, candidate := range s.parts[1:] {
+			coverage := candidate.getCoverage()
+			common = common.Intersect(coverage)
+			if getLastFrom(coverage) > getLastFrom(leading.getCoverage()) {
+				leading = candidate
+			}
+		}
+		if version := common.GetNewest(); version >= max(s.plan.minVersion, 1) {
+			s.state.Version = version
+			return nil
+		}
+		// Some partition has not reached the start of the leading one's last interval.
+		target := getLastFrom(leading.getCoverage())
+		if attempt > 0 {
+			return errcode.New(errcode.IndexUnavailable, "%s covers recent versions only from %d, and the partitions have no version in common", leading, target)
+		}
+		s.plan.minVersion = max(s.plan.minVersion, target)
+		s.plan.maxWaitMs = min(uint64(getMaxWait(s.plan.maxWaitMs).Milliseconds()), catchUpWaitMs)
+	}
+}
+
+func getLastFrom(coverage generation.Coverage) uint64 {
+	if len(coverage) == 0 {
+		return 0
+	}
+	return coverage[len(coverage)-1].From
+}
+
+func (p *part) getCoverage() generation.Coverage {
+	intervals := make([]generation.Interval, len(p.response.Coverage))
+	for index, interval := range p.response.Coverage {
+		intervals[index] = generation.Interval{From: interval.From, Through: interval.Through}
+	}
+	return generation.NewCoverage(intervals)
+}
+
+func (p *part) String() string {
+	return fmt.Sprintf("index partition %d on node %d", p.partitionID, p.builder)
+}
+
+func (s *search) callParts(ctx context.Context, parts []*part, step querypb.Step) error {
+	if len(parts) == 1 {
+		return s.callPart(ctx, parts[0], step)
+	}
+	calls, callContext := errgroup.WithContext(ctx)
+	calls.SetLimit(maxParallelCalls)
+	for _, target := range parts {
+		calls.Go(func() error { return s.callPart(callContext, target, step) })
+	}
+	return calls.Wait()
+}
+
+func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) (err error) {
+	request := &querypb.PartitionRequest{
+		PartitionId: target.partitionID, Range: topology.EncodeRange(target.keyRange), Step: step, Glob: s.plan.glob, Text: s.plan.text,
+		Version: s.state.Version, Limit: uint32(target.limit), After: s.state.LastHit, Statistics: s.state.Statistics,
+		HasOtherPartitions: len(s.parts) > 1, IsLaterPage: s.plan.token != nil,
+	}
+	timeout := callTimeout
+	if request.Version == 0 && s.plan.minVersion != 0 {
+		request.MinVersion, request.MaxWaitMs = s.plan.minVersion, s.plan.maxWaitMs
+		timeout += getMaxWait(request.MaxWaitMs)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if target.response, err = partitionMethod.Call(ctx, s.env.Peers.GetPeer(target.builder), request); err == nil {
+		return nil
+	}
+	switch cause := errcode.From(err); {
+	case cause.Code == errcode.InvalidArgument || cause.Code == errcode.TooLarge:
+		return cause
+	case cause.Code == errcode.Overloaded:
+		return errcode.New(errcode.Overloaded, "%s: %s", target, cause.Message)
+	case cause.Code == errcode.SnapshotTooOld && request.IsLaterPage:
+		return errcode.New(errcode.SnapshotTooOld, "%s no longer has version %d of page_token; start the search again", target, request.Version)
+	default:
+		return errcode.New(errcode.IndexUnavailable, "%s: %s", target, cause.Message)
+	}
+}

@@ -1,0 +1,158 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	"github.com/palisade-docs/quire/internal/index/segment"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/transport"
+)
+
+const (
+	// maxPendingRequests bounds the requests that wait for a version, wait for a worker or run.
+	maxPendingRequests = 4096
+	// Evaluations use at most one in coresPerWorker cores, and at least minWorkerCount.
+	coresPerWorker    = 4
+	minWorkerCount    = 2
+	queueTimeout      = time.Second
+	evaluationTimeout = 3 * time.Second
+)
+
+var partitionMethod = transport.NewMethod[querypb.PartitionRequest, querypb.PartitionResponse]("query.Partition", transport.LaneRead)
+
+type server struct {
+	catalog           *generation.Catalog
+	pending, workers  *semaphore.Weighted
+	evaluationSeconds *prometheus.HistogramVec
+}
+
+// Serve registers the handler that answers coordinators from catalog.
+func Serve(env environment.Environment, catalog *generation.Catalog) {
+	partitionMethod.Handle(env.Server, newServer(env.Metrics, catalog).handleRequest)
+}
+
+func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *server {
+	return &server{
+		catalog: catalog, pending: semaphore.NewWeighted(maxPendingRequests), workers: semaphore.NewWeighted(getWorkerCount()),
+		evaluationSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
+			Name: "quire_query_evaluation_seconds", Help: "Time to evaluate a query in one partition.", Buckets: latencyBuckets,
+		}, []string{"index"}),
+	}
+}
+
+func getWorkerCount() int64 { return int64(max(runtime.GOMAXPROCS(0)/coresPerWorker, minWorkerCount)) }
+
+func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRequest) (*querypb.PartitionResponse, error) {
+	if !s.pending.TryAcquire(1) {
+		return nil, errcode.New(errcode.Overloaded, "%d searches are pending on the builder; retry later", maxPendingRequests)
+	}
+	defer s.pending.Release(1)
+	selector := generation.Selector{PartitionID: request.PartitionId, Range: topology.DecodeRange(request.Range)}
+	if request.Text != "" {
+		selector.Kind = generation.KindText
+	}
+	response := &querypb.PartitionResponse{Version: request.Version}
+	if request.Version == 0 {
+		coverage, err := s.waitForCoverage(ctx, selector, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, interval := range coverage {
+			response.Coverage = append(response.Coverage, &querypb.Interval{From: interval.From, Through: interval.Through})
+		}
+		if request.Step == querypb.Step_STEP_COVERAGE {
+			return response, nil
+		}
+	}
+	if err := s.acquireWorker(ctx); err != nil {
+		return nil, err
+	}
+	defer s.workers.Release(1)
+	g := s.catalog.Acquire(selector, request.Version)
+	if g == nil {
+		return nil, errcode.New(errcode.SnapshotTooOld, "the %s index no longer has the version of the answer", selector.Kind)
+	}
+	defer g.Release()
+	if request.Version == 0 {
+		if response.Version = g.Through; g.Through < request.MinVersion {
+			return nil, newLagError(selector, g.Through, request)
+		}
+	}
+	if err := s.evaluateRequest(ctx, selector, g, request, response); err != nil {
+		return nil, err
+	}
+	if request.IsLaterPage {
+		s.catalog.Lease(selector, g, generation.PriorityLaterPage)
+	} else if request.HasOtherPartitions || response.Total > uint64(len(response.Hits)) {
+		s.catalog.Lease(selector, g, generation.PriorityFirstPage)
+	}
+	return response, nil
+}
+
+func (s *server) waitForCoverage(ctx context.Context, selector generation.Selector, request *querypb.PartitionRequest) (generation.Coverage, error) {
+	ctx, cancel := context.WithTimeout(ctx, getMaxWait(request.MaxWaitMs))
+	defer cancel()
+	coverage := s.catalog.WaitForCoverage(ctx, selector, request.MinVersion)
+	switch newest := coverage.GetNewest(); {
+	case newest == 0:
+		return nil, errcode.New(errcode.IndexUnavailable, "no generation of the %s index covers %s; see `quire index status`", selector.Kind, selector.Range)
+	case newest < request.MinVersion:
+		return nil, newLagError(selector, newest, request)
+	}
+	return coverage, nil
+}
+
+func newLagError(selector generation.Selector, newest uint64, request *querypb.PartitionRequest) error {
+	return errcode.New(errcode.IndexUnavailable, "the %s index is at version %d and did not reach version %d within %v",
+		selector.Kind, newest, request.MinVersion, getMaxWait(request.MaxWaitMs))
+}
+
+func (s *server) acquireWorker(ctx context.Context) error {
+	if s.workers.TryAcquire(1) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	if s.workers.Acquire(ctx, 1) != nil {
+		return errcode.New(errcode.Overloaded, "the search waited %v for a worker; retry later", queueTimeout)
+	}
+	return nil
+}
+
+// evaluateRequest fills response, whose version g covers.
+func (s *server) evaluateRequest(
+	ctx context.Context, selector generation.Selector, g *generation.Generation, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
+) error {
+	if request.Limit == 0 && request.After != nil {
+		return nil // The request only renews the lease.
+	}
+	defer prometheus.NewTimer(s.evaluationSeconds.WithLabelValues(selector.Kind.String())).ObserveDuration()
+	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	defer cancel()
+	view := g.Bindings.GetView(response.Version, selector.Range)
+	var err error
+	if selector.Kind == generation.KindText {
+		err = evaluateText(ctx, view, g.Segments, request, response)
+	} else {
+		err = evaluatePath(ctx, view, request, response)
+	}
+	switch {
+	case errors.Is(err, segment.ErrCorrupt):
+		s.catalog.ReportCorruption(selector.PartitionID, err)
+		return errcode.New(errcode.IndexUnavailable, "the text index is damaged and will be rebuilt: %v", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		return errcode.New(errcode.TooLarge, "the query ran for more than %v; narrow its scope or make it more specific", evaluationTimeout)
+	}
+	return err
+}

@@ -1,0 +1,101 @@
+package query
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-docs/quire/internal/index/textquery"
+	"github.com/palisade-docs/quire/internal/object"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	maxSnippetCount = 100
+	// maxSnippetFetchBytes bounds the chunks that one page fetches. The best hits have priority.
+	maxSnippetFetchBytes = 64 << 20
+	// maxSnippetReaders bounds the bodies that a node fetches or holds for snippets at one time.
+	maxSnippetReaders = 32
+	snippetTimeout    = time.Second
+)
+
+type snippetBuilder struct {
+	objects ObjectSource
+	chunks  ChunkSource
+	// workers bounds the concurrent tokenization.
+	readers, workers *semaphore.Weighted
+}
+
+// addSnippets fills in the snippets of response. One that fails or exceeds a bound stays empty.
+func (b *snippetBuilder) addSnippets(ctx context.Context, query *textquery.Query, response *quirev1.SearchResponse) {
+	ctx, cancel := context.WithTimeout(ctx, snippetTimeout)
+	defer cancel()
+	keys := make([]string, min(len(response.Hits), maxSnippetCount))
+	for index := range keys {
+		keys[index] = response.Hits[index].Key
+	}
+	entries, err := b.objects.Get(ctx, response.Version, keys)
+	if err != nil {
+		return
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	remainingBytes := maxSnippetFetchBytes
+	for index, entry := range entries {
+		var descriptor object.Descriptor
+		if !entry.Exists() || descriptor.Decode(entry.Descriptor) != nil {
+			continue
+		}
+		fetchBytes := truncateChunks(&descriptor)
+		if fetchBytes > remainingBytes {
+			continue
+		}
+		remainingBytes -= fetchBytes
+		if b.readers.Acquire(ctx, 1) != nil {
+			return
+		}
+		tasks.Go(func() {
+			defer b.readers.Release(1)
+			snippet, err := b.buildSnippet(ctx, query, &descriptor)
+			if err != nil {
+				return
+			}
+			hit := response.Hits[index]
+			hit.Snippet = snippet.Text
+			for _, highlight := range snippet.Highlights {
+				hit.Highlights = append(hit.Highlights, &quirev1.Highlight{Start: uint32(highlight[0]), End: uint32(highlight[1])})
+			}
+		})
+	}
+}
+
+// truncateChunks drops the chunks beyond what a snippet can use, and returns the size of the rest.
+func truncateChunks(descriptor *object.Descriptor) (byteCount int) {
+	for index, ref := range descriptor.Chunks {
+		if byteCount += int(ref.Size); byteCount >= textquery.MaxSnippetScanBytes {
+			descriptor.Chunks = descriptor.Chunks[:index+1]
+			break
+		}
+	}
+	return byteCount
+}
+
+func (b *snippetBuilder) buildSnippet(ctx context.Context, query *textquery.Query, descriptor *object.Descriptor) (textquery.Snippet, error) {
+	readers := []io.Reader{bytes.NewReader(descriptor.Inline)}
+	for _, ref := range descriptor.Chunks {
+		data, err := b.chunks.GetChunk(ctx, ref)
+		if err != nil {
+			return textquery.Snippet{}, err
+		}
+		readers = append(readers, bytes.NewReader(data))
+	}
+	if err := b.workers.Acquire(ctx, 1); err != nil {
+		return textquery.Snippet{}, err
+	}
+	defer b.workers.Release(1)
+	return query.BuildSnippet(io.MultiReader(readers...), descriptor.ContentType)
+}
