@@ -7,7 +7,9 @@ const (
 
 // arena is an append-only allocator of byte strings that never move. Offset 0 is never allocated.
 type arena struct {
-	pages      []*[arenaPageBytes]byte
+	// pages are slices: indexing a pointer to an array first loads its first byte as a nil check,
+	// which is a second cache miss.
+	pages      [][]byte
 	nextOffset uint32
 }
 
@@ -15,7 +17,7 @@ type arena struct {
 func (a *arena) allocate(size int) uint32 {
 	if int(a.nextOffset)+size >= a.getSize() {
 		a.nextOffset = max(uint32(a.getSize()), 1)
-		a.pages = append(a.pages, new([arenaPageBytes]byte))
+		a.pages = append(a.pages, make([]byte, arenaPageBytes))
 	}
 	offset := a.nextOffset
 	a.nextOffset += uint32(size)

@@ -3,7 +3,8 @@ package conflict
 import "encoding/binary"
 
 // A chunk holds the names that one commit wrote in one folder: the version, the offset of the
-// folder's previous chunk, the number of names, and each name behind its length.
+// folder's previous chunk, the number of names, the length of each name, and the names. With the
+// lengths first, the cache misses on the names do not depend on each other.
 const (
 	chunkHeaderBytes = 4 + 4 + 1
 	nameLengthBytes  = 2
@@ -15,7 +16,7 @@ const (
 type chunk struct {
 	version, previous uint32
 	nameCount         int
-	names             []byte
+	lengths, names    []byte
 }
 
 // storeChunk stores keys without their first pathLength bytes, and returns the chunk's offset.
@@ -28,7 +29,10 @@ func storeChunk(chunks *arena, keys [][]byte, pathLength int, version, previous 
 	buffer := binary.LittleEndian.AppendUint32(chunks.getTail(offset)[:0], version)
 	buffer = append(binary.LittleEndian.AppendUint32(buffer, previous), byte(len(keys)))
 	for _, key := range keys {
-		buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(len(key)-pathLength)), key[pathLength:]...)
+		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(key)-pathLength))
+	}
+	for _, key := range keys {
+		buffer = append(buffer, key[pathLength:]...)
 	}
 	return offset
 }
@@ -39,16 +43,17 @@ func loadChunk(chunks *arena, offset uint32) chunk {
 		return chunk{}
 	}
 	stored := chunks.getTail(offset)
+	nameCount := int(stored[8])
 	return chunk{
-		version: binary.LittleEndian.Uint32(stored), previous: binary.LittleEndian.Uint32(stored[4:]),
-		nameCount: int(stored[8]), names: stored[chunkHeaderBytes:],
+		version: binary.LittleEndian.Uint32(stored), previous: binary.LittleEndian.Uint32(stored[4:]), nameCount: nameCount,
+		lengths: stored[chunkHeaderBytes:], names: stored[chunkHeaderBytes+nameCount*nameLengthBytes:],
 	}
 }
 
 // readName may be called nameCount times.
 func (c *chunk) readName() []byte {
-	end := nameLengthBytes + int(binary.LittleEndian.Uint16(c.names))
-	name := c.names[nameLengthBytes:end]
-	c.names = c.names[end:]
+	length := binary.LittleEndian.Uint16(c.lengths)
+	name := c.names[:length]
+	c.lengths, c.names = c.lengths[nameLengthBytes:], c.names[length:]
 	return name
 }

@@ -43,7 +43,7 @@ type folder struct {
 // folderTable is a hash table with linear probing and a fixed capacity, so that ids are stable.
 // Pages are allocated on first use.
 type folderTable struct {
-	pages                  []*[foldersPerPage]folder
+	pages                  [][]folder
 	seed                   maphash.Seed
 	folderCount, pageCount int
 	paths                  arena
@@ -51,7 +51,7 @@ type folderTable struct {
 
 // newFolderTable requires a slotCount that is a power of two and at least foldersPerPage.
 func newFolderTable(slotCount int) folderTable {
-	return folderTable{pages: make([]*[foldersPerPage]folder, slotCount/foldersPerPage), seed: maphash.MakeSeed()}
+	return folderTable{pages: make([][]folder, slotCount/foldersPerPage), seed: maphash.MakeSeed()}
 }
 
 func (t *folderTable) getSlotCount() int { return len(t.pages) * foldersPerPage }
@@ -102,7 +102,7 @@ func (t *folderTable) insertFolder(path []byte) folderID {
 		return id
 	}
 	if page := &t.pages[(id-1)/foldersPerPage]; *page == nil {
-		*page = new([foldersPerPage]folder)
+		*page = make([]folder, foldersPerPage)
 		t.pageCount++
 	}
 	t.folderCount++

@@ -34,7 +34,7 @@ type node struct {
 
 // tree is a radix tree in which each node has the newest version of its subtree.
 type tree struct {
-	nodePages []*[nodesPerPage]node
+	nodePages [][]node
 	nodeCount uint32
 	arena     arena
 }
@@ -56,7 +56,7 @@ func (t *tree) getLabel(n *node) []byte { return t.arena.getTail(n.labelOffset)[
 
 func (t *tree) addNode(value node) nodeID {
 	if t.nodeCount%nodesPerPage == 0 {
-		t.nodePages = append(t.nodePages, new([nodesPerPage]node))
+		t.nodePages = append(t.nodePages, make([]node, nodesPerPage))
 	}
 	id := nodeID(t.nodeCount)
 	t.nodeCount++

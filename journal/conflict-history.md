@@ -1,0 +1,64 @@
+# Conflict history
+
+## Problem
+
+The certifier is the one serial stage, and every voter runs it. It must answer exactly whether a key or a range was
+written after a snapshot, with 16 million keys of history, in 10 µs per record and ideally 3 µs.
+
+## Method
+
+`go test ./internal/certifier -run '^$' -bench Apply -benchtime 10000x` times the whole of `Apply`: decoding, conflict
+check, insertion and the outcome store, with checkpoints running. A batch has 50 records. A record has one range, 13
+keys that it both reads and writes in two of 40,000 uniformly drawn folders, and 673 bytes. Timing starts when the
+history is at its key limit. All runs were on a busy 32-core AMD EPYC (load average 14 to 50), with the candidates
+running at the same time, so the ratios mean more than the absolute numbers. Each candidate passed the same test
+against brute force.
+
+## Candidates
+
+| Step | µs per record, three runs | History |
+|---|---|---|
+| A. Radix tree with the maximum version per subtree (commit 2acbc65) | 23.3, 35.5, 27.3 | 1,164 MiB |
+| B. Hash table of folders, names appended to a log, tree filled on demand (commit 8124b2b) | 5.4, 5.0, 6.6 | 660 MiB |
+| B, prefetching for 16 records at a time | 3.9, 4.2, 5.5 | 660 MiB |
+| The same, with a custom outcome table and keys grouped by folder once (kept) | 3.2, 3.2, 3.7 | 660 MiB |
+
+The last step has two changes that were not timed separately. In the profile before it, the Go map took about 1 µs
+and grouping the keys three times about 0.8 µs.
+
+A spent over half of its time inserting: several dependent cache misses for each of 13 scattered keys. The guess beforehand
+was 5 µs. A hash table of single keys would also pay one miss per key, and would still need an ordered structure, so
+it was not built.
+
+B touches memory per folder instead of per key. A write sets a version in its folder and the ancestors, and appends
+its names to a sequential log. A check of a whole folder, or of anything in an unchanged folder, is one lookup. The
+table compares paths, so a hash collision changes no answer. Otherwise the check scans up to 256 names that are newer
+than its snapshot, and past that moves them into A's tree, once. At most 4,096 names per folder wait outside the tree.
+
+Memory is freed by generations of 4 million keys. That needs no deletion code and no free lists, and the folder table
+never rehashes, since each generation sizes a new one. An idle cluster holds no history.
+
+## Other traffic
+
+One run each, on the final code.
+
+| Traffic | µs per record | History |
+|---|---|---|
+| As above | 3.4 | 660 MiB |
+| Ids chosen by the caller | 3.9 | 660 MiB |
+| The range is a part of the folder | 3.6 | 675 MiB |
+| 10% of the snapshots are 10 s old | 3.4 | 639 MiB |
+| 10% are 10 s old, and the range is a part of the folder | 8.5 | 655 MiB |
+| 1.2 million folders | 6.4 | 1,402 MiB |
+
+The fifth row misses the goal of a cost that is independent of snapshot age. An old snapshot that reads parts of
+folders which changed many times since costs about 50 µs, mostly one cache miss for each commit scanned. The cost
+is bounded per folder and generation, but it is not flat. Attempts on that row:
+
+| Change | Before | After |
+|---|---|---|
+| Range checks scan the log instead of always indexing it | 12.7 µs, 1,369 MiB | 9.9 µs, 655 MiB |
+| Name lengths before the names, so that loads overlap | 10.5 µs | 10.6 µs: no gain |
+| Pages as slices, which avoids Go's nil check load | 9.4 µs | 8.5 µs |
+
+The profile suggested that the nil check also explained A's cost. It did not: A went from 23.5 to 23.0 µs.
