@@ -39,6 +39,9 @@ type callOptions struct {
 	gateway *gateway
 	// hedgeDelay is the wait for the first hedge. 0 means defaultHedgeDelay.
 	hedgeDelay time.Duration
+	// serverWait is how long the request lets the gateway wait. It counts toward neither the timeout
+	// nor, while the gateway's connection is healthy, the hedge delay.
+	serverWait time.Duration
 	// progress, if set, counts the completed calls of a transfer. Each one restarts the timeout.
 	progress *atomic.Uint64
 	// isDecision marks a request that logs a decision: outcome_unknown and internal are resent.
@@ -96,7 +99,7 @@ func invoke[Request, Response any](ctx context.Context, client *Client, options 
 	c.options.hedgeDelay = cmp.Or(options.hedgeDelay, defaultHedgeDelay)
 	c.records = c.inlineRecords[:0]
 	now := time.Now()
-	c.deadline, c.hedgeTime = now.Add(client.timeout), now
+	c.deadline, c.hedgeTime = now.Add(client.timeout+options.serverWait), now
 	if options.progress != nil {
 		c.seenProgress = options.progress.Load()
 	}
@@ -267,9 +270,9 @@ func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	case !newest.isInFlight:
 		return false
 	case isBusy:
-		return elapsed >= busyHedgeFactor*c.options.hedgeDelay
+		return elapsed >= c.options.serverWait+busyHedgeFactor*c.options.hedgeDelay
 	default:
-		return elapsed >= c.options.hedgeDelay || !newest.gateway.peer.IsHealthy() && elapsed >= c.options.hedgeDelay/4
+		return elapsed >= c.options.serverWait+c.options.hedgeDelay || !newest.gateway.peer.IsHealthy() && elapsed >= c.options.hedgeDelay/4
 	}
 }
 

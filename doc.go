@@ -43,6 +43,7 @@
 //
 // [Client], [Snapshot] and [Tx] share the methods of [Reader]. A Client reads at a fresh snapshot
 // on each call, a Snapshot at one version, and a Tx at one version with its own writes applied.
+// [Client.Search] finds objects by path, prefix or text, and [Client.Watch] follows their changes.
 // Every failure is an [*Error], apart from the errors that a transaction function returns.
 //
 // # Invariants

@@ -22,6 +22,7 @@ const (
 	CodeUploadExpired    = errcode.UploadExpired
 	CodeJournalTruncated = errcode.JournalTruncated
 	CodeUnavailable      = errcode.Unavailable
+	CodeIndexUnavailable = errcode.IndexUnavailable
 	CodeOverloaded       = errcode.Overloaded
 	CodeNoSpace          = errcode.NoSpace
 	CodeUnauthenticated  = errcode.Unauthenticated
@@ -56,6 +57,7 @@ var (
 	ErrUploadExpired    error = sentinel(CodeUploadExpired)
 	ErrJournalTruncated error = sentinel(CodeJournalTruncated)
 	ErrUnavailable      error = sentinel(CodeUnavailable)
+	ErrIndexUnavailable error = sentinel(CodeIndexUnavailable)
 	ErrOverloaded       error = sentinel(CodeOverloaded)
 	ErrNoSpace          error = sentinel(CodeNoSpace)
 	ErrUnauthenticated  error = sentinel(CodeUnauthenticated)

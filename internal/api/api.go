@@ -15,6 +15,7 @@ const MaxSmallCommitBytes = 256 << 10
 const (
 	storeService   = "quire.v1.StoreService/"
 	clusterService = "quire.v1.ClusterService/"
+	searchService  = "quire.v1.SearchService/"
 )
 
 // The methods of StoreService.
@@ -39,4 +40,13 @@ var (
 	InitCluster      = transport.NewMethod[quirev1.InitClusterRequest, quirev1.InitClusterResponse](clusterService+"InitCluster", transport.LaneRead)
 	GetEndpoints     = transport.NewMethod[quirev1.GetEndpointsRequest, quirev1.GetEndpointsResponse](clusterService+"GetEndpoints", transport.LaneRead)
 	GetClusterStatus = transport.NewMethod[quirev1.GetClusterStatusRequest, quirev1.GetClusterStatusResponse](clusterService+"GetClusterStatus", transport.LaneRead)
+)
+
+// The methods of SearchService. Search and Watch use the bulk lane, because their responses may be large.
+var (
+	Search         = transport.NewMethod[quirev1.SearchRequest, quirev1.SearchResponse](searchService+"Search", transport.LaneBulk)
+	Watch          = transport.NewMethod[quirev1.WatchRequest, quirev1.WatchResponse](searchService+"Watch", transport.LaneBulk)
+	GetIndexStatus = transport.NewMethod[quirev1.GetIndexStatusRequest, quirev1.GetIndexStatusResponse](searchService+"GetIndexStatus", transport.LaneRead)
+	DropIndexes    = transport.NewMethod[quirev1.DropIndexesRequest, quirev1.DropIndexesResponse](searchService+"DropIndexes", transport.LaneRead)
+	RebuildIndexes = transport.NewMethod[quirev1.RebuildIndexesRequest, quirev1.RebuildIndexesResponse](searchService+"RebuildIndexes", transport.LaneRead)
 )

@@ -25,3 +25,15 @@ func TestEveryRPCHasAMethod(t *testing.T) {
 		t.Fatalf("got methods %q, expected %q", actual, expected)
 	}
 }
+
+func TestEverySearchRPCHasAMethod(t *testing.T) {
+	actual := []string{Search.GetName(), Watch.GetName(), GetIndexStatus.GetName(), DropIndexes.GetName(), RebuildIndexes.GetName()}
+	var expected []string
+	service := quirev1.File_proto_quire_v1_search_proto.Services().Get(0)
+	for index := range service.Methods().Len() {
+		expected = append(expected, string(service.FullName())+"/"+string(service.Methods().Get(index).Name()))
+	}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("got methods %q, expected %q", actual, expected)
+	}
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/blob"
@@ -29,6 +30,8 @@ type Gateway struct {
 	batcher   *batcher
 	admission admission
 	scheduler scheduler
+	// watchCount counts the calls of Watch in progress.
+	watchCount atomic.Int32
 }
 
 // New returns a Gateway. It starts no goroutine that outlives a call.

@@ -24,6 +24,7 @@ var statusCodes = map[errcode.Code]connect.Code{
 	errcode.OutcomeExpired:   connect.CodeOutOfRange,
 	errcode.UploadExpired:    connect.CodeFailedPrecondition,
 	errcode.Unavailable:      connect.CodeUnavailable,
+	errcode.IndexUnavailable: connect.CodeUnavailable,
 	errcode.Overloaded:       connect.CodeResourceExhausted,
 	errcode.NoSpace:          connect.CodeResourceExhausted,
 	errcode.Unauthenticated:  connect.CodeUnauthenticated,

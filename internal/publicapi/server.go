@@ -21,8 +21,22 @@ import (
 type Backend struct {
 	*gateway.Gateway
 	*controller.Client
+	Searcher
+	IndexAdmin
 	NodeID topology.NodeID
 	View   *topology.View
+}
+
+// Searcher answers queries from the indexes.
+type Searcher interface {
+	Search(context.Context, *quirev1.SearchRequest) (*quirev1.SearchResponse, error)
+}
+
+// IndexAdmin inspects and replaces the indexes.
+type IndexAdmin interface {
+	GetIndexStatus(context.Context, *quirev1.GetIndexStatusRequest) (*quirev1.GetIndexStatusResponse, error)
+	DropIndexes(context.Context, *quirev1.DropIndexesRequest) (*quirev1.DropIndexesResponse, error)
+	RebuildIndexes(context.Context, *quirev1.RebuildIndexesRequest) (*quirev1.RebuildIndexesResponse, error)
 }
 
 // Server is the http.Handler of the public API.
@@ -52,6 +66,11 @@ func NewServer(logger *slog.Logger, initCluster func(context.Context, *quirev1.I
 	routeMethod(s, api.ResolveOutcome, (*Backend).ResolveOutcome)
 	routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)
 	routeMethod(s, api.UnpinSnapshot, (*Backend).UnpinSnapshot)
+	routeMethod(s, api.Search, (*Backend).Search)
+	routeMethod(s, api.Watch, (*Backend).Watch)
+	routeMethod(s, api.GetIndexStatus, (*Backend).GetIndexStatus)
+	routeMethod(s, api.DropIndexes, (*Backend).DropIndexes)
+	routeMethod(s, api.RebuildIndexes, (*Backend).RebuildIndexes)
 	return s
 }
 

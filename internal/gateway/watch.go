@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/shard"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	maxWatchWaitMs = 30_000
+	// maxWatchCount leaves half of a connection's concurrent calls to other requests.
+	maxWatchCount = 4096
+	// maxWatchBytes ends a response after the transaction that reaches it.
+	maxWatchBytes = 512 << 10
+)
+
+// Watch returns the transactions that write under a prefix after a version, and waits if there are none.
+func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
+	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
+		return nil, err
+	}
+	if request.MaxWaitMs > maxWatchWaitMs {
+		return nil, errcode.New(errcode.InvalidArgument, "max_wait_ms is %d; the maximum is %d", request.MaxWaitMs, maxWatchWaitMs)
+	}
+	defer g.watchCount.Add(-1)
+	if g.watchCount.Add(1) > maxWatchCount {
+		return nil, errcode.New(errcode.Overloaded, "the gateway has reached its limit of %d concurrent watches", maxWatchCount)
+	}
+	after, err := g.ChooseSnapshot(ctx, request.After)
+	if err != nil {
+		return nil, err
+	}
+	if request.After == 0 && request.MaxWaitMs == 0 {
+		return &quirev1.WatchResponse{Through: after}, nil
+	}
+	changes, err := g.config.Shards.ReadChanges(ctx, keyspace.NewPrefixRange(request.Prefix), after, shard.ChangeOptions{
+		MaxWait: time.Duration(request.MaxWaitMs) * time.Millisecond, MaxBytes: maxWatchBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &quirev1.WatchResponse{Through: max(after, changes.Through), Transactions: make([]*quirev1.WatchedTransaction, len(changes.Commits))}
+	for index, commit := range changes.Commits {
+		if response.Transactions[index], err = convertCommit(commit); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+func convertCommit(commit object.Commit) (*quirev1.WatchedTransaction, error) {
+	transaction := &quirev1.WatchedTransaction{Version: commit.Version, Changes: make([]*quirev1.Change, len(commit.Mutations))}
+	for index, mutation := range commit.Mutations {
+		transaction.Changes[index] = &quirev1.Change{Key: mutation.Key}
+		if mutation.IsDelete() {
+			continue
+		}
+		var descriptor object.Descriptor
+		if err := descriptor.DecodeHeader(mutation.Descriptor); err != nil {
+			return nil, err
+		}
+		transaction.Changes[index].Object = new(objectInfo).fill(object.Entry{Key: mutation.Key, Version: commit.Version}, &descriptor)
+	}
+	return transaction, nil
+}

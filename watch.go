@@ -1,0 +1,95 @@
+package quire
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/api"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// watchPollWait is the wait of one request. It bounds the delay from a replica that stalls silently.
+const watchPollWait = 2 * time.Second
+
+// WatchOption modifies Watch.
+type WatchOption func(*watchOptions)
+
+type watchOptions struct {
+	after             Version
+	hasProgressEvents bool
+}
+
+// AfterVersion starts with the first transaction above version. Pass the Version of a listing, of a
+// search or of the last event that was processed. 0 means a fresh snapshot.
+func AfterVersion(version Version) WatchOption {
+	return func(options *watchOptions) { options.after = version }
+}
+
+// WithProgressEvents adds events without Changes: one at the start, and one whenever the watch has
+// advanced past transactions outside the prefix. A caller that stores their Version can resume a
+// watch whose last transaction is past the journal's retention.
+func WithProgressEvents() WatchOption {
+	return func(options *watchOptions) { options.hasProgressEvents = true }
+}
+
+// WatchEvent is one committed transaction. Every earlier one under the prefix precedes it.
+type WatchEvent struct {
+	Version Version
+	// Changes holds all of the transaction's writes under the prefix, in key order.
+	Changes []Change
+}
+
+// Change is the write of one key. A move is a delete and a put.
+type Change struct {
+	Key string
+	// Object is nil for a delete, which may be of an absent key.
+	Object *ObjectInfo
+}
+
+// Watch yields each transaction that writes under prefix exactly once, in version order, and fails
+// over between nodes by itself. Without AfterVersion it starts when the iteration does.
+//
+// The iteration ends only with an error: that of ctx, ErrUnavailable if no node answers within
+// Config.Timeout, or ErrJournalTruncated if the next transaction may be past retention.
+func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOption) iter.Seq2[WatchEvent, error] {
+	return func(yield func(WatchEvent, error) bool) {
+		settings := applyOptions(options)
+		var call callOptions
+		for after, yielded := settings.after, Version(0); ; {
+			// The start is fixed by a request that does not wait, so that a failover cannot skip a commit.
+			if after != 0 {
+				call.serverWait = watchPollWait
+			}
+			request := &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: uint64(call.serverWait.Milliseconds())}
+			response, err := invoke(ctx, c, &call, api.Watch.Call, request)
+			if err != nil {
+				yield(WatchEvent{}, err)
+				return
+			}
+			for _, transaction := range response.Transactions {
+				if yielded = transaction.Version; !yield(convertTransaction(transaction), nil) {
+					return
+				}
+			}
+			if after = response.Through; settings.hasProgressEvents && after > yielded {
+				if yielded = after; !yield(WatchEvent{Version: after}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func convertTransaction(transaction *quirev1.WatchedTransaction) WatchEvent {
+	event := WatchEvent{Version: transaction.Version, Changes: make([]Change, len(transaction.Changes))}
+	for index, change := range transaction.Changes {
+		event.Changes[index].Key = change.Key
+		if info := change.Object; info != nil {
+			converted := &ObjectInfo{Key: info.Key, Size: int64(info.Size), Version: info.Version, ContentType: info.ContentType, Metadata: info.Metadata}
+			copy(converted.SHA256[:], info.Sha256)
+			event.Changes[index].Object = converted
+		}
+	}
+	return event
+}
