@@ -68,6 +68,7 @@ func NewInitialMap(clusterID string, nodes []*topologypb.Node, faultTolerance *u
 	}
 	placeInitialShards(clusterMap, storageNodes)
 	placeInitialBlobGroups(clusterMap, storageNodes)
+	placeInitialIndexPartitions(clusterMap, storageNodes)
 	return clusterMap, nil
 }
 

@@ -95,8 +95,12 @@ type ClusterMap struct {
 	NextShardId          uint64 `protobuf:"varint,10,opt,name=next_shard_id,json=nextShardId,proto3" json:"next_shard_id,omitempty"`
 	NextBlobGroupId      uint64 `protobuf:"varint,11,opt,name=next_blob_group_id,json=nextBlobGroupId,proto3" json:"next_blob_group_id,omitempty"`
 	NextIndexPartitionId uint64 `protobuf:"varint,12,opt,name=next_index_partition_id,json=nextIndexPartitionId,proto3" json:"next_index_partition_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Each rises by one with an operator's command. A node deletes the index generations from before
+	// the last drop, and replaces those from before the last rebuild.
+	IndexDropCount    uint64 `protobuf:"varint,20,opt,name=index_drop_count,json=indexDropCount,proto3" json:"index_drop_count,omitempty"`
+	IndexRebuildCount uint64 `protobuf:"varint,21,opt,name=index_rebuild_count,json=indexRebuildCount,proto3" json:"index_rebuild_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -209,6 +213,20 @@ func (x *ClusterMap) GetNextBlobGroupId() uint64 {
 func (x *ClusterMap) GetNextIndexPartitionId() uint64 {
 	if x != nil {
 		return x.NextIndexPartitionId
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetIndexDropCount() uint64 {
+	if x != nil {
+		return x.IndexDropCount
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetIndexRebuildCount() uint64 {
+	if x != nil {
+		return x.IndexRebuildCount
 	}
 	return 0
 }
@@ -866,8 +884,10 @@ type NodeReport struct {
 	ResidentBytes  uint64  `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	DiskFreeBytes  uint64  `protobuf:"varint,12,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64  `protobuf:"varint,13,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The index partitions that the node builds.
+	IndexPartitions []*IndexPartitionReport `protobuf:"bytes,20,rep,name=index_partitions,json=indexPartitions,proto3" json:"index_partitions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -991,6 +1011,84 @@ func (x *NodeReport) GetDiskTotalBytes() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetIndexPartitions() []*IndexPartitionReport {
+	if x != nil {
+		return x.IndexPartitions
+	}
+	return nil
+}
+
+type IndexPartitionReport struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	ObjectCount uint64                 `protobuf:"varint,2,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	// The first key of the upper half of a split, at the highest path boundary that balances the
+	// halves. Empty if the partition has fewer than two objects.
+	SplitKey []byte `protobuf:"bytes,3,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
+	// Both the path and the text generation follow the journal with little lag.
+	IsCurrent     bool `protobuf:"varint,4,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexPartitionReport) Reset() {
+	*x = IndexPartitionReport{}
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexPartitionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexPartitionReport) ProtoMessage() {}
+
+func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
+func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *IndexPartitionReport) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *IndexPartitionReport) GetObjectCount() uint64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *IndexPartitionReport) GetSplitKey() []byte {
+	if x != nil {
+		return x.SplitKey
+	}
+	return nil
+}
+
+func (x *IndexPartitionReport) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
+}
+
 type GroupEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -1001,7 +1099,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1111,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1124,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -1050,7 +1148,7 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"+internal/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xd9\x04\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xb3\x05\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -1068,7 +1166,9 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rnext_shard_id\x18\n" +
 	" \x01(\x04R\vnextShardId\x12+\n" +
 	"\x12next_blob_group_id\x18\v \x01(\x04R\x0fnextBlobGroupId\x125\n" +
-	"\x17next_index_partition_id\x18\f \x01(\x04R\x14nextIndexPartitionId\"\x98\x02\n" +
+	"\x17next_index_partition_id\x18\f \x01(\x04R\x14nextIndexPartitionId\x12(\n" +
+	"\x10index_drop_count\x18\x14 \x01(\x04R\x0eindexDropCount\x12.\n" +
+	"\x13index_rebuild_count\x18\x15 \x01(\x04R\x11indexRebuildCount\"\x98\x02\n" +
 	"\bSettings\x12,\n" +
 	"\x12conflict_window_ms\x18\x01 \x01(\x04R\x10conflictWindowMs\x12,\n" +
 	"\x12conflict_key_limit\x18\x02 \x01(\x04R\x10conflictKeyLimit\x12$\n" +
@@ -1127,7 +1227,7 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\routcome_floor\x18\t \x01(\x04R\foutcomeFloor\x12#\n" +
 	"\rjournal_floor\x18\n" +
 	" \x01(\x04R\fjournalFloor\x120\n" +
-	"\x04pins\x18\v \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\"\xb0\x04\n" +
+	"\x04pins\x18\v \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\"\x8a\x05\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -1145,7 +1245,14 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	" \x01(\x04R\blogBytes\x12%\n" +
 	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\f \x01(\x04R\rdiskFreeBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\"=\n" +
+	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12X\n" +
+	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\"\x85\x01\n" +
+	"\x14IndexPartitionReport\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
+	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x1b\n" +
+	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x04 \x01(\bR\tisCurrent\"=\n" +
 	"\n" +
 	"GroupEpoch\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x14\n" +
@@ -1163,19 +1270,20 @@ func file_internal_topology_topologypb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_topology_topologypb_topology_proto_goTypes = []any{
-	(*KeyRange)(nil),       // 0: quire.internal.topology.KeyRange
-	(*ClusterMap)(nil),     // 1: quire.internal.topology.ClusterMap
-	(*Settings)(nil),       // 2: quire.internal.topology.Settings
-	(*Node)(nil),           // 3: quire.internal.topology.Node
-	(*Shard)(nil),          // 4: quire.internal.topology.Shard
-	(*BlobGroup)(nil),      // 5: quire.internal.topology.BlobGroup
-	(*IndexPartition)(nil), // 6: quire.internal.topology.IndexPartition
-	(*Pin)(nil),            // 7: quire.internal.topology.Pin
-	(*Watermarks)(nil),     // 8: quire.internal.topology.Watermarks
-	(*NodeReport)(nil),     // 9: quire.internal.topology.NodeReport
-	(*GroupEpoch)(nil),     // 10: quire.internal.topology.GroupEpoch
+	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
+	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
+	(*Settings)(nil),             // 2: quire.internal.topology.Settings
+	(*Node)(nil),                 // 3: quire.internal.topology.Node
+	(*Shard)(nil),                // 4: quire.internal.topology.Shard
+	(*BlobGroup)(nil),            // 5: quire.internal.topology.BlobGroup
+	(*IndexPartition)(nil),       // 6: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 7: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 8: quire.internal.topology.Watermarks
+	(*NodeReport)(nil),           // 9: quire.internal.topology.NodeReport
+	(*IndexPartitionReport)(nil), // 10: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 11: quire.internal.topology.GroupEpoch
 }
 var file_internal_topology_topologypb_topology_proto_depIdxs = []int32{
 	2,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
@@ -1188,12 +1296,13 @@ var file_internal_topology_topologypb_topology_proto_depIdxs = []int32{
 	0,  // 7: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
 	7,  // 8: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
 	0,  // 9: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	10, // 10: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 10: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	10, // 11: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topologypb_topology_proto_init() }
@@ -1207,7 +1316,7 @@ func file_internal_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topologypb_topology_proto_rawDesc), len(file_internal_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

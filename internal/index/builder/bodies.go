@@ -1,0 +1,94 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/palisade-docs/quire/internal/blob"
+	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/throttle"
+)
+
+const (
+	// maxBufferedBodyBytes is the largest body that is read whole before it is tokenized.
+	maxBufferedBodyBytes = 1 << 20
+	parallelReadCount    = 16
+	// maxBatchFailureCount ends the reads of a batch, since each failure may take seconds.
+	maxBatchFailureCount = 2 * parallelReadCount
+)
+
+var errReadSkipped = errors.New("the body was not read, since too many others of its batch were unreadable")
+
+// documentBody is the input of one document. content is nil for a streamed body.
+type documentBody struct {
+	descriptor object.Descriptor
+	content    []byte
+	err        error
+}
+
+// readBodies returns a body for each job. It fails only when ctx ends.
+func (l *lineage) readBodies(ctx context.Context, jobs []tokenizerJob, limiter *throttle.Limiter) ([]documentBody, error) {
+	bodies := make([]documentBody, len(jobs))
+	var unread []*documentBody
+	byteCount := len(jobs) * jobOverheadBytes
+	for index, job := range jobs {
+		body := &bodies[index]
+		if body.err = body.descriptor.Decode(job.descriptor); body.err != nil || isStreamed(&body.descriptor) {
+			continue
+		}
+		byteCount += int(body.descriptor.Size)
+		if body.content = body.descriptor.Inline; len(body.descriptor.Chunks) > 0 {
+			unread = append(unread, body)
+		}
+	}
+	if err := limiter.WaitForBytes(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	var nextIndex, failureCount atomic.Int64
+	var readers sync.WaitGroup
+	for range min(len(unread), parallelReadCount) {
+		readers.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < int64(len(unread)); index = nextIndex.Add(1) - 1 {
+				body := unread[index]
+				if body.err = errReadSkipped; failureCount.Load() < maxBatchFailureCount && ctx.Err() == nil {
+					body.content, body.err = l.host.config.Blobs.ReadBody(ctx, &body.descriptor, 0, body.descriptor.Size)
+				}
+				if body.err != nil {
+					failureCount.Add(1)
+				}
+			}
+		})
+	}
+	readers.Wait()
+	return bodies, ctx.Err()
+}
+
+// chunkReader streams a body with one chunk in memory.
+type chunkReader struct {
+	ctx     context.Context
+	blobs   *blob.Client
+	limiter *throttle.Limiter
+	chunks  []object.ChunkRef
+	unread  []byte
+}
+
+func (r *chunkReader) Read(buffer []byte) (byteCount int, err error) {
+	if len(r.unread) == 0 {
+		if len(r.chunks) == 0 {
+			return 0, io.EOF
+		}
+		if err := r.limiter.WaitForBytes(r.ctx, int(r.chunks[0].Size)); err != nil {
+			return 0, err
+		}
+		if r.unread, err = r.blobs.GetChunk(r.ctx, r.chunks[0]); err != nil {
+			return 0, err
+		}
+		r.chunks = r.chunks[1:]
+	}
+	byteCount = copy(buffer, r.unread)
+	r.unread = r.unread[byteCount:]
+	return byteCount, nil
+}

@@ -1,0 +1,231 @@
+package coverage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
+)
+
+// maxCheckpointCount bounds the Sets that are retained while text lags.
+const maxCheckpointCount = 5
+
+// Checkpoint is the state at the end of a round.
+type Checkpoint struct {
+	// Bindings is nil before the first round has ended.
+	Bindings *bindings.Set
+	// From and Through are the interval of Bindings.
+	From, Through uint64
+	// SourceNodes maps each shard to the node whose journal the round read.
+	SourceNodes map[uint64]uint64
+	// Round counts the rounds of the Tracker, from 1.
+	Round uint32
+	// nextDocument is above every document in Bindings.
+	nextDocument uint32
+}
+
+// Tracker is the text state of one lineage. It is not safe for concurrent use.
+type Tracker struct {
+	table        *contenttable.Table
+	nextDocument uint32
+	// live holds the documents of table. unindexed is its queued and missing part.
+	live, unindexed, missing *roaring.Bitmap
+	// floor is the lowest version for which the segments can still be complete.
+	floor  uint64
+	newest Checkpoint
+	// checkpoints are the candidates for a text generation, in ascending order.
+	checkpoints []Checkpoint
+}
+
+// NewTracker returns a Tracker without documents.
+func NewTracker() *Tracker {
+	return &Tracker{table: contenttable.New(), nextDocument: 1, live: roaring.New(), unindexed: roaring.New(), missing: roaring.New()}
+}
+
+// AppendEncoding appends the content table and the next document id to buffer.
+func (t *Tracker) AppendEncoding(buffer []byte) []byte {
+	return t.table.AppendEncoding(binary.LittleEndian.AppendUint32(buffer, t.nextDocument))
+}
+
+// DecodeTracker restores a Tracker whose segments hold indexed and whose keys name bound.
+func DecodeTracker(encoded []byte, indexed, bound *roaring.Bitmap) (*Tracker, error) {
+	reader := codec.NewReader(encoded)
+	t := &Tracker{nextDocument: reader.ReadUint32(), live: roaring.New()}
+	kept := roaring.Or(indexed, bound)
+	var documents []uint32
+	var err error
+	t.table, err = contenttable.Decode(reader.GetRemaining(), func(document uint32) bool {
+		isKept := kept.Contains(document)
+		if isKept {
+			documents = append(documents, document)
+		}
+		return isKept
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(documents)
+	t.live.AddMany(documents)
+	if !roaring.AndNot(bound, t.live).IsEmpty() || t.nextDocument == 0 || !kept.IsEmpty() && kept.Maximum() >= t.nextDocument {
+		return nil, fmt.Errorf("content table with next document %d does not match the bindings and segments: %w", t.nextDocument, codec.ErrMalformed)
+	}
+	t.unindexed = roaring.AndNot(t.live, indexed)
+	t.missing = t.unindexed.Clone()
+	return t, nil
+}
+
+// GetRemainingIDCount returns how many more documents BindContent may create.
+func (t *Tracker) GetRemainingIDCount() uint32 { return math.MaxUint32 - t.nextDocument }
+
+// GetMemoryBytes returns the size of the content table.
+func (t *Tracker) GetMemoryBytes() int64 { return t.table.GetMemoryBytes() }
+
+// GetLiveCount returns the number of documents that have not been removed.
+func (t *Tracker) GetLiveCount() uint64 { return uint64(t.table.GetCount()) }
+
+// GetUnindexedCount returns the number of queued and missing documents.
+func (t *Tracker) GetUnindexedCount() uint64 { return t.unindexed.GetCardinality() }
+
+// GetMissingCount returns the number of missing documents.
+func (t *Tracker) GetMissingCount() uint64 { return t.missing.GetCardinality() }
+
+// SelectLiveDocuments returns the part of documents that a merge must keep.
+func (t *Tracker) SelectLiveDocuments(documents *roaring.Bitmap) *roaring.Bitmap {
+	return roaring.And(t.live, documents)
+}
+
+// CopyMissingDocuments returns the documents that a backfill must find.
+func (t *Tracker) CopyMissingDocuments() *roaring.Bitmap { return t.missing.Clone() }
+
+// BindContent records that the current round binds content to a key. A new document is queued.
+func (t *Tracker) BindContent(content contenttable.ContentID) (document uint32, isNew bool) {
+	round := t.newest.Round + 1
+	if entry := t.table.FindEntry(content); entry != nil {
+		entry.Round = round
+		return entry.Document, false
+	}
+	document = t.nextDocument
+	t.nextDocument++
+	t.table.InsertEntry(contenttable.Entry{Content: content, Document: document, Round: round})
+	t.live.Add(document)
+	t.unindexed.Add(document)
+	return document, true
+}
+
+// FinishRound ends the current round. Every document that set binds and the previous Set did not
+// has passed through BindContent in this round.
+func (t *Tracker) FinishRound(set *bindings.Set, sourceNodes map[uint64]uint64) {
+	from, through := set.GetInterval()
+	t.newest = Checkpoint{Bindings: set, From: from, Through: through, SourceNodes: sourceNodes, Round: t.newest.Round + 1, nextDocument: t.nextDocument}
+	// The oldest candidates stay, so that coverage advances even if tokenizing never catches up.
+	t.checkpoints = append(t.checkpoints[:min(len(t.checkpoints), maxCheckpointCount-1)], t.newest)
+}
+
+// GetNewestCheckpoint returns the result of the last round.
+func (t *Tracker) GetNewestCheckpoint() Checkpoint { return t.newest }
+
+// MarkMissing records that queued documents were not tokenized.
+func (t *Tracker) MarkMissing(documents ...uint32) { t.missing.AddMany(documents) }
+
+// MarkQueued records that a tokenizer has the descriptors of missing documents.
+func (t *Tracker) MarkQueued(documents *roaring.Bitmap) { t.missing.AndNot(documents) }
+
+// MarkIndexed records that a segment holds queued documents.
+func (t *Tracker) MarkIndexed(documents *roaring.Bitmap) { t.unindexed.AndNot(documents) }
+
+// MarkLost records that the segment which held documents is gone.
+func (t *Tracker) MarkLost(documents *roaring.Bitmap) {
+	lost := roaring.And(documents, t.live)
+	t.unindexed.Or(lost)
+	t.missing.Or(lost)
+}
+
+func (t *Tracker) isComplete(checkpoint Checkpoint) bool {
+	return t.unindexed.IsEmpty() || t.unindexed.Minimum() >= checkpoint.nextDocument
+}
+
+// FindCompleteCheckpoint returns the newest checkpoint whose documents are all indexed, with From
+// raised to the floor, and forgets the older ones.
+func (t *Tracker) FindCompleteCheckpoint() (checkpoint Checkpoint, isFound bool) {
+	for index, candidate := range slices.Backward(t.checkpoints) {
+		if t.isComplete(candidate) {
+			t.checkpoints = slices.Delete(t.checkpoints, 0, index)
+			candidate.From = max(candidate.From, t.floor)
+			return candidate, true
+		}
+	}
+	return Checkpoint{}, false
+}
+
+// IsAwaitingCheckpointBefore reports whether a text generation may still come from a round before
+// that of base. BeginSweep would give it up.
+func (t *Tracker) IsAwaitingCheckpointBefore(base Checkpoint) bool {
+	return slices.ContainsFunc(t.checkpoints, func(candidate Checkpoint) bool {
+		return candidate.Round < base.Round && !t.isComplete(candidate)
+	})
+}
+
+func (t *Tracker) raiseFloor(version uint64) {
+	t.floor = max(t.floor, version)
+	t.checkpoints = slices.DeleteFunc(t.checkpoints, func(candidate Checkpoint) bool { return candidate.Through < t.floor })
+}
+
+// AbandonDocuments removes the missing documents among unseen, unless they were bound after start.
+// unseen holds documents that a pass over all keys, which began at start, found under no key.
+func (t *Tracker) AbandonDocuments(start Checkpoint, unseen *roaring.Bitmap) {
+	if unseen = roaring.And(unseen, t.missing); unseen.IsEmpty() {
+		return
+	}
+	t.raiseFloor(t.newest.Through)
+	removed := t.removeDocuments(&Sweep{round: start.Round, unbound: unseen}, math.MaxInt)
+	t.unindexed.AndNot(removed)
+	t.missing.AndNot(removed)
+}
+
+// Sweep is the removal of unbound documents, in progress.
+type Sweep struct {
+	round     uint32
+	unbound   *roaring.Bitmap
+	nextIndex int
+}
+
+// BeginSweep prepares to remove the indexed documents that have not been bound since base.Through.
+// bound holds the documents that base binds at that version. It returns nil if there are none.
+func (t *Tracker) BeginSweep(base Checkpoint, bound *roaring.Bitmap) *Sweep {
+	unbound := roaring.AndNot(t.live, bound)
+	unbound.AndNot(t.unindexed)
+	if unbound.RemoveRange(uint64(base.nextDocument), math.MaxUint32); unbound.IsEmpty() {
+		return nil
+	}
+	t.raiseFloor(base.Through)
+	return &Sweep{round: base.Round, unbound: unbound}
+}
+
+// ContinueSweep examines slotCount slots of the content table, and reports whether more remain.
+// Any other method may be called between two steps.
+func (t *Tracker) ContinueSweep(sweep *Sweep, slotCount int) (hasMore bool) {
+	sweep.unbound.AndNot(t.unindexed)
+	t.removeDocuments(sweep, slotCount)
+	return sweep.nextIndex != 0
+}
+
+func (t *Tracker) removeDocuments(sweep *Sweep, slotCount int) *roaring.Bitmap {
+	var documents []uint32
+	sweep.nextIndex = t.table.RemoveEntries(sweep.nextIndex, slotCount, func(entry contenttable.Entry) bool {
+		isUnbound := entry.Round <= sweep.round && sweep.unbound.Contains(entry.Document)
+		if isUnbound {
+			documents = append(documents, entry.Document)
+		}
+		return isUnbound
+	})
+	slices.Sort(documents)
+	removed := roaring.BitmapOf(documents...)
+	t.live.AndNot(removed)
+	return removed
+}

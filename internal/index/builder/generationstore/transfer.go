@@ -1,0 +1,133 @@
+package generationstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+)
+
+const (
+	transferPieceBytes = 1 << 20
+	transferTimeout    = 10 * time.Second
+)
+
+func validateFileName(name string) error {
+	if !fileNamePattern.MatchString(name) {
+		return errcode.New(errcode.InvalidArgument, "name %.40q is not that of an index file", name)
+	}
+	return nil
+}
+
+func (s *Store) handleRead(ctx context.Context, request *builderpb.ReadFileRequest) (*builderpb.ReadFileResponse, error) {
+	if err := validateFileName(request.Name); err != nil {
+		return nil, err
+	}
+	input, err := s.env.FS.Open(s.GetDirectory(DecodeLocation(request.Location)).GetPath(request.Name))
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	info, err := input.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if request.Offset >= uint64(info.Size()) {
+		return &builderpb.ReadFileResponse{}, nil
+	}
+	data := make([]byte, min(transferPieceBytes, uint64(info.Size())-request.Offset))
+	if err := s.env.Background.WaitForBytes(ctx, len(data)); err != nil {
+		return nil, err
+	}
+	byteCount, err := input.ReadAt(data, int64(request.Offset))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return &builderpb.ReadFileResponse{Data: data[:byteCount]}, nil
+}
+
+// CopyGeneration makes the directory hold the generation of source, and transfers only the files
+// that it lacks. A file in trusted is checked by size, and any other by checksum.
+//
+// After an error the previous manifest is still in force, and the next call resumes. If
+// allowsPartial, a segment that cannot be copied is no error: the generation then lacks its file.
+func (d *Directory) CopyGeneration(ctx context.Context, source Source, trusted []*builderpb.File, allowsPartial bool) error {
+	if err := d.EnsureExists(); err != nil {
+		return err
+	}
+	files := ListFiles(source.Manifest)
+	previous, _ := d.ReadManifest()
+	d.RemoveOtherFiles(slices.Concat(files, ListFiles(previous)))
+	hasChanged := !proto.Equal(previous, source.Manifest)
+	for _, file := range files {
+		if err := validateFileName(file.GetName()); err != nil {
+			return err
+		}
+		isTrusted := slices.ContainsFunc(trusted, func(other *builderpb.File) bool { return other.Name == file.Name })
+		if d.HasFile(file) && (isTrusted || d.verifyAndSyncFile(ctx, file) == nil) {
+			continue
+		}
+		hasChanged = true
+		isOptional := allowsPartial && slices.Contains(source.Manifest.Segments, file)
+		if err := d.copyFile(ctx, source, file); err != nil && (!isOptional || ctx.Err() != nil) {
+			return err
+		}
+	}
+	if !hasChanged {
+		return nil
+	}
+	if err := d.WriteManifest(source.Manifest); err != nil {
+		return err
+	}
+	d.RemoveOtherFiles(files)
+	return nil
+}
+
+// verifyAndSyncFile accepts a file that a killed process may have written without a sync.
+func (d *Directory) verifyAndSyncFile(ctx context.Context, file *builderpb.File) error {
+	if err := d.ReadFile(ctx, d.store.env.Background, file, io.Discard); err != nil {
+		return err
+	}
+	input, err := d.fs.Open(d.GetPath(file.Name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(input.Sync(), input.Close())
+}
+
+func (d *Directory) copyFile(ctx context.Context, source Source, expected *builderpb.File) error {
+	env, path := d.store.env, d.GetPath(expected.Name)
+	_ = d.fs.Remove(path)
+	if source.Node == env.NodeID && d.fs.Link(d.store.GetDirectory(source.Location).GetPath(expected.Name), path) == nil {
+		return nil
+	}
+	actual, err := d.WriteFile(ctx, env.Background, expected.Name, func(output io.Writer) error {
+		for offset := uint64(0); offset < expected.Size; {
+			callContext, cancel := context.WithTimeout(ctx, transferTimeout)
+			request := &builderpb.ReadFileRequest{Location: source.Location.Encode(), Name: expected.Name, Offset: offset}
+			response, err := readMethod.Call(callContext, env.Peers.GetPeer(source.Node), request)
+			cancel()
+			if err != nil || len(response.Data) == 0 {
+				return err
+			}
+			if _, err := output.Write(response.Data); err != nil {
+				return err
+			}
+			offset += uint64(len(response.Data))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err = d.compareFiles(actual, expected); err != nil {
+		_ = d.fs.Remove(path)
+	}
+	return err
+}

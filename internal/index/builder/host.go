@@ -1,0 +1,241 @@
+package builder
+
+import (
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/blob"
+	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/sequencer"
+	"github.com/palisade-docs/quire/internal/shard"
+	"github.com/palisade-docs/quire/internal/topology"
+)
+
+const (
+	// unassignedRetention is how long the files of a partition that has left this node stay, so that
+	// the builders of its keys can start from them.
+	unassignedRetention = 10 * time.Minute
+	// coresPerTokenizer leaves most cores to commits during a rebuild.
+	coresPerTokenizer = 4
+	maxTokenizerCount = 8
+)
+
+// Config holds what a Host needs from its node.
+type Config struct {
+	environment.Environment
+	Directory string
+	Catalog   *generation.Catalog
+	Shards    *shard.Router
+	Blobs     *blob.Client
+	Sequencer *sequencer.Client
+}
+
+// assignment is this node's part in one partition. Any change of it restarts the worker.
+type assignment struct {
+	id        uint64
+	keyRange  keyspace.Range
+	dropCount uint64
+	// builder is another node if this node is the standby.
+	builder topology.NodeID
+}
+
+// worker is a partition or a standby.
+type worker interface {
+	// stop ends the worker's goroutines. If shouldPersist, it saves recent work when that is cheap.
+	stop(shouldPersist bool)
+}
+
+// Host runs the partitions whose builder or standby is this node.
+type Host struct {
+	config   Config
+	store    *generationstore.Store
+	metrics  metrics
+	timeline versionTimeline
+	tasks    *lifetime.Group
+	// backfillSlots bounds the batches that all partitions tokenize in bulk at a time.
+	backfillSlots semaphore
+
+	// workers and unassignedSince belong to the goroutine of followView.
+	workers         map[assignment]worker
+	unassignedSince map[uint64]time.Time
+
+	mutex      sync.Mutex
+	partitions map[uint64]*partition
+	// reconciledMap is the last map that the workers match. mapReconciled is closed when it changes.
+	reconciledMap *topology.Map
+	mapReconciled chan struct{}
+}
+
+// Open starts the Host. Partitions load in the background, and damaged files are no error.
+func Open(config Config) (*Host, error) {
+	h := &Host{
+		config: config, store: generationstore.NewStore(config.Environment, config.Directory), tasks: lifetime.NewGroup(),
+		backfillSlots: make(semaphore, min(max(2, runtime.GOMAXPROCS(0)/coresPerTokenizer), maxTokenizerCount)),
+		workers:       map[assignment]worker{}, unassignedSince: map[uint64]time.Time{},
+		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}),
+	}
+	h.metrics = newMetrics(config.Metrics, h)
+	config.Catalog.SetOnCorruption(func(partitionID uint64, err error) {
+		if current := h.findPartition(partitionID).getCurrent(); current != nil {
+			current.reportCorruption(err)
+		}
+	})
+	getStatusMethod.Handle(config.Server, h.handleGetStatus)
+	waitForMapMethod.Handle(config.Server, h.handleWaitForMap)
+	pollMethod.Handle(config.Server, h.handlePoll)
+	h.tasks.Start(h.followView)
+	return h, nil
+}
+
+// Close stops every partition, and persists those for which that is cheap.
+func (h *Host) Close() error {
+	h.tasks.Stop()
+	h.stopWorkers(func(assignment) bool { return true }, h.config.View.GetState().Map.IndexDropCount)
+	return nil
+}
+
+func (h *Host) followView(ctx context.Context) {
+	var reconciled *topology.Map
+	for ctx.Err() == nil {
+		state := h.config.View.GetState()
+		h.timeline.recordVersion(state.Watermarks.Version, time.Now())
+		if state.Map != reconciled {
+			h.reconcileWorkers(reconciled, state.Map)
+			h.removeUnassignedFiles(state.Map)
+			reconciled = state.Map
+			h.mutex.Lock()
+			close(h.mapReconciled)
+			h.reconciledMap, h.mapReconciled = reconciled, make(chan struct{})
+			h.mutex.Unlock()
+		} else if len(h.unassignedSince) > 0 {
+			h.removeUnassignedFiles(state.Map)
+		}
+		select {
+		case <-state.Superseded:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// reconcileWorkers makes the workers match next. previous is nil at the start.
+func (h *Host) reconcileWorkers(previous, next *topology.Map) {
+	var assignments []assignment
+	for _, entry := range next.IndexPartitions {
+		if entry.Builder == h.config.NodeID || entry.Standby == h.config.NodeID {
+			assignments = append(assignments, assignment{id: entry.Id, keyRange: topology.DecodeRange(entry.Range), dropCount: next.IndexDropCount, builder: entry.Builder})
+		}
+	}
+	h.stopWorkers(func(running assignment) bool { return !slices.Contains(assignments, running) }, next.IndexDropCount)
+	for _, assigned := range assignments {
+		switch {
+		case h.workers[assigned] != nil:
+		case assigned.builder != h.config.NodeID:
+			h.workers[assigned] = startStandby(h, assigned)
+		default:
+			started := startPartition(h, assigned, h.listCopyHolders(assigned.keyRange, next, previous))
+			h.workers[assigned] = started
+			h.mutex.Lock()
+			h.partitions[assigned.id] = started
+			h.mutex.Unlock()
+		}
+	}
+	for _, running := range h.listPartitions() {
+		running.rebuildSignal.send()
+	}
+}
+
+// stopWorkers stops the selected workers in parallel. Those from before dropCount persist nothing.
+func (h *Host) stopWorkers(isSelected func(assignment) bool, dropCount uint64) {
+	var stopping sync.WaitGroup
+	for assigned, running := range h.workers {
+		if isSelected(assigned) {
+			delete(h.workers, assigned)
+			h.mutex.Lock()
+			delete(h.partitions, assigned.id)
+			h.mutex.Unlock()
+			stopping.Go(func() { running.stop(assigned.dropCount == dropCount) })
+		}
+	}
+	stopping.Wait()
+}
+
+// listCopyHolders returns the other nodes that any of clusterMaps, which may be nil, assigns to keyRange.
+func (h *Host) listCopyHolders(keyRange keyspace.Range, clusterMaps ...*topology.Map) []topology.NodeID {
+	var nodes []topology.NodeID
+	for _, clusterMap := range clusterMaps {
+		if clusterMap == nil {
+			continue
+		}
+		for _, entry := range clusterMap.IndexPartitions {
+			if topology.DecodeRange(entry.Range).Overlaps(keyRange) {
+				nodes = append(nodes, entry.Builder, entry.Standby)
+			}
+		}
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(id topology.NodeID) bool { return id == 0 || id == h.config.NodeID })
+}
+
+// removeUnassignedFiles deletes dropped generations at once, and others after unassignedRetention.
+func (h *Host) removeUnassignedFiles(clusterMap *topology.Map) {
+	isAssigned := map[uint64]bool{}
+	for assigned := range h.workers {
+		isAssigned[assigned.id] = true
+	}
+	previous := h.unassignedSince
+	h.unassignedSince = map[uint64]time.Time{}
+	h.store.RemoveDirectories(func(location generationstore.Location) bool {
+		if location.DropCount != clusterMap.IndexDropCount || isAssigned[location.PartitionID] {
+			return location.DropCount != clusterMap.IndexDropCount
+		}
+		since, isKnown := previous[location.PartitionID]
+		if !isKnown {
+			since = time.Now()
+		}
+		h.unassignedSince[location.PartitionID] = since
+		return time.Since(since) >= unassignedRetention
+	})
+}
+
+// findPartition returns nil unless this node builds the partition.
+func (h *Host) findPartition(id uint64) *partition {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.partitions[id]
+}
+
+func (h *Host) listPartitions() []*partition {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var partitions []*partition
+	for _, id := range slices.Sorted(maps.Keys(h.partitions)) {
+		partitions = append(partitions, h.partitions[id])
+	}
+	return partitions
+}
+
+func (h *Host) handleWaitForMap(ctx context.Context, request *builderpb.WaitForMapRequest) (*builderpb.WaitForMapResponse, error) {
+	for {
+		h.mutex.Lock()
+		reconciled, changed := h.reconciledMap, h.mapReconciled
+		h.mutex.Unlock()
+		if reconciled != nil && reconciled.Epoch >= request.Epoch {
+			return &builderpb.WaitForMapResponse{}, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, errcode.New(errcode.Unavailable, "node %d has not processed map epoch %d", h.config.NodeID, request.Epoch)
+		}
+	}
+}

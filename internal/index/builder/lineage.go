@@ -1,0 +1,246 @@
+package builder
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+	"github.com/palisade-docs/quire/internal/index/builder/coverage"
+	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/index/segment"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/lifetime"
+)
+
+const (
+	// A lineage with fewer unused document ids than lowIDCount is replaced. Below reservedIDCount,
+	// which exceeds the changes of any page, it stops following.
+	lowIDCount      = 1 << 30
+	reservedIDCount = 1 << 24
+	// closeTimeout bounds the final persist.
+	closeTimeout = 2 * time.Second
+)
+
+// textSegment is a segment on which the lineage holds one reference.
+type textSegment struct {
+	*segment.Segment
+	// file is nil until the segment has a file in the lineage's directory.
+	file *builderpb.File
+	// isFlushing keeps merges in memory away from the segment.
+	isFlushing bool
+}
+
+// publication describes a published generation. Its number is 0 if there is none.
+type publication struct {
+	number        uint64
+	from, through uint64
+	round         uint32
+	sourceNodes   map[uint64]uint64
+}
+
+// lineage is a sequence of generations that share document ids.
+type lineage struct {
+	host      *Host
+	partition *partition
+	keyRange  keyspace.Range
+	directory *generationstore.Directory
+	// rebuildCount is the cluster map's index_rebuild_count when the lineage began.
+	rebuildCount uint64
+	tasks        *lifetime.Group
+
+	backfillSignal, mergeSignal, diskSignal signal
+	// memoryMergeSlot is held during a merge in memory, and while a flush selects its inputs.
+	memoryMergeSlot       semaphore
+	isCorruptionSuspected atomic.Bool
+
+	mutex   sync.Mutex
+	tracker *coverage.Tracker
+	// segments have disjoint documents, which include every indexed one.
+	segments []*textSegment
+	queue    tokenizerQueue
+	// changeCount rises whenever the bindings or the content table gain something.
+	changeCount uint64
+	// documentCount counts the documents that were created since the lineage was loaded.
+	documentCount uint64
+	splitKey      string
+
+	// isServing is false while the lineage is a replacement.
+	isServing bool
+	published [2]publication
+	recovery  string
+	progress  recoveryProgress
+
+	// manifest is the last one on disk, or nil. It includes the changes up to persistedChangeCount.
+	manifest             *builderpb.Manifest
+	persistedChangeCount uint64
+	isPersistUrgent      bool
+}
+
+func newLineage(owner *partition, directory *generationstore.Directory) *lineage {
+	return &lineage{
+		host: owner.host, partition: owner, keyRange: owner.keyRange, directory: directory,
+		rebuildCount: owner.host.config.View.GetState().Map.IndexRebuildCount, tasks: lifetime.NewGroup(),
+		backfillSignal: newSignal(), mergeSignal: newSignal(), diskSignal: newSignal(), memoryMergeSlot: make(semaphore, 1),
+		tracker: coverage.NewTracker(), recovery: recoveryRebuild, progress: recoveryProgress{isActive: true},
+	}
+}
+
+func (l *lineage) start() {
+	_ = l.host.config.FS.RemoveAll(l.directory.GetSpillPath())
+	if l.getCheckpoint().Bindings != nil {
+		l.host.metrics.recoveries.WithLabelValues(l.recovery).Inc()
+	}
+	l.backfillSignal.send()
+	l.tasks.Start(l.followJournal)
+	l.tasks.Start(l.runBackfill)
+	l.tasks.Start(l.maintainMemory)
+	l.tasks.Start(l.maintainDisk)
+}
+
+// close stops the lineage and releases its segments.
+func (l *lineage) close(shouldPersist bool) {
+	l.tasks.Stop()
+	if shouldPersist && l.hasUnpersistedState() {
+		ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+		defer cancel()
+		if err := l.persistGeneration(ctx, nil); err != nil {
+			l.partition.logger.Info("stopping without persisting the index", "cause", err)
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, owned := range l.segments {
+		owned.Release()
+	}
+	l.segments = nil
+}
+
+// startServing publishes the lineage's generations from now on.
+func (l *lineage) startServing() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isServing = true
+	l.publishPathLocked()
+	l.publishTextLocked(true)
+}
+
+// takeOver serves in place of a closed lineage, from the versions that it had reached.
+func (l *lineage) takeOver(predecessor *lineage) {
+	l.mutex.Lock()
+	l.published, l.isPersistUrgent = predecessor.published, true
+	l.mutex.Unlock()
+	l.startServing()
+	l.diskSignal.send()
+}
+
+func (l *lineage) getCheckpoint() coverage.Checkpoint {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.tracker.GetNewestCheckpoint()
+}
+
+func (l *lineage) getThrough() uint64 { return l.getCheckpoint().Through }
+
+func (l *lineage) getObjectCount() uint64 {
+	if set := l.getCheckpoint().Bindings; set != nil {
+		return set.GetCount()
+	}
+	return 0
+}
+
+func (l *lineage) needsReplacement() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.rebuildCount < l.host.config.View.GetState().Map.IndexRebuildCount || l.tracker.GetRemainingIDCount() < lowIDCount
+}
+
+func (l *lineage) hasTextThrough(version uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	checkpoint, isFound := l.tracker.FindCompleteCheckpoint()
+	return isFound && checkpoint.Through >= version
+}
+
+// finishRoundLocked makes set, which has changeCount more changes, the newest state.
+func (l *lineage) finishRoundLocked(set *bindings.Set, sourceNodes map[uint64]uint64, changeCount int) {
+	l.tracker.FinishRound(set, sourceNodes)
+	l.changeCount += uint64(changeCount)
+	l.publishPathLocked()
+	l.publishTextLocked(false)
+}
+
+func (l *lineage) publishPathLocked() {
+	if checkpoint := l.tracker.GetNewestCheckpoint(); checkpoint.Bindings != nil {
+		l.publishLocked(generation.KindPath, checkpoint, nil)
+	}
+}
+
+// publishTextLocked publishes the newest complete checkpoint if it is new, or in any case if isForced.
+func (l *lineage) publishTextLocked(isForced bool) {
+	checkpoint, isFound := l.tracker.FindCompleteCheckpoint()
+	if !isFound {
+		return
+	}
+	if l.progress.isActive && !l.progress.isScanning && checkpoint.Round >= l.progress.finalRound {
+		l.isPersistUrgent = l.isPersistUrgent || l.progress.finalRound > 0
+		l.progress = recoveryProgress{}
+		l.diskSignal.send()
+	}
+	if isForced || checkpoint.Round != l.published[generation.KindText].round {
+		l.publishLocked(generation.KindText, checkpoint, unwrapSegments(l.segments))
+	}
+}
+
+func (l *lineage) publishLocked(kind generation.Kind, checkpoint coverage.Checkpoint, segments []*segment.Segment) {
+	if !l.isServing || checkpoint.Through < l.published[kind].through {
+		return
+	}
+	l.host.config.Catalog.Publish(l.partition.id, kind, &generation.Generation{
+		Range: l.keyRange, From: checkpoint.From, Through: checkpoint.Through, Bindings: checkpoint.Bindings, Segments: segments,
+	})
+	l.published[kind] = publication{
+		number: l.partition.publishedCounts[kind].Add(1), from: checkpoint.From, through: checkpoint.Through,
+		round: checkpoint.Round, sourceNodes: checkpoint.SourceNodes,
+	}
+	l.publishSummaryLocked()
+}
+
+func unwrapSegments(owned []*textSegment) []*segment.Segment {
+	segments := make([]*segment.Segment, len(owned))
+	for index, entry := range owned {
+		segments[index] = entry.Segment
+	}
+	return segments
+}
+
+func (l *lineage) selectSegmentsLocked(isSelected func(*textSegment) bool) []*textSegment {
+	return slices.DeleteFunc(slices.Clone(l.segments), func(entry *textSegment) bool { return !isSelected(entry) })
+}
+
+// replaceSegmentsLocked releases removed, takes over the reference on added unless it is nil, and
+// publishes the result.
+func (l *lineage) replaceSegmentsLocked(removed []*textSegment, added *textSegment) {
+	l.segments = slices.DeleteFunc(l.segments, func(entry *textSegment) bool { return slices.Contains(removed, entry) })
+	for _, entry := range removed {
+		entry.Release()
+	}
+	if added != nil {
+		l.segments = append(l.segments, added)
+	}
+	l.publishTextLocked(len(removed) > 0)
+}
+
+// getSegmentMemoryBytesLocked returns the size of the segments that exist only in memory.
+func (l *lineage) getSegmentMemoryBytesLocked() (byteCount int64) {
+	for _, entry := range l.segments {
+		if entry.IsInMemory() {
+			byteCount += entry.GetByteCount()
+		}
+	}
+	return byteCount
+}

@@ -1,0 +1,115 @@
+package builder
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/topology"
+)
+
+const replacementPollInterval = 100 * time.Millisecond
+
+// partition builds one key range.
+type partition struct {
+	assignment
+	host          *Host
+	logger        *slog.Logger
+	tasks         *lifetime.Group
+	rebuildSignal signal
+	startTime     time.Time
+
+	summary        atomic.Pointer[partitionSummary]
+	tokenizedCount atomic.Uint64
+	standbyVersion atomic.Uint64
+	// publishedCounts numbers the generations of each kind.
+	publishedCounts [2]atomic.Uint64
+
+	mutex sync.Mutex
+	// current is nil while the partition loads. replacement is nil except during a rebuild.
+	current, replacement *lineage
+}
+
+// startPartition starts building. copyHolders are the nodes that may have a generation of the range.
+func startPartition(host *Host, assigned assignment, copyHolders []topology.NodeID) *partition {
+	p := &partition{
+		assignment: assigned, host: host, logger: host.config.Logger.With("index_partition", assigned.id),
+		tasks: lifetime.NewGroup(), rebuildSignal: newSignal(), startTime: time.Now(),
+	}
+	p.tasks.Start(func(ctx context.Context) {
+		current := p.recoverLineage(ctx, copyHolders)
+		p.setLineages(current, nil)
+		if ctx.Err() != nil {
+			return
+		}
+		current.startServing()
+		current.start()
+		for ctx.Err() == nil {
+			if p.getCurrent().needsReplacement() {
+				p.replaceLineage(ctx)
+			} else {
+				p.rebuildSignal.wait(ctx)
+			}
+		}
+	})
+	return p
+}
+
+func (p *partition) stop(shouldPersist bool) {
+	p.tasks.Stop()
+	current, replacement := p.getLineages()
+	for _, running := range []*lineage{current, replacement} {
+		if running != nil {
+			running.close(shouldPersist)
+		}
+	}
+	p.host.config.Catalog.Withdraw(p.id)
+}
+
+func (p *partition) getDirectory(lineageNumber uint64) *generationstore.Directory {
+	return p.host.store.GetDirectory(generationstore.Location{DropCount: p.dropCount, PartitionID: p.id, Lineage: lineageNumber})
+}
+
+func (p *partition) getLineages() (current, replacement *lineage) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.current, p.replacement
+}
+
+// getCurrent returns the serving lineage, or nil. p may be nil.
+func (p *partition) getCurrent() *lineage {
+	if p == nil {
+		return nil
+	}
+	current, _ := p.getLineages()
+	return current
+}
+
+func (p *partition) setLineages(current, replacement *lineage) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.current, p.replacement = current, replacement
+}
+
+// replaceLineage builds a new lineage while the current one serves, and switches when it has caught up.
+func (p *partition) replaceLineage(ctx context.Context) {
+	current := p.getCurrent()
+	replacement := p.openReplacement(ctx, current)
+	p.setLineages(current, replacement)
+	replacement.start()
+	// The first wait is for the bulk of the work, and the second for the commits that arrived meanwhile.
+	for range 2 {
+		for target := current.getThrough(); !replacement.hasTextThrough(target); {
+			if !lifetime.Sleep(ctx, replacementPollInterval) {
+				return
+			}
+		}
+	}
+	current.close(false)
+	replacement.takeOver(current)
+	p.setLineages(replacement, nil)
+}

@@ -1,0 +1,198 @@
+package builder
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/throttle"
+	"github.com/palisade-docs/quire/internal/topology"
+)
+
+const (
+	diskCheckInterval = 5 * time.Second
+	// Persisting rewrites all bindings. It waits for quietPersistInterval if there has been less than
+	// one change for every persistChangeDivisor keys, which a restart replays quickly.
+	persistInterval      = 45 * time.Second
+	quietPersistInterval = 150 * time.Second
+	persistChangeDivisor = 16
+	// persistsPerRetention keeps a persisted generation, and the standby's copy, within a short journal.
+	persistsPerRetention = 4
+)
+
+// maintainDisk is the only writer of the lineage's directory while the lineage runs.
+func (l *lineage) maintainDisk(ctx context.Context) {
+	var retries backoff
+	persistedAt, scrubbedAt := time.Now(), time.Now()
+	for l.diskSignal.waitWithTimeout(ctx, min(diskCheckInterval, l.getMaxPersistInterval())) {
+		isScrubDue := time.Since(scrubbedAt) >= scrubInterval
+		if l.checkFiles(ctx, isScrubDue); isScrubDue {
+			scrubbedAt = time.Now()
+		}
+		var err error
+		if l.isPersistDue(time.Since(persistedAt)) {
+			if err = l.persistGeneration(ctx, l.host.config.Background); err == nil {
+				persistedAt = time.Now()
+			}
+		} else if l.isFlushDue() {
+			err = l.flushSegments(ctx, l.host.config.Background, func() {})
+		}
+		if err == nil {
+			err = l.mergeFiles(ctx)
+		}
+		if err == nil {
+			retries = backoff{}
+			continue
+		}
+		l.removeUnusedFiles()
+		if retries.sleep(ctx) {
+			l.partition.logger.Warn("cannot write index files; the index continues in memory", "error", err)
+		}
+	}
+}
+
+func (l *lineage) getMaxPersistInterval() time.Duration {
+	retention := time.Duration(l.host.config.View.GetState().Map.Settings.GetJournalRetentionMs()) * time.Millisecond
+	return max(time.Second, retention/persistsPerRetention)
+}
+
+func (l *lineage) isFlushDue() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getSegmentMemoryBytesLocked() >= flushThresholdBytes
+}
+
+func (l *lineage) isPersistDue(age time.Duration) bool {
+	if !l.hasUnpersistedState() {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	interval, changeCount := persistInterval, l.changeCount-l.persistedChangeCount
+	if changeCount > 0 && changeCount < l.manifest.GetObjectCount()/persistChangeDivisor && !l.progress.isActive {
+		interval = quietPersistInterval
+	}
+	return l.isPersistUrgent || age >= min(interval, l.getMaxPersistInterval())
+}
+
+func (l *lineage) hasUnpersistedState() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	checkpoint := l.tracker.GetNewestCheckpoint()
+	isUnlisted := func(entry *textSegment) bool { return !slices.Contains(l.manifest.GetSegments(), entry.file) }
+	return checkpoint.Bindings != nil && (l.isPersistUrgent || l.changeCount != l.persistedChangeCount || checkpoint.Through != l.manifest.GetThrough() ||
+		len(l.segments) != len(l.manifest.GetSegments()) || slices.ContainsFunc(l.segments, isUnlisted))
+}
+
+// flushSegments merges the segments that have no file into one that has. It calls captureState
+// under the mutex, at the moment when it selects them.
+func (l *lineage) flushSegments(ctx context.Context, limiter *throttle.Limiter, captureState func()) error {
+	if err := l.memoryMergeSlot.acquire(ctx); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	inputs := l.selectSegmentsLocked(func(entry *textSegment) bool { return entry.file == nil })
+	for _, entry := range inputs {
+		entry.isFlushing = true
+	}
+	captureState()
+	l.mutex.Unlock()
+	l.memoryMergeSlot.release()
+	if len(inputs) == 0 {
+		return nil
+	}
+	err := l.mergeSegments(ctx, inputs, generationstore.NewFileName("segment"), limiter)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, entry := range inputs {
+		entry.isFlushing = false
+	}
+	return err
+}
+
+// persistGeneration writes the newest bindings, the content table and the segments that exist.
+// Documents that are not indexed yet are missing to whoever loads the result. limiter may be nil.
+func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limiter) error {
+	startTime := time.Now()
+	manifest := &builderpb.Manifest{Range: topology.EncodeRange(l.keyRange), Builder: l.host.config.NodeID, RebuildCount: l.rebuildCount}
+	var changeCount uint64
+	var encodeBindings func(io.Writer) error
+	var encodedTable []byte
+	err := l.flushSegments(ctx, limiter, func() {
+		checkpoint := l.tracker.GetNewestCheckpoint()
+		manifest.Through, manifest.ObjectCount, manifest.IsReplacement = checkpoint.Through, checkpoint.Bindings.GetCount(), !l.isServing
+		if changeCount = l.changeCount; changeCount == l.persistedChangeCount {
+			manifest.Bindings, manifest.ContentTable = l.manifest.Bindings, l.manifest.ContentTable
+		} else {
+			encodeBindings, encodedTable = checkpoint.Bindings.Encode, l.tracker.AppendEncoding(nil)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.directory.EnsureExists(); err != nil {
+		return err
+	}
+	if encodeBindings != nil {
+		if manifest.Bindings, err = l.directory.WriteFile(ctx, limiter, generationstore.NewFileName("bindings"), encodeBindings); err != nil {
+			return err
+		}
+		manifest.ContentTable, err = l.directory.WriteFile(ctx, limiter, generationstore.NewFileName("content"), func(output io.Writer) error {
+			_, err := output.Write(encodedTable)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		l.host.metrics.writtenBytes.Add(float64(manifest.Bindings.Size + manifest.ContentTable.Size))
+	}
+	manifest.Segments = l.listSegmentFiles()
+	if err := l.directory.WriteManifest(manifest); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.manifest, l.persistedChangeCount = manifest, changeCount
+	// A replacement that took over meanwhile must be persisted again as the serving lineage.
+	l.isPersistUrgent = manifest.IsReplacement && l.isServing
+	l.mutex.Unlock()
+	l.removeUnusedFiles()
+	if !manifest.IsReplacement {
+		l.removeOtherLineages()
+	}
+	l.host.metrics.persistSeconds.Observe(time.Since(startTime).Seconds())
+	return nil
+}
+
+func (l *lineage) listSegmentFiles() []*builderpb.File {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var files []*builderpb.File
+	for _, entry := range l.segments {
+		if entry.file != nil {
+			files = append(files, entry.file)
+		}
+	}
+	return files
+}
+
+func (l *lineage) getManifest() *builderpb.Manifest {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.manifest
+}
+
+// removeUnusedFiles may unlink segments that older generations still read through open handles.
+func (l *lineage) removeUnusedFiles() {
+	l.directory.RemoveOtherFiles(append(generationstore.ListFiles(l.getManifest()), l.listSegmentFiles()...))
+}
+
+// removeOtherLineages deletes the partition's directories except this one and its replacement's.
+func (l *lineage) removeOtherLineages() {
+	own := l.directory.Location
+	l.host.store.RemoveDirectories(func(location generationstore.Location) bool {
+		return location.PartitionID == own.PartitionID && location.Lineage != own.Lineage && location.Lineage != own.Lineage+1
+	})
+}

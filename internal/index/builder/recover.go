@@ -1,0 +1,215 @@
+package builder
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+	"github.com/palisade-docs/quire/internal/index/builder/coverage"
+	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/index/segment"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/topology"
+)
+
+// The values of last_recovery, from the cheapest.
+const (
+	recoveryJournal    = "journal"
+	recoveryStandby    = "standby"
+	recoveryComparison = "comparison"
+	recoveryRebuild    = "rebuild"
+)
+
+const (
+	// A holder that is restarting, or that replaces its manifest during the copy, gets more attempts.
+	copyAttemptCount = 4
+	copyRetryDelay   = 200 * time.Millisecond
+	listTimeout      = time.Second
+)
+
+// recoverLineage returns the best state that this node or copyHolders have, or an empty lineage.
+func (p *partition) recoverLineage(ctx context.Context, copyHolders []topology.NodeID) *lineage {
+	local := p.host.store.ListLocalSources(p.dropCount, p.keyRange)
+	lacksRange := func(source generationstore.Source) bool { return !source.GetRange().Covers(p.keyRange) }
+	if loaded := p.loadBestSource(ctx, slices.DeleteFunc(slices.Clone(local), lacksRange), false); loaded != nil {
+		return loaded
+	}
+	for attempt := range copyAttemptCount {
+		remote, hasFailed := p.listRemoteSources(ctx, copyHolders)
+		if len(local) > 0 {
+			remote = slices.DeleteFunc(remote, lacksRange)
+		}
+		if loaded := p.loadBestSource(ctx, remote, true); loaded != nil {
+			return loaded
+		}
+		if !hasFailed && len(remote) == 0 || attempt == copyAttemptCount-1 || !lifetime.Sleep(ctx, copyRetryDelay) {
+			break
+		}
+	}
+	if loaded := p.loadBestSource(ctx, p.host.store.ListLocalSources(p.dropCount, p.keyRange), true); loaded != nil {
+		return loaded
+	}
+	return newLineage(p, p.getDirectory(0))
+}
+
+func (p *partition) listRemoteSources(ctx context.Context, nodes []topology.NodeID) (sources []generationstore.Source, hasFailed bool) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		if p.host.config.View.GetState().IsDown(node) {
+			continue
+		}
+		calls.Go(func() {
+			listed, err := p.host.store.ListRemoteSources(ctx, node, p.dropCount, p.keyRange)
+			mutex.Lock()
+			defer mutex.Unlock()
+			sources, hasFailed = append(sources, listed...), hasFailed || err != nil
+		})
+	}
+	calls.Wait()
+	return sources, hasFailed
+}
+
+// rankSource orders sources by the work that they save. Higher is better.
+func rankSource(source generationstore.Source, keyRange keyspace.Range) []uint64 {
+	switch manifest := source.Manifest; {
+	case manifest.GetIsReplacement():
+		return []uint64{0, manifest.GetThrough()}
+	case !source.GetRange().Covers(keyRange):
+		return []uint64{1, manifest.GetObjectCount()}
+	default:
+		return []uint64{2, manifest.GetThrough()}
+	}
+}
+
+// loadBestSource returns nil if no source loads. If allowsPartial, a source may lack segments.
+func (p *partition) loadBestSource(ctx context.Context, sources []generationstore.Source, allowsPartial bool) *lineage {
+	slices.SortStableFunc(sources, func(a, b generationstore.Source) int {
+		return cmp.Or(slices.Compare(rankSource(b, p.keyRange), rankSource(a, p.keyRange)), cmp.Compare(b.Location.Lineage, a.Location.Lineage))
+	})
+	for _, source := range sources {
+		directory := p.getDirectory(source.Location.Lineage)
+		var err error
+		isLocal := source.Node == p.host.config.NodeID
+		if !isLocal || source.Location != directory.Location {
+			err = directory.CopyGeneration(ctx, source, nil, allowsPartial)
+		}
+		loaded := newLineage(p, directory)
+		if err == nil {
+			err = loaded.loadGeneration(ctx, source.Manifest, allowsPartial)
+		}
+		if err == nil {
+			if !isLocal || source.Manifest.Builder != p.host.config.NodeID {
+				loaded.recovery = recoveryStandby
+			}
+			return loaded
+		}
+		if loaded.close(false); ctx.Err() != nil {
+			break
+		}
+		p.logger.Warn("cannot load an index generation", "source_node", source.Node, "location", source.Location, "error", err)
+	}
+	return nil
+}
+
+// openReplacement resumes the rebuild that follows current, or begins it.
+func (p *partition) openReplacement(ctx context.Context, current *lineage) *lineage {
+	directory := p.getDirectory(current.directory.Location.Lineage + 1)
+	replacement := newLineage(p, directory)
+	if manifest, err := directory.ReadManifest(); err == nil && manifest.IsReplacement {
+		if replacement.loadGeneration(ctx, manifest, true) != nil {
+			replacement.close(false)
+			replacement = newLineage(p, directory)
+		}
+	}
+	replacement.recovery = recoveryRebuild
+	replacement.progress.expectedCount = current.getObjectCount()
+	return replacement
+}
+
+// loadGeneration fills a lineage that has not started. If manifest covers only a part of the range,
+// the lineage gets the text but no bindings.
+func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manifest, allowsPartial bool) error {
+	indexed := roaring.New()
+	for _, file := range manifest.Segments {
+		opened, err := l.openSegment(ctx, file)
+		if err == nil {
+			l.segments = append(l.segments, &textSegment{Segment: opened, file: file})
+			indexed.Or(opened.GetDocuments())
+		} else if !allowsPartial || ctx.Err() != nil {
+			return err
+		}
+	}
+	var set *bindings.Set
+	bound := roaring.New()
+	if storedRange := topology.DecodeRange(manifest.Range); storedRange.Covers(l.keyRange) {
+		var err error
+		if set, err = l.loadBindings(ctx, manifest); err != nil {
+			return err
+		}
+		if storedRange != l.keyRange {
+			set = clipBindings(set, l.keyRange).Finish()
+			l.changeCount++
+		}
+		bound = set.CollectDocuments()
+	}
+	var encoded bytes.Buffer
+	err := l.directory.ReadFile(ctx, nil, manifest.ContentTable, &encoded)
+	if err != nil {
+		return err
+	}
+	tracker, err := coverage.DecodeTracker(encoded.Bytes(), indexed, bound)
+	if err != nil {
+		return err
+	}
+	l.tracker, l.manifest, l.rebuildCount, l.recovery = tracker, manifest, manifest.RebuildCount, recoveryJournal
+	if set != nil {
+		l.tracker.FinishRound(set, nil)
+	}
+	return nil
+}
+
+func (l *lineage) openSegment(ctx context.Context, file *builderpb.File) (*segment.Segment, error) {
+	if err := l.directory.ReadFile(ctx, nil, file, io.Discard); err != nil {
+		return nil, err
+	}
+	return segment.Open(l.host.config.FS, l.directory.GetPath(file.Name))
+}
+
+func (l *lineage) loadBindings(ctx context.Context, manifest *builderpb.Manifest) (*bindings.Set, error) {
+	var encoded bytes.Buffer
+	if err := l.directory.ReadFile(ctx, nil, manifest.Bindings, &encoded); err != nil {
+		return nil, err
+	}
+	set, err := bindings.Decode(&encoded)
+	if err != nil {
+		return nil, err
+	}
+	// A manifest reuses the file of an earlier one if no commit has touched the range since.
+	if _, through := set.GetInterval(); through < manifest.Through {
+		set = set.Apply(nil, manifest.Through)
+	}
+	return set, nil
+}
+
+// clipBindings returns a Loader with the newest state of set in keyRange.
+func clipBindings(set *bindings.Set, keyRange keyspace.Range) *bindings.Loader {
+	_, through := set.GetInterval()
+	loader := bindings.NewLoader(through)
+	set.Scan(through, keyRange, func(binding bindings.Binding) bool {
+		loader.Add(binding)
+		return true
+	})
+	return loader
+}

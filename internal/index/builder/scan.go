@@ -1,0 +1,165 @@
+package builder
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/shard"
+)
+
+const (
+	scanPageBytes = 1 << 20
+	// spoolInterval is the time between two reads of the journal during a scan.
+	spoolInterval = 200 * time.Millisecond
+	// A scan moves to a newer snapshot when it has spooled more changes than maxSpooledChangeCount
+	// and than it has keys, or when its snapshot reaches maxSnapshotAge. This bounds the memory of the
+	// spool and the history that the pin holds in the shard stores, however long the scan takes.
+	maxSpooledChangeCount = 1 << 19
+	maxSnapshotAge        = time.Minute
+)
+
+// snapshotScan reads the bindings of a range from a pinned snapshot, and the journal meanwhile.
+type snapshotScan struct {
+	lineage *lineage
+	pin     *snapshotPin
+	// loader has the keys below remaining.Start at the pin's version.
+	loader    *bindings.Loader
+	remaining keyspace.Range
+	keyCount  int
+	// spool has the changes of the whole range from the pin's version through spoolThrough.
+	spool        []bindings.Change
+	spoolThrough uint64
+	spooledAt    time.Time
+}
+
+// scanSnapshot replaces the bindings with the store's state. Content that the lineage knows keeps
+// its document, and the rest is left to the backfill. With no known content it is a bulk rebuild.
+func (l *lineage) scanSnapshot(ctx context.Context) error {
+	l.beginScan()
+	version, err := l.host.config.Sequencer.ReadVersion(ctx)
+	if err != nil {
+		return err
+	}
+	scan := snapshotScan{
+		lineage: l, pin: newSnapshotPin(l), loader: bindings.NewLoader(version), remaining: l.keyRange,
+		spoolThrough: version, spooledAt: time.Now(),
+	}
+	defer scan.pin.remove(ctx)
+	if err := scan.pin.moveTo(ctx, version); err != nil {
+		return err
+	}
+	for !scan.remaining.IsEmpty() {
+		if err := scan.runStep(ctx); err != nil {
+			return err
+		}
+	}
+	set := scan.applySpool(scan.spool)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.progress.isScanning, l.progress.finalRound = false, l.tracker.GetNewestCheckpoint().Round+1
+	l.finishRoundLocked(set, nil, scan.keyCount+1)
+	l.backfillSignal.send()
+	return nil
+}
+
+func (l *lineage) beginScan() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	expectedCount := max(l.progress.expectedCount, l.manifest.GetObjectCount())
+	if !l.progress.isScanning {
+		if l.isServing && (l.manifest != nil || l.tracker.GetNewestCheckpoint().Bindings != nil) {
+			l.recovery = recoveryComparison
+		}
+		l.host.metrics.recoveries.WithLabelValues(l.recovery).Inc()
+	}
+	l.progress = recoveryProgress{isActive: true, isScanning: true, scanStartTime: time.Now(), expectedCount: expectedCount}
+}
+
+func (s *snapshotScan) runStep(ctx context.Context) error {
+	if time.Since(s.spooledAt) >= spoolInterval {
+		if err := s.spoolJournal(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.pin.renewIfDue(ctx); err != nil {
+		return err
+	}
+	page, err := s.lineage.host.config.Shards.List(ctx, s.pin.version, shard.ListOptions{Range: s.remaining, MaxBytes: scanPageBytes})
+	if err != nil {
+		return err
+	}
+	byteCount, err := s.loadEntries(page.Entries)
+	if err != nil {
+		return err
+	}
+	if s.remaining.Start = page.NextStart; page.NextStart == "" {
+		s.remaining.Start = s.remaining.End
+	}
+	return s.lineage.host.config.Background.WaitForBytes(ctx, byteCount)
+}
+
+func (s *snapshotScan) loadEntries(entries []object.Entry) (byteCount int, err error) {
+	l := s.lineage
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.checkIDSupplyLocked(); err != nil {
+		return 0, err
+	}
+	for _, entry := range entries {
+		binding := bindings.Binding{Key: entry.Key, Version: entry.Version}
+		isNew, err := l.bindDescriptorLocked(&binding, entry.Descriptor)
+		if err != nil {
+			return 0, err
+		}
+		if isNew {
+			l.tracker.MarkMissing(binding.Document)
+		}
+		s.loader.Add(binding)
+		byteCount += len(entry.Key) + len(entry.Descriptor)
+	}
+	s.keyCount += len(entries)
+	l.progress.scannedCount = uint64(s.keyCount)
+	return byteCount, nil
+}
+
+// spoolJournal reads the journal up to the version that is known at the call.
+func (s *snapshotScan) spoolJournal(ctx context.Context) error {
+	config := &s.lineage.host.config
+	for target := config.Sequencer.GetKnownVersion(); s.spoolThrough < target; {
+		options := shard.ChangeOptions{Wanted: target, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
+		page, err := config.Shards.ReadChanges(ctx, s.lineage.keyRange, s.spoolThrough, options)
+		if err != nil {
+			return err
+		}
+		if s.spool, err = s.lineage.bindCommits(s.spool, page.Commits); err != nil {
+			return err
+		}
+		s.spoolThrough = page.Through
+		if len(s.spool) > max(maxSpooledChangeCount, s.keyCount) || time.Since(s.pin.movedAt) >= maxSnapshotAge {
+			if err := s.advanceSnapshot(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	s.spooledAt = time.Now()
+	return nil
+}
+
+// advanceSnapshot folds the spool into the keys that have been read, and continues at its version.
+func (s *snapshotScan) advanceSnapshot(ctx context.Context) error {
+	changes := slices.DeleteFunc(s.spool, func(change bindings.Change) bool { return change.Key >= s.remaining.Start })
+	s.loader, s.spool = clipBindings(s.applySpool(changes), s.lineage.keyRange), nil
+	return s.pin.moveTo(ctx, s.spoolThrough)
+}
+
+func (s *snapshotScan) applySpool(changes []bindings.Change) *bindings.Set {
+	set := s.loader.Finish()
+	if s.spoolThrough == s.pin.version {
+		return set
+	}
+	return set.Apply(changes, s.spoolThrough)
+}

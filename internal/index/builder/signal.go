@@ -1,0 +1,68 @@
+package builder
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/lifetime"
+)
+
+const (
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 3200 * time.Millisecond
+)
+
+// signal wakes one loop. Signals that the loop has not received yet are merged.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait returns true on a signal, and false when ctx has ended.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// waitWithTimeout is wait that also returns true after timeout.
+func (s signal) waitWithTimeout(ctx context.Context, timeout time.Duration) bool {
+	timer := time.AfterFunc(timeout, s.send)
+	defer timer.Stop()
+	return s.wait(ctx)
+}
+
+// semaphore bounds concurrent work, and may be held during I/O.
+type semaphore chan struct{}
+
+func (s semaphore) acquire(ctx context.Context) error {
+	select {
+	case s <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s semaphore) release() { <-s }
+
+// backoff spaces the attempts of a failing loop. Its zero value is the state after a success.
+type backoff struct {
+	delay time.Duration
+}
+
+// sleep waits longer than it did the last time. It reports whether the delay has just reached its
+// maximum, which is the moment for a single warning.
+func (b *backoff) sleep(ctx context.Context) (isPersistent bool) {
+	previous := b.delay
+	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
+	return lifetime.Sleep(ctx, b.delay) && b.delay == maxRetryDelay && previous != maxRetryDelay
+}

@@ -1,0 +1,80 @@
+package builder
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/transport"
+)
+
+const standbyPollInterval = 5 * time.Second
+
+var pollMethod = transport.NewMethod[builderpb.PollGenerationRequest, builderpb.PollGenerationResponse]("index.PollGeneration", transport.LaneRead)
+
+// standby keeps a copy of the generation that the builder of a partition persisted last.
+type standby struct {
+	assignment
+	host  *Host
+	tasks *lifetime.Group
+	// verified holds the files whose checksums this standby has checked since scrubbedAt.
+	verified      []*builderpb.File
+	scrubbedAt    time.Time
+	copiedVersion uint64
+}
+
+func startStandby(host *Host, assigned assignment) *standby {
+	s := &standby{assignment: assigned, host: host, tasks: lifetime.NewGroup(), scrubbedAt: time.Now()}
+	s.tasks.Start(func(ctx context.Context) {
+		for ctx.Err() == nil {
+			reportedVersion := s.copiedVersion
+			if err := s.refreshCopy(ctx); err != nil {
+				host.config.Logger.Debug("cannot copy the index from its builder", "index_partition", s.id, "error", err)
+			}
+			if s.copiedVersion == reportedVersion {
+				lifetime.Sleep(ctx, standbyPollInterval)
+			}
+		}
+	})
+	return s
+}
+
+func (s *standby) stop(bool) { s.tasks.Stop() }
+
+func (s *standby) refreshCopy(ctx context.Context) error {
+	pollContext, cancel := context.WithTimeout(ctx, standbyPollInterval)
+	defer cancel()
+	request := &builderpb.PollGenerationRequest{PartitionId: s.id, CopiedVersion: s.copiedVersion}
+	response, err := pollMethod.Call(pollContext, s.host.config.Peers.GetPeer(s.builder), request)
+	stored := response.GetGeneration()
+	source := generationstore.Source{Node: s.builder, Location: generationstore.DecodeLocation(stored.GetLocation()), Manifest: stored.GetManifest()}
+	if err != nil || source.Manifest == nil || source.Location.DropCount != s.dropCount {
+		return err
+	}
+	if time.Since(s.scrubbedAt) >= scrubInterval {
+		s.verified, s.scrubbedAt = nil, time.Now()
+	}
+	if err := s.host.store.GetDirectory(source.Location).CopyGeneration(ctx, source, s.verified, false); err != nil {
+		return err
+	}
+	if s.verified == nil || s.verified[0].Name != source.Manifest.Bindings.Name {
+		s.host.store.RemoveDirectories(func(location generationstore.Location) bool {
+			return location.PartitionID == s.id && location != source.Location
+		})
+	}
+	s.verified, s.copiedVersion = generationstore.ListFiles(source.Manifest), source.Manifest.Through
+	return nil
+}
+
+func (h *Host) handlePoll(_ context.Context, request *builderpb.PollGenerationRequest) (*builderpb.PollGenerationResponse, error) {
+	response := &builderpb.PollGenerationResponse{}
+	if current := h.findPartition(request.PartitionId).getCurrent(); current != nil {
+		current.partition.standbyVersion.Store(request.CopiedVersion)
+		if manifest := current.getManifest(); manifest != nil {
+			response.Generation = &builderpb.StoredGeneration{Location: current.directory.Location.Encode(), Manifest: manifest}
+		}
+	}
+	return response, nil
+}

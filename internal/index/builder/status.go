@@ -1,0 +1,171 @@
+package builder
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// The values of a partition's state.
+const (
+	stateFollowing   = "following"
+	stateLoading     = "loading"
+	stateComparing   = "comparing"
+	stateRebuilding  = "rebuilding"
+	stateUnreachable = "unreachable"
+)
+
+const (
+	// maxCurrentLag is the largest lag of a partition that is reported as current.
+	maxCurrentLag = 2 * time.Second
+	// assumedDocumentTime estimates a backfill that has not finished a batch yet.
+	assumedDocumentTime = 100 * time.Microsecond
+)
+
+// recoveryProgress tracks a lineage until its text is complete again.
+type recoveryProgress struct {
+	isActive, isScanning bool
+	// finalRound is the round that ended the scan. Text through it completes the recovery.
+	finalRound uint32
+	// expectedCount is the number of keys that the range last had, or 0.
+	scannedCount, expectedCount      uint64
+	backfilledCount                  uint64
+	scanStartTime, backfillStartTime time.Time
+}
+
+// estimateProgress counts an object as done when its key has been read and its body is indexed.
+func (p recoveryProgress) estimateProgress(objectCount, unindexedCount uint64, now time.Time) *quirev1.RebuildProgress {
+	totalCount, documentTime := objectCount, assumedDocumentTime
+	if p.backfilledCount > 0 && !p.backfillStartTime.IsZero() {
+		documentTime = now.Sub(p.backfillStartTime) / time.Duration(p.backfilledCount)
+	}
+	remaining := documentTime * time.Duration(unindexedCount)
+	if p.isScanning {
+		objectCount, totalCount = p.scannedCount, max(p.scannedCount, p.expectedCount)
+		if p.scannedCount > 0 {
+			// The rest of the range is taken to have the same share of unknown content.
+			scale := float64(totalCount) / float64(p.scannedCount)
+			remaining = time.Duration(float64(remaining)*scale + float64(now.Sub(p.scanStartTime))*(scale-1))
+		}
+	}
+	return &quirev1.RebuildProgress{
+		DoneCount: objectCount - min(objectCount, unindexedCount), TotalCount: totalCount, RemainingMs: uint64(remaining.Milliseconds()),
+	}
+}
+
+func (h *Host) handleGetStatus(context.Context, *quirev1.GetIndexStatusRequest) (*quirev1.GetIndexStatusResponse, error) {
+	response := &quirev1.GetIndexStatusResponse{}
+	for _, running := range h.listPartitions() {
+		response.Partitions = append(response.Partitions, running.getStatus())
+	}
+	return response, nil
+}
+
+// getStatus leaves out the fields that come from the cluster map.
+func (p *partition) getStatus() *quirev1.IndexPartitionStatus {
+	status := &quirev1.IndexPartitionStatus{Id: p.id, State: stateLoading}
+	current, replacement := p.getLineages()
+	if current == nil {
+		return status
+	}
+	status = current.getStatus()
+	status.Id, status.StandbyVersion, status.TokenizedCount = p.id, p.standbyVersion.Load(), p.tokenizedCount.Load()
+	if replacement != nil || current.needsReplacement() {
+		status.State, status.Progress = stateRebuilding, &quirev1.RebuildProgress{TotalCount: status.ObjectCount}
+	}
+	if replacement != nil {
+		other := replacement.getStatus()
+		status.MemoryBytes += other.MemoryBytes
+		status.DiskBytes += other.DiskBytes
+		if status.Progress.DoneCount = status.ObjectCount; other.Progress != nil {
+			status.Progress = other.Progress
+		}
+	}
+	return status
+}
+
+func (l *lineage) getStatus() *quirev1.IndexPartitionStatus {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status := &quirev1.IndexPartitionStatus{
+		State: stateFollowing, LastRecovery: l.recovery, PersistedVersion: l.manifest.GetThrough(),
+		Path: l.describeGenerationLocked(generation.KindPath), Text: l.describeGenerationLocked(generation.KindText),
+	}
+	memoryBytes := l.tracker.GetMemoryBytes() + int64(l.queue.byteCount)
+	if set := l.tracker.GetNewestCheckpoint().Bindings; set != nil {
+		status.ObjectCount = set.GetCount()
+		memoryBytes += set.GetMemoryBytes()
+	}
+	for _, entry := range l.segments {
+		memoryBytes += entry.GetMemoryBytes()
+	}
+	status.MemoryBytes = uint64(memoryBytes)
+	for _, file := range generationstore.ListFiles(l.manifest) {
+		status.DiskBytes += file.GetSize()
+	}
+	if l.progress.isActive {
+		if status.State = stateRebuilding; l.recovery == recoveryComparison {
+			status.State = stateComparing
+		}
+		status.Progress = l.progress.estimateProgress(status.ObjectCount, l.tracker.GetUnindexedCount(), time.Now())
+	}
+	return status
+}
+
+func (l *lineage) describeGenerationLocked(kind generation.Kind) *quirev1.GenerationStatus {
+	published := l.published[kind]
+	if published.number == 0 {
+		return nil
+	}
+	status := &quirev1.GenerationStatus{
+		Number: published.number, From: published.from, Through: published.through,
+		LagMs: uint64(l.host.timeline.getLag(published.through, time.Now()).Milliseconds()),
+	}
+	for _, shardID := range slices.Sorted(maps.Keys(published.sourceNodes)) {
+		status.Stamp = append(status.Stamp, &quirev1.SourceStamp{Shard: shardID, Node: published.sourceNodes[shardID], Through: published.through})
+	}
+	return status
+}
+
+// FillReport adds the partitions that this node builds to report. It never waits for a builder.
+func (h *Host) FillReport(report *topologypb.NodeReport) {
+	for _, running := range h.listPartitions() {
+		entry := &topologypb.IndexPartitionReport{Id: running.id}
+		if summary := running.summary.Load(); summary != nil {
+			entry.ObjectCount, entry.SplitKey = summary.objectCount, []byte(summary.splitKey)
+			entry.IsCurrent = summary.textThrough > 0 && h.timeline.getLag(summary.textThrough, time.Now()) <= maxCurrentLag
+		}
+		report.IndexPartitions = append(report.IndexPartitions, entry)
+	}
+}
+
+// partitionSummary is what heartbeats and metrics read, without a lock.
+type partitionSummary struct {
+	objectCount uint64
+	splitKey    string
+	// textThrough is 0 without a text generation, and never above the path generation's version.
+	textThrough uint64
+}
+
+func (l *lineage) publishSummaryLocked() {
+	if set := l.tracker.GetNewestCheckpoint().Bindings; set != nil && l.isServing {
+		l.partition.summary.Store(&partitionSummary{objectCount: set.GetCount(), splitKey: l.splitKey, textThrough: l.published[generation.KindText].through})
+	}
+}
+
+func (h *Host) getMaxLag() (lag time.Duration) {
+	for _, running := range h.listPartitions() {
+		if summary := running.summary.Load(); summary != nil && summary.textThrough > 0 {
+			lag = max(lag, h.timeline.getLag(summary.textThrough, time.Now()))
+		} else {
+			lag = max(lag, time.Since(running.startTime))
+		}
+	}
+	return lag
+}

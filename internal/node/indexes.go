@@ -1,0 +1,30 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/palisade-docs/quire/internal/blob"
+	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/index/builder"
+	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/index/query"
+	"github.com/palisade-docs/quire/internal/sequencer"
+	"github.com/palisade-docs/quire/internal/shard"
+)
+
+const indexDirectory = "index"
+
+// startIndexes builds the index partitions that the map assigns to this node, and serves queries on them.
+func (n *Node) startIndexes(env environment.Environment, shards *shard.Router, blobs *blob.Client, leader *sequencer.Client) (*builder.Host, error) {
+	catalog := generation.NewCatalog()
+	n.deferClose(catalog.Close)
+	query.Serve(env, catalog)
+	host, err := builder.Open(builder.Config{
+		Environment: env, Directory: n.getPath(indexDirectory), Catalog: catalog, Shards: shards, Blobs: blobs, Sequencer: leader,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the index builder: %w", err)
+	}
+	n.closers = append(n.closers, host.Close)
+	return host, nil
+}

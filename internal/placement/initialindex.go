@@ -1,0 +1,47 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+)
+
+// placeInitialIndexPartitions gives each storage node an equal share of the two-letter prefixes.
+// Each partition goes to the free node that holds the most of its shards, whose journal is local.
+func placeInitialIndexPartitions(clusterMap *topologypb.ClusterMap, storageNodes []*topologypb.Node) {
+	const letterCount = 26
+	partitionCount := min(len(storageNodes), letterCount*letterCount)
+	freeNodes, standbys := slices.Clone(storageNodes), newSpreader(storageNodes)
+	partitionRange := keyspace.Range{}
+	for number := 1; number <= partitionCount; number++ {
+		partitionRange = keyspace.Range{Start: partitionRange.End, End: keyspace.MaxBound}
+		if number < partitionCount {
+			position := number * letterCount * letterCount / partitionCount
+			partitionRange.End = string([]byte{'a' + byte(position/letterCount), 'a' + byte(position%letterCount)})
+		}
+		shardCounts := countHeldShards(clusterMap, partitionRange)
+		builder := slices.MaxFunc(freeNodes, func(a, b *topologypb.Node) int { return shardCounts[a.Id] - shardCounts[b.Id] })
+		freeNodes = filterNodes(freeNodes, func(node *topologypb.Node) bool { return node != builder })
+		partition := &topologypb.IndexPartition{Id: clusterMap.NextIndexPartitionId, Range: topology.EncodeRange(partitionRange), Builder: builder.Id}
+		if pair := standbys.extendSet([]*topologypb.Node{builder}, 2, uint64(number)); len(pair) == 2 {
+			partition.Standby = pair[1].Id
+		}
+		clusterMap.IndexPartitions = append(clusterMap.IndexPartitions, partition)
+		clusterMap.NextIndexPartitionId++
+	}
+}
+
+// countHeldShards returns, for each node, how many of the shards that overlap keyRange it replicates.
+func countHeldShards(clusterMap *topologypb.ClusterMap, keyRange keyspace.Range) map[topology.NodeID]int {
+	counts := map[topology.NodeID]int{}
+	for _, shard := range clusterMap.Shards {
+		if topology.DecodeRange(shard.Range).Overlaps(keyRange) {
+			for _, id := range shard.Replicas {
+				counts[id]++
+			}
+		}
+	}
+	return counts
+}
