@@ -10,6 +10,8 @@ import (
 	"github.com/palisade-docs/quire/internal/feed"
 	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/heartbeat"
+	"github.com/palisade-docs/quire/internal/index/builder"
+	"github.com/palisade-docs/quire/internal/index/query"
 	"github.com/palisade-docs/quire/internal/publicapi"
 	"github.com/palisade-docs/quire/internal/sequencer"
 	"github.com/palisade-docs/quire/internal/shard"
@@ -96,18 +98,24 @@ func (n *Node) startComponents(env environment.Environment) error {
 
 	leader := sequencer.NewClient(env)
 	n.deferClose(leader.Close)
+	indexes, err := n.startIndexes(env, shards, blobs, leader)
+	if err != nil {
+		return err
+	}
 	heartbeats := heartbeat.StartSender(env, func(report *topologypb.NodeReport) {
 		holder.FillReport(report)
 		replica.FillReport(report)
+		indexes.FillReport(report)
 		n.fillResourceUsage(report)
 	}, n.member.SaveMap)
 	n.deferClose(heartbeats.Close)
 
 	controllerClient := controller.NewClient(leader)
 	n.member.ServeJoins(controllerClient.AdmitNode)
+	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, TokenSecret: n.getTokenSecret(env)})
 	n.public.SetBackend(&publicapi.Backend{
-		Gateway: gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, TokenSecret: n.getTokenSecret(env)}),
-		Client:  controllerClient, NodeID: env.NodeID, View: env.View,
+		Gateway: commitGateway, Client: controllerClient, NodeID: env.NodeID, View: env.View,
+		Searcher: query.NewCoordinator(env, shards, blobs, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})
 	return nil
 }
