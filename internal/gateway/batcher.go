@@ -11,14 +11,16 @@ import (
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/pacing"
 	"github.com/palisade-docs/quire/internal/sequencer"
 	"github.com/palisade-docs/quire/internal/topology"
 )
 
 const (
-	// storeDepth is how many batches may be on their way to blob groups at once. Commits that
-	// arrive meanwhile join the next batch, so batches grow with the load and no timer is needed.
-	storeDepth = 2
+	// batchInterval is the spacing of batches under load; see journal/batching.md.
+	batchInterval = 2 * time.Millisecond
+	// storeDepth is how many batches may be on their way to blob groups at once.
+	storeDepth = 8
 	// A commit above maxBatchBytes is a batch of its own, and only one such is stored at a time.
 	maxBatchBytes = 1 << 20
 	// storeTimeout bounds queueing and storing a batch, plus storeTimeoutPerMiB for its size.
@@ -56,6 +58,8 @@ type batcher struct {
 	mutex sync.Mutex
 	// open is the batch that still accepts commits, or nil.
 	open *commitBatch
+	// latest is the batch that was closed last.
+	latest pacing.Batch
 }
 
 func newBatcher(blobs *blob.Client, sequencerClient *sequencer.Client, metrics *metrics) *batcher {
@@ -72,6 +76,10 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 	b.mutex.Lock()
 	batch := b.open
 	isOwner := batch == nil || batch.byteCount+byteCount > maxBatchBytes
+	var previous pacing.Batch
+	if batch == nil {
+		previous = b.latest
+	}
 	if isOwner {
 		batch = &commitBatch{done: make(chan struct{})}
 		if byteCount <= maxBatchBytes {
@@ -87,6 +95,7 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 	b.mutex.Unlock()
 
 	if isOwner {
+		previous.WaitForNext(batchInterval)
 		batch.err = b.runBatch(batch, byteCount)
 		close(batch.done)
 	}
@@ -127,7 +136,7 @@ func (b *batcher) storeBundles(batch *commitBatch, firstItemBytes int) (object.B
 	timer.stop()
 	b.mutex.Lock()
 	if b.open == batch {
-		b.open = nil
+		b.open, b.latest = nil, pacing.Batch{StartedAt: time.Now(), Size: len(batch.records), Done: batch.done}
 	}
 	b.mutex.Unlock()
 	if err != nil {

@@ -11,38 +11,47 @@ import (
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/pacing"
 	"github.com/palisade-docs/quire/internal/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/transport"
 )
 
-// maxLogTimeAge is how old the log time that GetLogTime returns may be.
-const maxLogTimeAge = time.Second
+const (
+	// maxLogTimeAge is how old the log time that GetLogTime returns may be.
+	maxLogTimeAge = time.Second
+	// roundInterval is the spacing of read rounds under load; see journal/batching.md.
+	roundInterval    = time.Millisecond
+	maxRunningRounds = 8
+)
 
 // Client is any node's side of the sequencer.
 type Client struct {
-	leader *leaderTracker
-	tasks  *lifetime.Group
+	leader     *leaderTracker
+	tasks      *lifetime.Group
+	roundSlots chan struct{}
 
 	mutex sync.Mutex
 	// version and logTimeMs are the newest values that a leader has confirmed, at heardAt.
 	version   keyspace.Version
 	logTimeMs uint64
 	heardAt   time.Time
-	// runningRound is the read round in flight, and nextRound the one that new callers join.
-	runningRound, nextRound *readRound
+	// nextRound is the read round that new callers join, and latestRound the last that began.
+	nextRound   *readRound
+	latestRound pacing.Batch
 }
 
 // readRound is one request for a fresh version, shared by the callers that arrived before it began.
 type readRound struct {
-	done    chan struct{}
-	version keyspace.Version
-	err     error
+	done        chan struct{}
+	callerCount int
+	version     keyspace.Version
+	err         error
 }
 
 // NewClient returns a Client for the node of env.
 func NewClient(env environment.Environment) *Client {
 	tasks := lifetime.NewGroup()
-	return &Client{leader: &leaderTracker{peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks}
+	return &Client{leader: &leaderTracker{peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks, roundSlots: make(chan struct{}, maxRunningRounds)}
 }
 
 // Close ends all calls.
@@ -117,16 +126,16 @@ func (c *Client) recordPosition(position *sequencerpb.Position) {
 
 // ReadVersion returns a version that includes every commit acknowledged before the call.
 //
-// One round is in flight at a time. The first caller of the next round runs it, so that a lone
-// caller pays for no goroutine handoff.
+// The first caller of a round runs it, so that a lone caller pays for no goroutine handoff.
 func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
 	c.mutex.Lock()
-	round, previous := c.nextRound, c.runningRound
+	round, previous := c.nextRound, c.latestRound
 	isOwner := round == nil
 	if isOwner {
 		round = &readRound{done: make(chan struct{})}
 		c.nextRound = round
 	}
+	round.callerCount++
 	c.mutex.Unlock()
 	if isOwner {
 		c.runRound(round, previous)
@@ -139,13 +148,13 @@ func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
 	}
 }
 
-func (c *Client) runRound(round, previous *readRound) {
+func (c *Client) runRound(round *readRound, previous pacing.Batch) {
 	defer close(round.done)
-	if previous != nil {
-		<-previous.done
-	}
+	previous.WaitForNext(roundInterval)
+	c.roundSlots <- struct{}{}
+	defer func() { <-c.roundSlots }()
 	c.mutex.Lock()
-	c.runningRound, c.nextRound = round, nil
+	c.nextRound, c.latestRound = nil, pacing.Batch{StartedAt: time.Now(), Size: round.callerCount, Done: round.done}
 	c.mutex.Unlock()
 	position, err := CallLeader(c.tasks.GetContext(), c, false, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.Position, error) {
 		return readPositionMethod.Call(ctx, peer, &sequencerpb.ReadPositionRequest{})

@@ -1,0 +1,42 @@
+// Package pacing decides when the next batch of a shared operation starts.
+//
+// A batch costs several messages, syncs and thread wakeups whatever its size. Starting the next one
+// the moment the previous one ends spends every idle core on tiny batches, and waiting for its end
+// adds a whole round trip on a slow network. So a batch starts one interval after the previous
+// one, or, while batches are small, as soon as the previous one has ended. A lone caller never waits.
+package pacing
+
+import "time"
+
+// minBusySize is the batch size from which waiting is expected to collect more callers.
+const minBusySize = 8
+
+// Batch is the part of a started batch that paces the next one. The zero value delays nothing.
+type Batch struct {
+	StartedAt time.Time
+	Size      int
+	Done      <-chan struct{}
+}
+
+// WaitForNext returns when the batch after b may start.
+func (b Batch) WaitForNext(interval time.Duration) {
+	remaining := interval - time.Since(b.StartedAt)
+	if remaining <= 0 {
+		return
+	}
+	if b.Size >= minBusySize {
+		time.Sleep(remaining)
+		return
+	}
+	select {
+	case <-b.Done:
+		return
+	default:
+	}
+	timer := time.NewTimer(remaining)
+	defer timer.Stop()
+	select {
+	case <-b.Done:
+	case <-timer.C:
+	}
+}

@@ -1,0 +1,30 @@
+package pacing
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestWaitForNext(t *testing.T) {
+	const interval = 10 * time.Millisecond
+	for _, test := range []struct {
+		size                   int
+		duration, expectedWait time.Duration
+	}{
+		{1, time.Millisecond, time.Millisecond},
+		{1, time.Second, interval},
+		{minBusySize, time.Millisecond, interval},
+		{minBusySize, time.Second, interval},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			done := make(chan struct{})
+			defer time.AfterFunc(test.duration, func() { close(done) }).Stop()
+			batch := Batch{StartedAt: time.Now(), Size: test.size, Done: done}
+			batch.WaitForNext(interval)
+			if wait := time.Since(batch.StartedAt); wait != test.expectedWait {
+				t.Errorf("after a batch of %d that took %v the wait was %v, expected %v", test.size, test.duration, wait, test.expectedWait)
+			}
+		})
+	}
+}
