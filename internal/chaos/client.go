@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"strings"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/history"
@@ -146,7 +147,9 @@ func convertListing(query history.Query, listing *quire.Listing) history.Read {
 }
 
 func convertObject(info quire.ObjectInfo) history.Object {
-	content := history.Content{Size: info.Size, Hash: history.FormatHash(info.SHA256), Tag: info.Metadata[tagName]}
+	content := history.Content{
+		Size: info.Size, Hash: history.FormatHash(info.SHA256), Tag: info.Metadata[tagName], IsText: strings.HasPrefix(info.ContentType, "text/"),
+	}
 	return history.Object{Key: info.Key, Version: info.Version, Content: content}
 }
 

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,6 +43,11 @@ const (
 	FaultPartition FaultKind = "partition"
 	// FaultPowerLoss cuts the power of any number of nodes, up to all.
 	FaultPowerLoss FaultKind = "power-loss"
+	// FaultIndexDrop and FaultIndexRebuild are the operator's commands.
+	FaultIndexDrop    FaultKind = "index-drop"
+	FaultIndexRebuild FaultKind = "index-rebuild"
+	// FaultIndexFileLoss deletes some or all index files of any number of running nodes.
+	FaultIndexFileLoss FaultKind = "index-file-loss"
 )
 
 // fault is a description with the functions that begin and end the fault.
@@ -52,7 +58,7 @@ type fault struct {
 
 // drawFault returns a fault of the given kind. victims holds all nodes, the preferred ones first.
 // It draws the same values whatever their order, so that a seed fixes the schedule.
-func (s *scheduler) drawFault(kind FaultKind, victims []int) fault {
+func (s *scheduler) drawFault(ctx context.Context, kind FaultKind, victims []int) fault {
 	tolerated := victims[:1+s.random.IntN(max(s.faultTolerance, 1))]
 	switch kind {
 	case FaultKill:
@@ -69,6 +75,8 @@ func (s *scheduler) drawFault(kind FaultKind, victims []int) fault {
 			s.cluster.(PowerCluster).CutPower(isPartial, affected...)
 			return nil
 		}, applyToNodes(affected, s.cluster.Restart)}
+	case FaultIndexDrop, FaultIndexRebuild, FaultIndexFileLoss:
+		return s.drawIndexFault(ctx, kind, victims)
 	default:
 		return s.drawPartition(victims)
 	}

@@ -18,6 +18,10 @@ const (
 	// Subfolders have few names, so that they often appear and vanish.
 	fileNameCount          = 8
 	subfolderFileNameCount = 2
+	// maxTextBytes bounds the text bodies, whose terms are in the history.
+	maxTextBytes = 16 << 10
+	// A few bodies are written again and again, as text and as other objects.
+	recurringBodyCount = 8
 )
 
 // subfolders is closed under the transfers of choosePrefixPair, up to "s1/s0/", which bounds the key space.
@@ -113,9 +117,20 @@ func (g *generator) chooseQueries() []history.Query {
 }
 
 func (g *generator) generatePut(key string, size int) Write {
-	body := make([]byte, size)
-	_, _ = g.source.Read(body)
-	put := NewPut(key, body)
+	var put Write
+	switch draw := g.IntN(100); {
+	case size > maxTextBytes || draw < 25:
+		body := make([]byte, size)
+		_, _ = g.source.Read(body)
+		put = NewPut(key, body)
+	case draw < 35:
+		number := g.IntN(recurringBodyCount)
+		if put = newGenerator(0, uint64(number), "").generateTextPut(key, 10<<number); draw < 28 {
+			put = NewPut(key, put.body)
+		}
+	default:
+		put = g.generateTextPut(key, size)
+	}
 	if g.drawPercent(25) {
 		put.Tag = fmt.Sprint(g.IntN(1000))
 	}

@@ -35,7 +35,7 @@ var ErrNoProgress = errors.New("no progress")
 type Options struct {
 	// Config reaches the cluster. Every second worker uses only one of its Endpoints.
 	Config quire.Config
-	// WorkerCount is the number of concurrent clients.
+	// WorkerCount is the number of concurrent clients. A quarter of them also search and watch.
 	WorkerCount int
 	Seed        uint64
 	// ThinkTime is the mean delay between two actions of a worker.
@@ -45,6 +45,7 @@ type Options struct {
 	IsExclusive      bool
 	SnapshotWindow   time.Duration
 	OutcomeRetention time.Duration
+	JournalRetention time.Duration
 }
 
 // Load is a set of workers that record one history.
@@ -110,9 +111,17 @@ func (l *Load) startWorkers(ctx context.Context, output io.Writer) error {
 	l.recorder.Writer = history.NewWriter(output, history.Header{
 		Prefix: options.Prefix, StartVersion: listing.Version, IsExclusive: options.IsExclusive,
 		SnapshotWindow: options.SnapshotWindow, OutcomeRetention: cmp.Or(options.OutcomeRetention, minOutcomeRetention),
+		JournalRetention: options.JournalRetention,
 	})
 	for _, worker := range workers {
 		l.workers.Start(func(stopCtx context.Context) { worker.run(ctx, stopCtx) })
+	}
+	for index := 0; index*workersPerObserver < len(workers); index++ {
+		newObserver := func(stream int) *worker {
+			return &worker{generator: newGenerator(options.Seed, uint64(len(workers)+stream), options.Prefix), load: l, client: workers[index].client}
+		}
+		l.workers.Start(func(stopCtx context.Context) { newObserver(2*index).runSearches(ctx, stopCtx) })
+		l.workers.Start(newObserver(2*index + 1).runWatches)
 	}
 	return nil
 }
@@ -199,8 +208,8 @@ func (l *Load) ResolveUndecided(ctx context.Context) error {
 }
 
 // Finish completes the history after the faults have ended: it stops the workers, commits once
-// more, resolves the unknown outcomes and reads the whole store. It repeats that read through each
-// node of addresses, since a node answers from its own replicas.
+// more, resolves the unknown outcomes, and searches and reads the whole store. It repeats that read
+// through each node of addresses, since a node answers from its own replicas.
 func (l *Load) Finish(ctx context.Context, addresses ...string) error {
 	l.StopWorkers()
 	err := l.WaitForCommit(ctx, RecoveryTimeout)
@@ -212,6 +221,9 @@ func (l *Load) Finish(ctx context.Context, addresses ...string) error {
 	}
 	for index := 0; err == nil && index < len(addresses); index++ {
 		err = l.ReadAllObjects(ctx, addresses[index])
+	}
+	if err == nil {
+		err = l.SearchAllObjects(ctx, RecoveryTimeout)
 	}
 	return errors.Join(err, l.recorder.Flush())
 }

@@ -56,6 +56,9 @@ func InjectFaults(ctx context.Context, cluster Cluster, load *Load, schedule Sch
 	if _, hasPower := cluster.(PowerCluster); !hasPower && slices.Contains(schedule.Kinds, FaultPowerLoss) {
 		return nil, fmt.Errorf("this cluster does not support fault %q", FaultPowerLoss)
 	}
+	if _, hasDisks := cluster.(DiskCluster); !hasDisks && slices.Contains(schedule.Kinds, FaultIndexFileLoss) {
+		return nil, fmt.Errorf("this cluster does not support fault %q", FaultIndexFileLoss)
+	}
 	kinds := slices.Clone(schedule.Kinds)
 	if len(cluster.GetClientConfig().Endpoints) == 1 {
 		kinds = slices.DeleteFunc(kinds, func(kind FaultKind) bool { return kind == FaultPartition })
@@ -102,7 +105,7 @@ func (s *scheduler) runStep(ctx context.Context, kinds []FaultKind) (FaultResult
 		if s.random.IntN(2) == 0 && leader >= 0 {
 			victims[slices.Index(victims, leader)], victims[0] = victims[0], leader
 		}
-		faults = append(faults, s.drawFault(kind, victims))
+		faults = append(faults, s.drawFault(ctx, kind, victims))
 		descriptions = append(descriptions, faults[len(faults)-1].description)
 	}
 	result := FaultResult{

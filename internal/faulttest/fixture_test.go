@@ -170,6 +170,7 @@ func runScenario(t *testing.T, nodeCount int, seed uint64, scenario func(*testin
 		config.PinDelay = pinDelay
 		f := &fixture{cluster: cluster, recording: startRecording(t, chaos.Options{
 			Config: config, WorkerCount: workerCount, Seed: seed, ThinkTime: thinkTime, SnapshotWindow: conflictWindow, OutcomeRetention: outcomeRetention,
+			JournalRetention: journalRetention,
 		})}
 		time.Sleep(warmUpDuration)
 		scenario(t, f)

@@ -3,6 +3,7 @@ package history
 import (
 	"io"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -20,6 +21,10 @@ type checker struct {
 	transactionByID map[string]*transaction
 	// commitVersions holds the versions of the recorded commits in ascending order.
 	commitVersions []uint64
+	// writtenKeys holds the keys of each commit of commitVersions.
+	writtenKeys [][]*keyHistory
+	// termsByHash holds the terms of each text body.
+	termsByHash map[string][]string
 	// lastOperation is the one that ended last.
 	lastOperation *Operation
 	// finalVersion is the newest version at which the whole store was read, or 0.
@@ -30,7 +35,7 @@ type checker struct {
 func Check(source io.ReadSeeker) (*Report, error) {
 	c := &checker{
 		Report: &Report{ReplyCounts: map[string]int{}, Violations: []Violation{}},
-		model:  newModel(), transactionByID: map[string]*transaction{}, lastOperation: &Operation{line: 1},
+		model:  newModel(), transactionByID: map[string]*transaction{}, termsByHash: map[string][]string{}, lastOperation: &Operation{line: 1},
 	}
 	var err error
 	if c.header, err = scanFile(source, c.collectOperation); err != nil {
@@ -64,6 +69,11 @@ func (c *checker) collectOperation(operation *Operation) {
 	if operation.End > c.lastOperation.End {
 		c.lastOperation = operation
 	}
+	for _, write := range operation.Writes {
+		if write.IsText {
+			c.termsByHash[write.Hash] = strings.Fields(write.Terms)
+		}
+	}
 	if operation.ID == "" {
 		return
 	}
@@ -78,6 +88,12 @@ func (c *checker) collectOperation(operation *Operation) {
 // checkOperation checks one reply against the complete model.
 func (c *checker) checkOperation(operation *Operation) {
 	c.checkRealTime(operation)
+	switch operation.Kind {
+	case KindSearch:
+		c.checkSearch(operation)
+	case KindWatch:
+		c.checkWatch(operation)
+	}
 	if operation.Error != "" {
 		c.checkError(operation)
 		return
@@ -118,8 +134,17 @@ func (c *checker) checkError(operation *Operation) {
 		}
 	case ErrorIDReused, ErrorRetried:
 		isExplained = operation.Kind == KindCommit
+	case ErrorIndexUnavailable:
+		isExplained = operation.Kind == KindSearch
+	case ErrorJournalTruncated:
+		if isExplained = operation.Kind == KindWatch; isExplained {
+			c.checkTruncation(operation)
+		}
 	case ErrorSnapshotTooOld:
-		if isExplained = true; !c.mayHaveExpired(operation, operation.End, c.header.SnapshotWindow) {
+		if operation.Kind == KindSearch || operation.Kind == KindWatch {
+			// An index may lose the version of a paged answer at any time.
+			isExplained = operation.Kind == KindSearch && len(operation.Search.Pages) > 0
+		} else if isExplained = true; !c.mayHaveExpired(operation, operation.End, c.header.SnapshotWindow) {
 			c.addViolation(RuleExpiry, operation, "snapshot %d was refused as too old within the window of %v", operation.Snapshot, c.header.SnapshotWindow)
 		}
 	case ErrorOutcomeExpired:

@@ -33,7 +33,7 @@ func (c *checker) replayCommits() {
 		} else if key != "" {
 			reportByKey[key] = report
 		}
-		c.model.applyChanges(version, c.executeCommit(t).changes)
+		c.writtenKeys = append(c.writtenKeys, c.model.applyChanges(version, c.executeCommit(t).changes))
 		c.timeline.addRequest(version, t.causes[0])
 		c.commitVersions = append(c.commitVersions, version)
 	}

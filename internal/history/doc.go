@@ -6,8 +6,8 @@
 // version order, into a multi-version model. The second pass compares each answer with the model at
 // the version that the answer states, so memory grows with the commits and not with the reads.
 //
-// The package imports nothing from the rest of the module: a defect in the server's range or
-// listing logic cannot also be in the model. Each Rule has a test that makes it fail.
+// The package imports nothing from the rest of the module: a defect in the server's range, listing,
+// tokenizer or ranking logic cannot also be in the model. Each Rule has a test that makes it fail.
 //
 // To check a new kind of answer, add a Kind, return its version from getObservedVersion, and add a
 // case to checkOperation that compares it with the model at that version.

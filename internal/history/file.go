@@ -170,6 +170,13 @@ func decodeOperation(line []byte, operation *Operation) error {
 	switch operation.Kind {
 	case KindRead, KindFinalRead, KindUpload, KindEvent:
 		return nil
+	case KindSearch:
+		return operation.Search.validateFields()
+	case KindWatch:
+		if operation.Watch == nil {
+			return fmt.Errorf("%s has no watch", operation.Kind)
+		}
+		return nil
 	case KindCommit, KindLookup, KindResolve:
 		if operation.ID == "" {
 			return fmt.Errorf("%s has no id", operation.Kind)

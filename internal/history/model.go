@@ -45,8 +45,10 @@ func newModel() *model {
 	return &model{keys: btreemap.New[string, *keyHistory](modelTreeDegree, strings.Compare)}
 }
 
-// applyChanges adds the writes of a commit. version must not be below that of an earlier call.
-func (m *model) applyChanges(version uint64, changes map[string]*Content) {
+// applyChanges adds the writes of a commit, and returns the histories of their keys. version must not
+// be below that of an earlier call.
+func (m *model) applyChanges(version uint64, changes map[string]*Content) []*keyHistory {
+	written := make([]*keyHistory, 0, len(changes))
 	for key, content := range changes {
 		_, history, isKnown := m.keys.Get(key)
 		if !isKnown {
@@ -54,7 +56,9 @@ func (m *model) applyChanges(version uint64, changes map[string]*Content) {
 			m.keys.ReplaceOrInsert(key, history)
 		}
 		history.revisions = append(history.revisions, revision{version: version, content: content})
+		written = append(written, history)
 	}
+	return written
 }
 
 // scanHistories yields, in key order, every key ever written that query matches, ignoring its limit.

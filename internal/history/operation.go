@@ -20,6 +20,8 @@ type Header struct {
 	SnapshotWindow time.Duration `json:"snapshot_window_ns"`
 	// OutcomeRetention is a lower bound on the cluster's outcome retention.
 	OutcomeRetention time.Duration `json:"outcome_retention_ns"`
+	// JournalRetention is the cluster's journal retention, or 0 if unknown.
+	JournalRetention time.Duration `json:"journal_retention_ns"`
 }
 
 // Kind is the type of an Operation.
@@ -38,6 +40,9 @@ const (
 	// KindLookup and KindResolve have ID.
 	KindLookup  Kind = "lookup"
 	KindResolve Kind = "resolve"
+	// KindSearch has Search, and KindWatch has Watch.
+	KindSearch Kind = "search"
+	KindWatch  Kind = "watch"
 	// KindEvent has only a Message, such as the description of a fault. It is not checked.
 	KindEvent Kind = "event"
 )
@@ -45,17 +50,19 @@ const (
 // The values of Operation.Error that the checker distinguishes. All but ErrorRetried are error
 // codes of the public API.
 const (
-	ErrorNotFound        = "not_found"
-	ErrorAlreadyExists   = "already_exists"
-	ErrorInvalidArgument = "invalid_argument"
-	ErrorSnapshotTooOld  = "snapshot_too_old"
-	ErrorUploadExpired   = "upload_expired"
-	ErrorUnavailable     = "unavailable"
-	ErrorOverloaded      = "overloaded"
-	ErrorNoSpace         = "no_space"
-	ErrorIDReused        = "id_reused"
-	ErrorOutcomeUnknown  = "outcome_unknown"
-	ErrorOutcomeExpired  = "outcome_expired"
+	ErrorNotFound         = "not_found"
+	ErrorAlreadyExists    = "already_exists"
+	ErrorInvalidArgument  = "invalid_argument"
+	ErrorSnapshotTooOld   = "snapshot_too_old"
+	ErrorUploadExpired    = "upload_expired"
+	ErrorUnavailable      = "unavailable"
+	ErrorOverloaded       = "overloaded"
+	ErrorNoSpace          = "no_space"
+	ErrorIndexUnavailable = "index_unavailable"
+	ErrorJournalTruncated = "journal_truncated"
+	ErrorIDReused         = "id_reused"
+	ErrorOutcomeUnknown   = "outcome_unknown"
+	ErrorOutcomeExpired   = "outcome_expired"
 	// ErrorRetried marks an attempt that Transact followed with another, without showing the reply.
 	// The attempt was aborted or refused.
 	ErrorRetried = "retried"
@@ -78,8 +85,10 @@ type Operation struct {
 	// Snapshot is the version that was read. It is 0 if the server chose one and did not report it.
 	Snapshot uint64 `json:"snapshot,omitempty"`
 	// IsFresh means that the server chose Snapshot after Start.
-	IsFresh bool   `json:"is_fresh,omitempty"`
-	Reads   []Read `json:"reads,omitempty"`
+	IsFresh bool    `json:"is_fresh,omitempty"`
+	Reads   []Read  `json:"reads,omitempty"`
+	Search  *Search `json:"search,omitempty"`
+	Watch   *Watch  `json:"watch,omitempty"`
 
 	ID             string `json:"id,omitempty"`
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
@@ -105,6 +114,10 @@ func (o *Operation) getObservedVersion() uint64 {
 	switch {
 	case o.IsCommitted():
 		return o.Outcome.Version
+	case o.Kind == KindSearch && len(o.Search.Pages) > 0:
+		return o.Search.Pages[0].Version
+	case o.Kind == KindWatch && len(o.Watch.Events) > 0:
+		return o.getWatchPosition()
 	case o.Error == "" && (o.IsFresh || o.Kind == KindRead || o.Kind == KindFinalRead):
 		return o.Snapshot
 	default:
@@ -160,6 +173,8 @@ type Content struct {
 	Hash string `json:"hash,omitempty"`
 	// Tag is the value of the object's one metadata entry.
 	Tag string `json:"tag,omitempty"`
+	// IsText means that the content type starts with "text/".
+	IsText bool `json:"is_text,omitempty"`
 }
 
 // FormatHash returns the form in which a history holds a SHA-256: its first 8 bytes in hexadecimal.
@@ -173,7 +188,7 @@ type Object struct {
 }
 
 func (o Object) String() string {
-	return fmt.Sprintf("%q (version %d, size %d, hash %s, tag %q)", o.Key, o.Version, o.Size, o.Hash, o.Tag)
+	return fmt.Sprintf("%q (version %d, size %d, hash %s, tag %q, text %t)", o.Key, o.Version, o.Size, o.Hash, o.Tag, o.IsText)
 }
 
 // WriteKind is the type of a Write.
@@ -196,4 +211,8 @@ type Write struct {
 	IsRecursive bool   `json:"is_recursive,omitempty"`
 	IsOverwrite bool   `json:"is_overwrite,omitempty"`
 	Content
+	// ContentType is the declared type of a put.
+	ContentType string `json:"content_type,omitempty"`
+	// Terms holds the terms of the body of a text put, separated by spaces.
+	Terms string `json:"terms,omitempty"`
 }

@@ -43,7 +43,13 @@ const (
 	RuleTrueRefusal Rule = "true_refusal"
 	// RuleTrueConflict means that a transaction that was aborted for a conflict had one.
 	RuleTrueConflict Rule = "true_conflict"
-	// RuleExpiry means that no snapshot or outcome expires before its window has passed.
+	// RuleSearchAnswer means that every page of a search equals a scan of the model at its version.
+	RuleSearchAnswer Rule = "search_answer"
+	// RuleSearchVersion means that all pages of a search have one version, at or above its minimum.
+	RuleSearchVersion Rule = "search_version"
+	// RuleWatchEvents means that a watch yields each transaction under its prefix once, whole and in order.
+	RuleWatchEvents Rule = "watch_events"
+	// RuleExpiry means that no snapshot, outcome or journal entry expires before its window has passed.
 	RuleExpiry Rule = "expiry"
 	// RuleErrorCode means that a valid request fails only with a code that a fault can explain.
 	RuleErrorCode Rule = "error_code"

@@ -47,7 +47,8 @@ func (inv *invocation) newRunCommand() *cobra.Command {
 	flags := command.Flags()
 	values.registerFlags(flags)
 	flags.IntVar(&values.nodeCount, "nodes", 3, "`COUNT` of node processes")
-	flags.StringSliceVar(&values.faultNames, "faults", []string{"kill", "pause", "partition"}, "`KINDS` of faults, or none")
+	flags.StringSliceVar(&values.faultNames, "faults", []string{"kill", "pause", "partition"},
+		"`KINDS` of faults: kill, pause, partition, index-drop, index-rebuild, index-file-loss, or none")
 	flags.StringVar(&values.binary, "binary", "", "quire executable `FILE` (default: the one beside this program or in $PATH, or else built from the current module)")
 	flags.BoolVar(&values.isKept, "keep", false, "keep the directory of a run that passes")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -79,10 +80,13 @@ func parseFaultKinds(names []string) ([]chaos.FaultKind, error) {
 		return nil, nil
 	}
 	var kinds []chaos.FaultKind
+	supported := []chaos.FaultKind{
+		chaos.FaultKill, chaos.FaultPause, chaos.FaultPartition, chaos.FaultIndexDrop, chaos.FaultIndexRebuild, chaos.FaultIndexFileLoss,
+	}
 	for _, name := range names {
 		kind := chaos.FaultKind(name)
-		if kind != chaos.FaultKill && kind != chaos.FaultPause && kind != chaos.FaultPartition {
-			return nil, fmt.Errorf("--faults has %q; expected none, or any of kill, pause and partition", name)
+		if !slices.Contains(supported, kind) {
+			return nil, fmt.Errorf("--faults has %q; expected none, or any of %v", name, supported)
 		}
 		kinds = append(kinds, kind)
 	}

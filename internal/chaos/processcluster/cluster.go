@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/devcluster"
 )
@@ -70,6 +72,11 @@ func (c *Cluster) SetPaused(index int, isPaused bool) error {
 // SetBlocked stops or resumes the delivery of what one node sends to another.
 func (c *Cluster) SetBlocked(from, to int, isBlocked bool) {
 	c.network.setBlocked(link{from: c.addresses[from], to: c.addresses[to]}, isBlocked)
+}
+
+// GetDisk returns the real file system and the data directory of a node.
+func (c *Cluster) GetDisk(index int) (disk vfs.FS, dataDirectory string) {
+	return vfs.Default, c.processes.GetNodes()[index].DataDirectory
 }
 
 // CheckAllRunning returns an error that names each node that is down.
