@@ -22,8 +22,10 @@ const (
 	flagKatakana
 	// flagMark is set for a character that belongs to the preceding one.
 	flagMark
-	// flagContextFree is set if the character folds to one character whatever its neighbors.
+	// flagContextFree is set if the character folds to one character whatever its neighbors, or to
+	// that character twice if flagDoubled is set too, like ß.
 	flagContextFree
+	flagDoubled
 )
 
 // runeInfoCache is filled on demand. Concurrent writers store equal values.
@@ -39,9 +41,13 @@ func getRuneInfo(character rune) runeInfo {
 	info := classifyRune(character)
 	encoded := utf8.AppendRune(nil, character)
 	folded := foldWord(encoded)
-	if result, size := utf8.DecodeRune(folded); size > 0 && size == len(folded) && isNormalizationInert(encoded) &&
+	if result, size := utf8.DecodeRune(folded); size > 0 && isNormalizationInert(encoded) &&
 		isNormalizationInert(folded) && isNormalizationInert(cases.Fold().Bytes(encoded)) {
-		info |= flagContextFree | runeInfo(result)
+		if size == len(folded) {
+			info |= flagContextFree | runeInfo(result)
+		} else if bytes.Equal(folded[:size], folded[size:]) {
+			info |= flagContextFree | flagDoubled | runeInfo(result)
+		}
 	}
 	runeInfoCache[character].Store(uint32(info))
 	return info
@@ -112,6 +118,9 @@ func (b *Batch) scanWord(start, limit uint32) (end uint32) {
 		union |= info
 		isContextFree = isContextFree && info&flagContextFree != 0
 		b.terms = utf8.AppendRune(b.terms, rune(info&foldedRuneMask))
+		if info&flagDoubled != 0 {
+			b.terms = utf8.AppendRune(b.terms, rune(info&foldedRuneMask))
+		}
 		end += uint32(size)
 	}
 	if union&flagAlphanumeric == 0 {

@@ -184,6 +184,11 @@ type fileWriter struct {
 }
 
 func createFile(fs vfs.FS, path string, isTemporary bool) (*fileWriter, error) {
+	if isTemporary {
+		if err := fs.MkdirAll(fs.PathDir(path), 0o700); err != nil {
+			return nil, err
+		}
+	}
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err

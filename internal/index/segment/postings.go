@@ -147,16 +147,26 @@ func (p *PostingIterator) decodeBlock() bool {
 	// overflow has a high bit set if a value is large enough to wrap a sum.
 	var overflow uint64
 	for index := range count {
-		var code uint64
-		code, dataIndex = decodeUvarint(data, dataIndex)
-		frequency, byteCount := uint64(1), code&3
-		if byteCount == 0 {
-			frequency, dataIndex = decodeUvarint(data, dataIndex)
-			byteCount, dataIndex = decodeUvarint(data, dataIndex)
-			byteCount += frequency
-			overflow |= byteCount | (frequency - 1)
+		word := uint64(0x80)
+		if dataIndex+4 <= len(data) {
+			word = uint64(binary.LittleEndian.Uint32(data[dataIndex:]))
 		}
-		overflow |= code
+		// An entry of one-byte varints is decoded without branching on its kind, which is random.
+		// isLong is all ones for kind 0.
+		isLong := uint64(int64(word&3-1) >> 63)
+		code, frequency := word&0x7f, word>>8&0x7f&isLong|1&^isLong
+		byteCount := (word>>16&0x7f+frequency)&isLong | word&3
+		if word&(0x80|0x808000&isLong) == 0 {
+			dataIndex += int(1 + 2&isLong)
+		} else {
+			code, dataIndex = decodeUvarint(data, dataIndex)
+			if frequency, byteCount = 1, code&3; byteCount == 0 {
+				frequency, dataIndex = decodeUvarint(data, dataIndex)
+				byteCount, dataIndex = decodeUvarint(data, dataIndex)
+				byteCount += frequency
+			}
+		}
+		overflow |= code | byteCount | (frequency - 1)
 		nextOrdinal += code>>2 + 1
 		positionOffset += byteCount
 		p.ordinals[index], p.frequencies[index], p.positionOffsets[index+1] = uint32(nextOrdinal-1), uint32(frequency), int64(positionOffset)
@@ -180,21 +190,22 @@ func (p *PostingIterator) StartPositions() {
 // SeekPosition moves forward to the first position of the current document that is at least target
 // and returns it, or 0 if there is none. Positions start at 1.
 func (p *PostingIterator) SeekPosition(target uint64) uint64 {
-	for p.position < target {
-		delta, next := decodeUvarint(p.chunk, 0)
-		if next > len(p.chunk) {
-			if !p.loadPositions() {
+	position, chunk, index := p.position, p.chunk, 0
+	for position < target {
+		delta, next := decodeUvarint(chunk, index)
+		if next > len(chunk) {
+			if p.chunk = chunk[index:]; !p.loadPositions() {
 				return 0
 			}
+			chunk, index = p.chunk, 0
 			continue
 		}
-		p.chunk = p.chunk[next:]
-		p.position += delta
-		if delta == 0 {
-			p.position = 0
+		if position, index = position+delta, next; delta == 0 {
+			position = 0
 		}
 	}
-	return p.position
+	p.position, p.chunk = position, chunk[index:]
+	return position
 }
 
 func (p *PostingIterator) loadPositions() bool {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
 	"github.com/palisade-docs/quire/internal/index/analysis"
@@ -161,12 +162,6 @@ func TestMergeEqualsModel(t *testing.T) {
 	})
 }
 
-func listFiles(t failer, fs vfs.FS) []string {
-	names, err := fs.List("")
-	requireNoError(t, err)
-	return names
-}
-
 func TestSpillIndexesWholeDocuments(t *testing.T) {
 	random, errRead := rand.New(rand.NewPCG(3, 4)), errors.New("injected read error")
 	bodies := map[uint32][]byte{
@@ -177,7 +172,7 @@ func TestSpillIndexesWholeDocuments(t *testing.T) {
 	for _, hasDirectory := range []bool{true, false} {
 		fs, writer := vfs.NewMem(), NewWriter()
 		if writer.spillBytes = 1000; hasDirectory {
-			writer.SetSpill(fs, "")
+			writer.SetSpill(fs, "absent/spill")
 		}
 		for id := uint32(1); id <= 6; id++ {
 			failing := io.MultiReader(bytes.NewReader(generateBody(random, int(id%2)*40_000)), iotest.ErrReader(errRead))
@@ -199,8 +194,8 @@ func TestSpillIndexesWholeDocuments(t *testing.T) {
 		checkSegment(t, s, bodies)
 		requireNoError(t, s.WriteFile(fs, "copy"))
 		s.Release()
-		if names := listFiles(t, fs); !slices.Equal(names, []string{"copy"}) {
-			t.Fatalf("files %q, expected only the copy", names)
+		if names, _ := fs.List("absent/spill"); len(names) > 0 {
+			t.Fatalf("spill files %q remain", names)
 		}
 		s, err = Open(fs, "copy")
 		requireNoError(t, err)
@@ -216,7 +211,7 @@ func TestWriterErrorsAreReportedByFinish(t *testing.T) {
 		t.Error("Finish accepted a repeated id")
 	}
 	writer.spillBytes = 1000
-	writer.SetSpill(vfs.NewMem(), "absent")
+	writer.SetSpill(errorfs.Wrap(vfs.NewMem(), errorfs.ErrInjected), "spill")
 	writer.AddBytes(1, []byte(strings.Repeat("a ", 100_000)), "")
 	if _, err := writer.Finish(); err == nil {
 		t.Error("Finish ignored a failed spill")
@@ -239,8 +234,8 @@ func TestFailedMergeLeavesNoFile(t *testing.T) {
 	if _, err := Merge(t.Context(), []*Segment{s, s}, nil, MergeOutput{FS: fs, Path: "c"}); err == nil {
 		t.Error("Merge accepted overlapping inputs")
 	}
-	if names := listFiles(t, fs); len(names) > 0 {
-		t.Errorf("files %q remain", names)
+	if names, err := fs.List(""); err != nil || len(names) > 0 {
+		t.Errorf("files %q remain, error %v", names, err)
 	}
 }
 

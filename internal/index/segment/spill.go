@@ -18,8 +18,8 @@ const (
 )
 
 // SetSpill makes the writer move the postings of a large document to temporary files in directory,
-// which must exist, so that its memory stays bounded. The files are named spill-*.tmp. Those left
-// by a crash may be deleted.
+// which it creates on demand, so that its memory stays bounded. The files are named spill-*.tmp.
+// Those left by a crash may be deleted.
 func (w *Writer) SetSpill(fs vfs.FS, directory string) {
 	w.spillFS, w.spillDirectory = fs, directory
 }

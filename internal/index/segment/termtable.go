@@ -25,6 +25,8 @@ type termTable struct {
 	// The seeds are random, so that no body collides predictably. They do not affect the output.
 	seed       maphash.Seed
 	multiplier uint64
+	// loaded keeps the compiler from removing the loads that prefetch slots.
+	loaded uint32
 	// sorted and sortBuffer are scratch space of sortTerms.
 	sorted, sortBuffer []termSlot
 }
@@ -65,15 +67,24 @@ func (t *termTable) getHomeIndex(tag uint32) int {
 func (t *termTable) appendNumbers(numbers []uint32, batch *analysis.Batch) []uint32 {
 	start := len(numbers)
 	numbers = slices.Grow(numbers, len(batch.Tokens))[:start+len(batch.Tokens)]
+	// The slots are loaded in a loop of their own, so that their cache misses overlap.
+	tags, loaded := numbers[start:], t.loaded
 	for tokenIndex, token := range batch.Tokens {
 		term := batch.GetTerm(token)
-		prefix := loadPrefix(term)
-		hash := prefix
+		hash := loadPrefix(term)
 		if len(term) > prefixBytes {
 			hash = maphash.Bytes(t.seed, term)
 		}
 		high, low := bits.Mul64(hash, t.multiplier)
-		tag := uint32((high^low)*0x9e3779b97f4a7c15>>32)&^0xff | uint32(len(term))
+		tags[tokenIndex] = uint32((high^low)*0x9e3779b97f4a7c15>>32)&^0xff | uint32(len(term))
+	}
+	for _, tag := range tags {
+		loaded ^= t.slots[t.getHomeIndex(tag)].tag
+	}
+	t.loaded = loaded
+	for tokenIndex, token := range batch.Tokens {
+		term := batch.GetTerm(token)
+		prefix, tag := loadPrefix(term), tags[tokenIndex]
 		for index := t.getHomeIndex(tag); ; index = (index + 1) & (len(t.slots) - 1) {
 			slot := &t.slots[index]
 			if slot.tag == tag && slot.prefix == prefix && (len(term) <= prefixBytes || bytes.Equal(t.getTerm(slot.number), term)) {

@@ -75,8 +75,12 @@ func (e *evaluator) countObjects(hits []hit) uint64 {
 }
 
 func (e *evaluator) findTerm(term string) segment.TermInfo {
-	info := e.terms.Find([]byte(term))
-	e.recordError(e.terms.Err())
+	info, isCached := e.foundTerms[term]
+	if !isCached {
+		info = e.terms.Find([]byte(term))
+		e.foundTerms[term] = info
+		e.recordError(e.terms.Err())
+	}
 	return info
 }
 
@@ -132,11 +136,13 @@ func appendTermHits(hits []hit, postings *segment.PostingIterator, filter ordina
 			return hits
 		}
 		ordinals, frequencies := postings.TakeBlock()
+		count := len(hits)
+		hits = slices.Grow(hits, len(ordinals))[:count+len(ordinals)]
 		for index, ordinal := range ordinals {
-			if filter.contains(ordinal) {
-				hits = append(hits, hit{ordinal, frequencies[index]})
-			}
+			hits[count] = hit{ordinal, frequencies[index]}
+			count += int(filter[ordinal/64] >> (ordinal % 64) & 1)
 		}
+		hits = hits[:count]
 		target = ordinals[len(ordinals)-1] + 1
 	}
 }

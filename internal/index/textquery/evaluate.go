@@ -54,6 +54,9 @@ type evaluator struct {
 	// hits holds the frequencies by ordinal for each scoring clause, and then for other clauses.
 	hits [][]hit
 
+	// foundTerms caches the dictionary lookups in the segment.
+	foundTerms map[string]segment.TermInfo
+
 	terms       segment.TermIterator
 	postings    []*segment.PostingIterator
 	setBuffer   []uint64
@@ -62,7 +65,7 @@ type evaluator struct {
 	termHits    []hit
 }
 
-var evaluatorPool = sync.Pool{New: func() any { return new(evaluator) }}
+var evaluatorPool = sync.Pool{New: func() any { return &evaluator{foundTerms: map[string]segment.TermInfo{}} }}
 
 // Evaluate returns the documents in scope that match. Each document in scope must be in exactly one
 // segment, or the result is errcode.IndexUnavailable. A query that exceeds a limit fails with
@@ -76,7 +79,7 @@ func (q *Query) evaluateWithLimits(ctx context.Context, segments []*segment.Segm
 		scope.Documents = roaring.New()
 	}
 	clauseCount := len(q.scoringClauses)
-	matches := &Matches{Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}, hits: make([][]hit, clauseCount)}
+	matches := &Matches{Documents: roaring.New(), Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}}
 	e := evaluatorPool.Get().(*evaluator)
 	defer e.release()
 	e.ctx, e.scope, e.matches, e.remaining, e.nextCheckWork, e.err = ctx, scope, matches, limits, limits.work, ctx.Err()
@@ -103,7 +106,6 @@ func (q *Query) evaluateWithLimits(ctx context.Context, segments []*segment.Segm
 	if expectedCount := scope.Documents.GetCardinality(); coveredCount != expectedCount {
 		return nil, errcode.New(errcode.IndexUnavailable, "the text segments hold %d documents of the scope, expected %d", coveredCount, expectedCount)
 	}
-	matches.Documents = roaring.BitmapOf(matches.ids...)
 	return matches, nil
 }
 
@@ -116,6 +118,7 @@ func (e *evaluator) release() {
 func (e *evaluator) startSegment(s *segment.Segment) {
 	e.segment, e.setBuffer, e.repeated = s, e.setBuffer[:0], nil
 	e.terms.Reset(s)
+	clear(e.foundTerms)
 	for _, postings := range e.postings {
 		postings.Reset(s)
 	}
@@ -217,31 +220,34 @@ func (e *evaluator) evaluateNode(n *node) ordinalSet {
 
 // collectMatches appends the candidates and their hits to the result.
 func (e *evaluator) collectMatches() {
-	m, ids, tokenCounts := e.matches, e.segment.GetIDs(), e.segment.GetTokenCounts()
-	e.ranks = e.ranks[:0]
-	rank := len(m.ids)
-	for _, word := range e.candidates {
-		e.ranks = append(e.ranks, uint32(rank))
-		rank += bits.OnesCount64(word)
+	candidates, ranks, matchCount := e.candidates, e.ranks[:0], 0
+	for _, word := range candidates {
+		ranks = append(ranks, uint32(matchCount))
+		matchCount += bits.OnesCount64(word)
 	}
-	matchCount := rank - len(m.ids)
-	m.ids, m.tokenCounts = slices.Grow(m.ids, matchCount), slices.Grow(m.tokenCounts, matchCount)
-	for index, word := range e.candidates {
+	if e.ranks = ranks; matchCount == 0 {
+		return
+	}
+	part := segmentMatches{ids: make([]uint32, 0, matchCount), tokenCounts: make([]uint32, 0, matchCount), hits: make([][]hit, len(e.hits)-1)}
+	ids, tokenCounts := e.segment.GetIDs(), e.segment.GetTokenCounts()
+	for index, word := range candidates {
 		for ; word != 0; word &= word - 1 {
 			ordinal := index*64 + bits.TrailingZeros64(word)
-			m.ids, m.tokenCounts = append(m.ids, ids[ordinal]), append(m.tokenCounts, tokenCounts[ordinal])
+			part.ids, part.tokenCounts = append(part.ids, ids[ordinal]), append(part.tokenCounts, tokenCounts[ordinal])
 		}
 	}
-	for clauseIndex, kept := range m.hits {
-		kept = slices.Grow(kept, min(matchCount, len(e.hits[clauseIndex])))
-		for _, h := range e.hits[clauseIndex] {
-			if e.candidates.contains(h.index) {
-				lowerBits := e.candidates[h.index/64] & (1<<(h.index%64) - 1)
-				kept = append(kept, hit{e.ranks[h.index/64] + uint32(bits.OnesCount64(lowerBits)), h.frequency})
-			}
+	for clauseIndex := range part.hits {
+		hits, keptCount := e.hits[clauseIndex], 0
+		for _, h := range hits {
+			// The shift leaves the document's bit on top of those of lower ordinals.
+			word := candidates[h.index/64] << (63 - h.index%64)
+			hits[keptCount] = hit{ranks[h.index/64] + uint32(bits.OnesCount64(word)) - 1, h.frequency}
+			keptCount += int(word >> 63)
 		}
-		m.hits[clauseIndex] = kept
+		part.hits[clauseIndex] = slices.Clone(hits[:keptCount])
 	}
+	e.matches.parts = append(e.matches.parts, part)
+	e.matches.Documents.AddMany(part.ids)
 }
 
 func (e *evaluator) recordError(err error) {

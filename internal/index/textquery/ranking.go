@@ -36,7 +36,11 @@ type Matches struct {
 	Documents  *roaring.Bitmap
 	Statistics Statistics
 
-	// ids and tokenCounts describe the matches.
+	parts []segmentMatches
+}
+
+// segmentMatches holds the matches in one segment.
+type segmentMatches struct {
 	ids, tokenCounts []uint32
 	// hits holds, for each scoring clause, its frequencies by index in ids.
 	hits [][]hit
@@ -47,9 +51,12 @@ type hit struct{ index, frequency uint32 }
 
 // GetMemoryBytes estimates the heap memory that the matches retain.
 func (m *Matches) GetMemoryBytes() int64 {
-	byteCount := 10 * cap(m.ids)
-	for _, hits := range m.hits {
-		byteCount += 8 * cap(hits)
+	byteCount := 0
+	for _, part := range m.parts {
+		byteCount += 10 * len(part.ids)
+		for _, hits := range part.hits {
+			byteCount += 8 * cap(hits)
+		}
 	}
 	return int64(byteCount)
 }
@@ -57,20 +64,31 @@ func (m *Matches) GetMemoryBytes() int64 {
 // VisitScores calls visit once for each match, in no particular order. total is the sum of the
 // Statistics of all partitions in scope. It is safe for concurrent use.
 func (m *Matches) VisitScores(total Statistics, visit func(document uint32, score float64)) {
-	scores := make([]float64, len(m.ids))
 	objectCount := float64(total.ObjectCount)
 	lengthWeight := frequencySaturation * lengthNormalization * objectCount / float64(max(1, total.TokenCount))
-	for clauseIndex, hits := range m.hits[:min(len(m.hits), len(total.ObjectFrequencies))] {
-		objectFrequency := float64(total.ObjectFrequencies[clauseIndex])
-		weight := (frequencySaturation + 1) * math.Log(1+(objectCount-objectFrequency+0.5)/(objectFrequency+0.5))
-		for _, hit := range hits {
-			frequency := float64(hit.frequency)
-			// The conversion forbids a fused multiply-add, whose rounding differs by architecture.
-			lengthTerm := float64(lengthWeight * float64(m.tokenCounts[hit.index]))
-			scores[hit.index] += weight * frequency / (frequency + frequencySaturation*(1-lengthNormalization) + lengthTerm)
-		}
+	weights := make([]float64, len(m.Statistics.ObjectFrequencies))
+	for index, frequency := range total.ObjectFrequencies[:min(len(weights), len(total.ObjectFrequencies))] {
+		weights[index] = (frequencySaturation + 1) * math.Log(1+(objectCount-float64(frequency)+0.5)/(float64(frequency)+0.5))
 	}
-	for index, id := range m.ids {
-		visit(id, scores[index])
+	unread := make([][]hit, len(weights))
+	var scores [512]float64
+	for _, part := range m.parts {
+		copy(unread, part.hits)
+		for start := 0; start < len(part.ids); start += len(scores) {
+			end := min(start+len(scores), len(part.ids))
+			for clauseIndex, hits := range unread {
+				for ; len(hits) > 0 && int(hits[0].index) < end; hits = hits[1:] {
+					frequency := float64(hits[0].frequency)
+					// The conversion forbids a fused multiply-add, whose rounding differs by architecture.
+					lengthTerm := float64(lengthWeight * float64(part.tokenCounts[hits[0].index]))
+					scores[int(hits[0].index)-start] += weights[clauseIndex] * frequency / (frequency + frequencySaturation*(1-lengthNormalization) + lengthTerm)
+				}
+				unread[clauseIndex] = hits
+			}
+			for index, id := range part.ids[start:end] {
+				visit(id, scores[index])
+			}
+			clear(scores[:end-start])
+		}
 	}
 }
