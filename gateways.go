@@ -60,6 +60,8 @@ type gatewayList struct {
 	all []*gateway
 	// preferred holds the gateways of rankCommitGateway.
 	preferred []*gateway
+	// forTransactions is the gateway at which transactions start, or nil to spread them too.
+	forTransactions *gateway
 }
 
 // gatewaySet holds the configured and the discovered gateways.
@@ -105,6 +107,9 @@ func (s *gatewaySet) setEndpoints(endpoints []*quirev1.Endpoint) {
 			addGateway(endpoint.Address, rankReportedDown)
 		case endpoint.IsCommitGateway:
 			addGateway(endpoint.Address, rankCommitGateway)
+			if endpoint.IsTransactionGateway {
+				list.forTransactions = list.all[len(list.all)-1]
+			}
 		default:
 			addGateway(endpoint.Address, rankOther)
 		}
@@ -165,6 +170,8 @@ func (c *Client) fetchEndpoints(ctx context.Context) (*quirev1.GetEndpointsRespo
 
 // runDiscovery refreshes the gateways periodically and on request, until ctx ends.
 func (c *Client) runDiscovery(ctx context.Context) {
+	// A node that has just started does not know the leader yet.
+	c.gateways.requestRefresh()
 	for lifetime.Sleep(ctx, minDiscoveryInterval) {
 		select {
 		case <-ctx.Done():

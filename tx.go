@@ -46,7 +46,7 @@ type Tx struct {
 // should use Transact, which retries after a conflict.
 func (c *Client) Begin(options ...TxOption) *Tx {
 	tx := &Tx{}
-	tx.source, tx.session = tx, session{client: c, reads: &tx.reads}
+	tx.source, tx.session = tx, session{client: c, reads: &tx.reads, gateway: c.gateways.list.Load().forTransactions}
 	for _, option := range options {
 		option(tx)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/heartbeat/heartbeatpb"
 	"github.com/palisade-docs/quire/internal/lifetime"
@@ -111,6 +112,12 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 	if response.IsLeader {
 		s.leaderHeardAt = time.Now()
 		s.env.View.SetDownNodes(response.DownNodes)
+		levels := make(map[topology.NodeID]disk.SpaceLevel, len(response.FullNodes))
+		for id, level := range response.FullNodes {
+			levels[id] = disk.SpaceLevel(level)
+		}
+		s.env.View.SetFullNodes(levels)
+		s.env.View.SetLeader(voter)
 	}
 }
 

@@ -1,10 +1,12 @@
 package topology
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
@@ -17,6 +19,10 @@ type State struct {
 	// DownNodes are the members that the leader has not heard from recently, in ascending order.
 	// They are a hint for routing; no safety property depends on them.
 	DownNodes []NodeID
+	// LeaderID is the last leader that answered a heartbeat, or 0. It is a hint for routing too.
+	LeaderID NodeID
+	// FullNodes has the members whose disks are short of space, as the leader last heard.
+	FullNodes map[NodeID]disk.SpaceLevel
 	// Superseded is closed when the View has a newer State.
 	Superseded chan struct{}
 }
@@ -78,6 +84,24 @@ func (v *View) SetDownNodes(ids []NodeID) {
 	v.update(func(state *State) bool {
 		isDifferent := !slices.Equal(ids, state.DownNodes)
 		state.DownNodes = ids
+		return isDifferent
+	})
+}
+
+// SetLeader publishes id.
+func (v *View) SetLeader(id NodeID) {
+	v.update(func(state *State) bool {
+		isDifferent := id != state.LeaderID
+		state.LeaderID = id
+		return isDifferent
+	})
+}
+
+// SetFullNodes publishes levels, which the caller must not modify afterward.
+func (v *View) SetFullNodes(levels map[NodeID]disk.SpaceLevel) {
+	v.update(func(state *State) bool {
+		isDifferent := !maps.Equal(levels, state.FullNodes)
+		state.FullNodes = levels
 		return isDifferent
 	})
 }

@@ -2445,9 +2445,12 @@ type Endpoint struct {
 	// Preferred for transactions. The other nodes serve them too.
 	IsCommitGateway bool `protobuf:"varint,3,opt,name=is_commit_gateway,json=isCommitGateway,proto3" json:"is_commit_gateway,omitempty"`
 	// The leader has not heard from the node recently.
-	IsDown        bool `protobuf:"varint,4,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDown bool `protobuf:"varint,4,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	// The node leads and holds every shard, so a transaction that reads and commits through it has
+	// the fewest hops and shares the largest batches.
+	IsTransactionGateway bool `protobuf:"varint,5,opt,name=is_transaction_gateway,json=isTransactionGateway,proto3" json:"is_transaction_gateway,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Endpoint) Reset() {
@@ -2504,6 +2507,13 @@ func (x *Endpoint) GetIsCommitGateway() bool {
 func (x *Endpoint) GetIsDown() bool {
 	if x != nil {
 		return x.IsDown
+	}
+	return false
+}
+
+func (x *Endpoint) GetIsTransactionGateway() bool {
+	if x != nil {
+		return x.IsTransactionGateway
 	}
 	return false
 }
@@ -2957,12 +2967,13 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x14GetEndpointsResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
-	"\tendpoints\x18\x02 \x03(\v2\x12.quire.v1.EndpointR\tendpoints\"\x82\x01\n" +
+	"\tendpoints\x18\x02 \x03(\v2\x12.quire.v1.EndpointR\tendpoints\"\xb8\x01\n" +
 	"\bEndpoint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12*\n" +
 	"\x11is_commit_gateway\x18\x03 \x01(\bR\x0fisCommitGateway\x12\x17\n" +
-	"\ais_down\x18\x04 \x01(\bR\x06isDown\"\x19\n" +
+	"\ais_down\x18\x04 \x01(\bR\x06isDown\x124\n" +
+	"\x16is_transaction_gateway\x18\x05 \x01(\bR\x14isTransactionGateway\"\x19\n" +
 	"\x17GetClusterStatusRequest\"\xf0\x02\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
