@@ -1,0 +1,136 @@
+package quire
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/api"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// Right is a class of calls that a token may make.
+type Right string
+
+// The rights. All but RightRead and RightWrite concern the whole cluster, so a token with a prefix
+// cannot have them. No right allows managing tokens; that requires the root credential.
+const (
+	// RightRead allows gets, listings, pins, watches and searches.
+	RightRead Right = "read"
+	// RightWrite allows uploads, commits and outcome calls.
+	RightWrite Right = "write"
+	// RightStatus allows reading the status of the cluster and of the indexes.
+	RightStatus Right = "status"
+	// RightMetrics allows reading /metrics.
+	RightMetrics Right = "metrics"
+	// RightPprof allows reading /debug/pprof/.
+	RightPprof Right = "pprof"
+	// RightAdmin allows changing the cluster and the indexes, and includes RightStatus.
+	RightAdmin Right = "admin"
+)
+
+// TokenOptions describes a new token. The zero value reads and writes every key.
+type TokenOptions struct {
+	// Prefix limits the token to the keys that start with it. "acme" also covers "acme-2/a", so a
+	// prefix usually ends with "/".
+	Prefix string
+	// ReadOnly withholds RightWrite, and NoObjects withholds RightRead too.
+	ReadOnly, NoObjects bool
+	// Rights are granted in addition.
+	Rights []Right
+	// Description tells operators what the token is for. It has at most 128 bytes.
+	Description string
+}
+
+// Token is a revocable credential. Formatting or logging one omits its Secret.
+type Token struct {
+	AccessKeyID string `json:"access_key_id"`
+	// Secret is empty in the result of ListTokens.
+	Secret string `json:"secret,omitempty"`
+	Prefix string `json:"prefix"`
+	// ReadOnly is set if Rights lacks RightWrite.
+	ReadOnly    bool    `json:"read_only"`
+	Rights      []Right `json:"rights"`
+	Description string  `json:"description"`
+}
+
+// GetCredential returns the value for Config.Token and for the header "Authorization: Bearer".
+func (t Token) GetCredential() string { return t.Secret }
+
+func (t Token) String() string {
+	return fmt.Sprintf("token %s with prefix %q and rights %v", t.AccessKeyID, t.Prefix, t.Rights)
+}
+
+// GoString implements fmt.GoStringer.
+func (t Token) GoString() string { return t.String() }
+
+// LogValue implements slog.LogValuer.
+func (t Token) LogValue() slog.Value { return slog.StringValue(t.String()) }
+
+func convertToken(message *quirev1.Token) Token {
+	token := Token{AccessKeyID: message.GetAccessKeyId(), Secret: message.GetSecret(), Prefix: message.GetPrefix(), Description: message.GetDescription()}
+	for _, right := range message.GetRights() {
+		token.Rights = append(token.Rights, Right(right))
+	}
+	token.ReadOnly = !slices.Contains(token.Rights, RightWrite)
+	return token
+}
+
+// CreateToken returns a new token, which every node accepts at once. Like the other token calls, it
+// requires the root credential.
+func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, error) {
+	request := &quirev1.CreateTokenRequest{RequestId: rand.Text(), Prefix: options.Prefix, Description: options.Description}
+	if !options.NoObjects {
+		request.Rights = append(request.Rights, string(RightRead))
+		if !options.ReadOnly {
+			request.Rights = append(request.Rights, string(RightWrite))
+		}
+	}
+	for _, right := range options.Rights {
+		if right == RightWrite && options.ReadOnly {
+			return Token{}, newError(CodeInvalidArgument, "a read-only token cannot have the right %q", right)
+		}
+		request.Rights = append(request.Rights, string(right))
+	}
+	response, err := invoke(ctx, c, &callOptions{hedgeDelay: bulkHedgeDelay, isDecision: true}, api.CreateToken.Call, request)
+	if err != nil {
+		return Token{}, err
+	}
+	return convertToken(response.Token), nil
+}
+
+// ListTokens returns every token in order of creation, without secrets.
+func (c *Client) ListTokens(ctx context.Context) ([]Token, error) {
+	response, err := invoke(ctx, c, &callOptions{}, api.ListTokens.Call, &quirev1.ListTokensRequest{})
+	if err != nil {
+		return nil, err
+	}
+	tokens := make([]Token, len(response.Tokens))
+	for index, message := range response.Tokens {
+		tokens[index] = convertToken(message)
+	}
+	return tokens, nil
+}
+
+// LookupToken returns a token with its secret. It fails with ErrNotFound for an unknown or revoked one.
+func (c *Client) LookupToken(ctx context.Context, accessKeyID string) (Token, error) {
+	response, err := invoke(ctx, c, &callOptions{}, api.LookupToken.Call, &quirev1.LookupTokenRequest{AccessKeyId: accessKeyID})
+	if err != nil {
+		return Token{}, err
+	}
+	return convertToken(response.Token), nil
+}
+
+// RevokeToken deletes a token. Within about a second its calls fail with ErrUnauthenticated, also on
+// open connections. It fails with ErrNotFound for an unknown or revoked token.
+func (c *Client) RevokeToken(ctx context.Context, accessKeyID string) error {
+	options := callOptions{hedgeDelay: bulkHedgeDelay, isDecision: true}
+	_, err := invoke(ctx, c, &options, api.RevokeToken.Call, &quirev1.RevokeTokenRequest{AccessKeyId: accessKeyID})
+	if options.hasUnknownEffect && errors.Is(err, ErrNotFound) {
+		return nil // an earlier attempt revoked it
+	}
+	return err
+}
