@@ -30,7 +30,7 @@ func (v *View) GetDocuments() DocumentSet {
 
 func (v *View) listDocuments() []uint32 {
 	documents := make([]uint32, 0, sumTotals(v.root, keyspace.FullRange, v.keyRange).Count)
-	v.visitLeaves("", func(leaf *node, start, end int) bool {
+	v.visitRecords("", func(leaf *node, start, end int) bool {
 		listed, records := documents, leaf.records
 		for _, index := range leaf.slots[start:end] {
 			if document := records[index].document; document != 0 {

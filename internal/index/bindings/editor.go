@@ -100,6 +100,7 @@ func (e *editor) seekLeaf(key string) *node {
 		}
 		current = child
 	}
+	current.prefetchContents()
 	e.leaf = current
 	return current
 }

@@ -46,7 +46,9 @@ type redoLog []byte
 
 var logBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-func encodeRedoLog(changes []Change) redoLog {
+// applyAndLog applies changes and returns their log. One pass does both, so that each key is loaded
+// into the cache once.
+func (e *editor) applyAndLog(changes []Change) redoLog {
 	if len(changes) == 0 {
 		return nil
 	}
@@ -54,12 +56,17 @@ func encodeRedoLog(changes []Change) redoLog {
 	defer logBufferPool.Put(pooled)
 	buffer, previousKey := (*pooled)[:0], ""
 	for index := range changes {
-		if change := &changes[index]; change.IsDelete {
+		if index%prefetchedKeyCount == 0 {
+			prefetchKeys(changes[index:min(index+prefetchedKeyCount, len(changes))])
+		}
+		change := &changes[index]
+		if change.IsDelete {
 			buffer = appendBinding(append(buffer, 1), previousKey, &Binding{Key: change.Key, Version: change.Version})
 		} else {
 			buffer = appendBinding(append(buffer, 0), previousKey, &change.Binding)
 		}
-		previousKey = changes[index].Key
+		previousKey = change.Key
+		e.applyChange(change)
 	}
 	*pooled = buffer
 	return bytes.Clone(buffer)

@@ -88,7 +88,7 @@ func (l *Loader) Finish() *Set {
 // on its first put.
 func (s *Set) Apply(changes []Change, through uint64) *Set {
 	s.checkVersionOrder(changes, through)
-	next := &Set{from: s.through, through: through, baseRoot: s.root, log: encodeRedoLog(changes), lineageID: s.lineageID}
+	next := &Set{from: s.through, through: through, baseRoot: s.root, lineageID: s.lineageID}
 	if s.hasSuccessor.Swap(true) {
 		next.lineageID = lastID.Add(1)
 	}
@@ -96,9 +96,7 @@ func (s *Set) Apply(changes []Change, through uint64) *Set {
 		next.from = s.from
 	}
 	treeEditor := newEditor(s.root, next.lineageID)
-	for index := range changes {
-		treeEditor.applyChange(&changes[index])
-	}
+	next.log = treeEditor.applyAndLog(changes)
 	next.root = treeEditor.root
 	next.treeBytes = s.treeBytes + treeEditor.grownBytes
 	next.intervalBytes = int64(cap(next.log)) + max(treeEditor.allocatedBytes-treeEditor.grownBytes, 0)

@@ -135,6 +135,7 @@ func checkView(t *testing.T, set *Set, version uint64, keyRange keyspace.Range, 
 func TestSetEqualsModelAtEveryVersion(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			g := newGenerator(seed)
 			sets, states := []*Set{NewLoader(1).Finish()}, map[uint64]model{1: {}}
 			for range 25 {
@@ -164,7 +165,7 @@ func TestSetEqualsModelAtEveryVersion(t *testing.T) {
 					t.Fatalf("CollectDocuments lacks documents of [%d, %d]", from, through)
 				}
 				leafBytes := int64(0)
-				visitWholeSubtree(set.root, func(leaf *node, _, _ int) bool { leafBytes += leaf.getMemoryBytes(); return true })
+				set.GetView(through, keyspace.FullRange).visitRecords("", func(leaf *node, _, _ int) bool { leafBytes += leaf.getMemoryBytes(); return true })
 				if set.treeBytes != leafBytes {
 					t.Fatalf("treeBytes is %d; the leaves have %d", set.treeBytes, leafBytes)
 				}

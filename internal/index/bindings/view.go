@@ -8,8 +8,11 @@ import (
 	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
-// minCachedCount is the number of keys from which a View is worth caching for its DocumentSet.
-const minCachedCount = 20_000
+const (
+	// minCachedCount is the number of keys from which a View is worth caching for its DocumentSet.
+	minCachedCount        = 20_000
+	slotsPerDeadlineCheck = 8
+)
 
 // View is the state of one key range at one version. It is immutable and safe for concurrent use.
 type View struct {
@@ -59,36 +62,49 @@ func (n *node) findSlots(leafRange, keyRange keyspace.Range) (start, end int) {
 	return start, max(start, end)
 }
 
-// leafVisitor receives the slots [start, end) of a leaf, and returns false to stop.
-type leafVisitor func(leaf *node, start, end int) bool
-
-// visitLeaves visits the part of the view from startKey onward, in key order.
-func (v *View) visitLeaves(startKey string, visit leafVisitor) {
-	visitSubtree(v.root, keyspace.FullRange, keyspace.Range{Start: max(startKey, v.keyRange.Start), End: v.keyRange.End}, visit)
+// leafVisitor receives leaves in key order.
+type leafVisitor struct {
+	// prefetchLeaves receives groups of leaves that are about to be visited.
+	prefetchLeaves func(leaves []*node)
+	// visitSlots receives the slots [start, end) of a leaf, and returns false to stop.
+	visitSlots func(leaf *node, start, end int) bool
 }
 
-func visitSubtree(subtree *node, subtreeRange, keyRange keyspace.Range, visit leafVisitor) bool {
+// visitLeaves visits the part of the view from startKey onward.
+func (v *View) visitLeaves(startKey string, visitor leafVisitor) {
+	visitor.visitSubtree(v.root, keyspace.FullRange, keyspace.Range{Start: max(startKey, v.keyRange.Start), End: v.keyRange.End})
+}
+
+// visitRecords is visitLeaves for a visitor that reads every record.
+func (v *View) visitRecords(startKey string, visitSlots func(leaf *node, start, end int) bool) {
+	v.visitLeaves(startKey, leafVisitor{prefetchLeaves: func(leaves []*node) { prefetchRecords(leaves) }, visitSlots: visitSlots})
+}
+
+func (l *leafVisitor) visitSubtree(subtree *node, subtreeRange, keyRange keyspace.Range) bool {
 	switch {
 	case keyRange.Covers(subtreeRange):
-		return visitWholeSubtree(subtree, visit)
+		return l.visitWholeSubtree(subtree)
 	case subtree.branch == nil:
 		start, end := subtree.findSlots(subtreeRange, keyRange)
-		return visit(subtree, start, end)
+		return l.visitSlots(subtree, start, end)
 	}
 	for index, last := subtree.branch.findChild(keyRange.Start), subtree.branch.findChild(keyRange.End); index <= last; index++ {
-		if !visitSubtree(subtree.branch.children[index], subtree.branch.getChildRange(index, subtreeRange), keyRange, visit) {
+		if !l.visitSubtree(subtree.branch.children[index], subtree.branch.getChildRange(index, subtreeRange), keyRange) {
 			return false
 		}
 	}
 	return true
 }
 
-func visitWholeSubtree(subtree *node, visit leafVisitor) bool {
+func (l *leafVisitor) visitWholeSubtree(subtree *node) bool {
 	if subtree.branch == nil {
-		return visit(subtree, 0, int(subtree.totals.Count))
+		return l.visitSlots(subtree, 0, int(subtree.totals.Count))
+	}
+	if children := subtree.branch.children; children[0].branch == nil {
+		l.prefetchLeaves(children)
 	}
 	for _, child := range subtree.branch.children {
-		if !visitWholeSubtree(child, visit) {
+		if !l.visitWholeSubtree(child) {
 			return false
 		}
 	}
@@ -97,7 +113,7 @@ func visitWholeSubtree(subtree *node, visit leafVisitor) bool {
 
 // VisitEntries visits the entries from startKey onward, in key order, until visit returns false.
 func (v *View) VisitEntries(startKey string, visit func(Entry) bool) {
-	v.visitLeaves(startKey, func(leaf *node, start, end int) bool {
+	v.visitRecords(startKey, func(leaf *node, start, end int) bool {
 		for _, index := range leaf.slots[start:end] {
 			if !visit(Entry{page: &leaf.page, record: leaf.records[index]}) {
 				return false
@@ -111,15 +127,22 @@ func (v *View) VisitEntries(startKey string, visit func(Entry) bool) {
 // of the pattern's literals. It returns ctx.Err() if ctx ends first.
 func (v *View) VisitMatches(ctx context.Context, startKey string, pattern *glob.Pattern, visit func(Entry) bool) (err error) {
 	matcher := pattern.NewMatcher()
-	v.visitLeaves(startKey, func(leaf *node, start, end int) bool {
+	visitSlots := func(leaf *node, start, end int) bool {
 		if err = ctx.Err(); err != nil {
 			return false
 		}
 		if !leaf.maySatisfy(pattern.GetRequirements()) {
 			return true
 		}
+		leaf.prefetchContents()
 		directoryOffset, canMatch := -1, false
 		for slot := start; slot < end; slot++ {
+			// The largest patterns take tens of milliseconds for one long key.
+			if slot%slotsPerDeadlineCheck == 0 {
+				if err = ctx.Err(); err != nil {
+					return false
+				}
+			}
 			entry := leaf.getEntry(slot)
 			if int(entry.record.directoryOffset) != directoryOffset {
 				directoryOffset, canMatch = int(entry.record.directoryOffset), matcher.SetDirectory(entry.getDirectory())
@@ -129,6 +152,9 @@ func (v *View) VisitMatches(ctx context.Context, startKey string, pattern *glob.
 			}
 		}
 		return true
+	}
+	v.visitLeaves(startKey, leafVisitor{
+		prefetchLeaves: func(leaves []*node) { prefetchFilters(leaves, pattern.GetRequirements()) }, visitSlots: visitSlots,
 	})
 	return err
 }

@@ -42,6 +42,8 @@ type Matcher struct {
 
 	directory      []byte
 	directoryState stateOffset
+	// matchesDirectory is the result for every name with nameSuffix, if the pattern constrains no more of it.
+	matchesDirectory bool
 }
 
 // NewMatcher returns a Matcher whose directory is empty.
@@ -65,7 +67,7 @@ func (p *Pattern) NewMatcher() *Matcher {
 		m.asciiClasses[character] = uint8(m.findClass(rune(character)))
 	}
 	m.initialState = m.internState([]uint32{uint32(p.program.Start)})
-	m.directoryState = m.initialState
+	m.SetDirectory(nil)
 	return m
 }
 
@@ -84,6 +86,10 @@ func (m *Matcher) addLiteralClasses(instruction syntax.Inst) {
 // returns false if no key in that directory can match.
 func (m *Matcher) SetDirectory(directory []byte) bool {
 	m.directory, m.directoryState = directory, m.advanceState(m.initialState, directory)
+	if m.pattern.isNameUnconstrained {
+		m.matchesDirectory = m.runName([]byte(m.nameSuffix))
+		return m.matchesDirectory
+	}
 	return m.directoryState != deadState
 }
 
@@ -92,6 +98,13 @@ func (m *Matcher) MatchName(name []byte) bool {
 	if start := len(name) - len(m.nameSuffix); start < 0 || string(name[start:]) != m.nameSuffix {
 		return false
 	}
+	if m.pattern.isNameUnconstrained {
+		return m.matchesDirectory
+	}
+	return m.runName(name)
+}
+
+func (m *Matcher) runName(name []byte) bool {
 	switch state := m.advanceState(m.directoryState, name); state {
 	case deadState:
 		return false

@@ -23,6 +23,8 @@ type sequence struct {
 	// literals are the possibly empty texts before, between and after the wildcards and braces.
 	literals          []string
 	braceRequirements []Requirement
+	// endsWithSegmentStar is set if the last wildcard is "*" or "**" at the start of a segment.
+	endsWithSegmentStar bool
 }
 
 func (p *parser) newSyntaxError(offset int, problem string) error {
@@ -49,6 +51,7 @@ func (p *parser) parseSequence(braceDepth int, isSegmentStart bool) (sequence, e
 	for p.offset < len(p.text) && (braceDepth == 0 || p.text[p.offset] != ',' && p.text[p.offset] != '}') {
 		var element string
 		var err error
+		isSegmentStar := isSegmentStart && p.text[p.offset] == '*'
 		switch p.text[p.offset] {
 		case '*':
 			element, isSegmentStart = p.parseStars(isSegmentStart)
@@ -76,6 +79,7 @@ func (p *parser) parseSequence(braceDepth int, isSegmentStart bool) (sequence, e
 		if element != "" {
 			finishLiteral()
 			expression.WriteString(element)
+			parsed.endsWithSegmentStar = isSegmentStar && !isSegmentStart
 		}
 	}
 	finishLiteral()

@@ -25,9 +25,11 @@ type Pattern struct {
 	// prefix and suffix are the literal text at the two ends of every match.
 	prefix, suffix string
 	isExact        bool
-	requirements   []Requirement
-	program        *syntax.Prog
-	getRegexp      func() *regexp.Regexp
+	// isNameUnconstrained is set if a name only has to end with suffix, as in "**/*.pdf".
+	isNameUnconstrained bool
+	requirements        []Requirement
+	program             *syntax.Prog
+	getRegexp           func() *regexp.Regexp
 }
 
 // Requirement lists literals without "/", at least one of which occurs in every matching key.
@@ -62,6 +64,7 @@ func Compile(text string) (*Pattern, error) {
 		requirements: parsed.braceRequirements, program: program,
 		getRegexp: sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile("^" + expression + "$") }),
 	}
+	pattern.isNameUnconstrained = parsed.endsWithSegmentStar && !strings.Contains(pattern.suffix, "/")
 	for _, fragment := range splitLiterals(parsed.literals[1:]) {
 		pattern.requirements = append(pattern.requirements, Requirement{fragment})
 	}

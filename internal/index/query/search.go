@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,8 @@ type search struct {
 	parts []*part
 	// state has the version, the totals and the statistics of the answer, once they are known.
 	state *querypb.PageToken
+	// hasLostVersion is set if a partition dropped the version that it had offered for a first page.
+	hasLostVersion atomic.Bool
 }
 
 // part is the part of a search that lies in one partition.
@@ -69,10 +72,22 @@ func newSearch(env environment.Environment, p *plan) (*search, error) {
 }
 
 func (s *search) collectPage(ctx context.Context) ([]*querypb.Hit, error) {
+	collect := s.collectOrderedPage
 	if s.plan.textQuery != nil {
-		return s.collectRankedPage(ctx)
+		collect = s.collectRankedPage
 	}
-	return s.collectOrderedPage(ctx)
+	hits, err := collect(ctx)
+	if s.hasLostVersion.Load() {
+		// A long wait for one partition can outlast the history of another.
+		s.state = &querypb.PageToken{}
+		s.shortenWait()
+		return collect(ctx)
+	}
+	return hits, err
+}
+
+func (s *search) shortenWait() {
+	s.plan.maxWaitMs = min(uint64(getMaxWait(s.plan.maxWaitMs).Milliseconds()), catchUpWaitMs)
 }
 
 // runStep runs step in all parts at the answer's version, which it first chooses if there is none.
@@ -128,7 +143,7 @@ func (s *search) chooseVersion(ctx context.Context, step querypb.Step) error {
 			return errcode.New(errcode.IndexUnavailable, "%s covers recent versions only from %d, and the partitions have no version in common", leading, target)
 		}
 		s.plan.minVersion = max(s.plan.minVersion, target)
-		s.plan.maxWaitMs = min(uint64(getMaxWait(s.plan.maxWaitMs).Milliseconds()), catchUpWaitMs)
+		s.shortenWait()
 	}
 }
 
@@ -187,6 +202,9 @@ func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) 
 	case cause.Code == errcode.SnapshotTooOld && request.IsLaterPage:
 		return errcode.New(errcode.SnapshotTooOld, "%s no longer has version %d of page_token; start the search again", target, request.Version)
 	default:
+		if cause.Code == errcode.SnapshotTooOld {
+			s.hasLostVersion.Store(true)
+		}
 		return errcode.New(errcode.IndexUnavailable, "%s: %s", target, cause.Message)
 	}
 }

@@ -1,0 +1,76 @@
+package bindings
+
+import (
+	"unsafe"
+
+	"github.com/palisade-docs/quire/internal/index/glob"
+)
+
+// The functions in this file load memory that is about to be used. Their loads are independent, so
+// the cache and TLB misses overlap, which those of a binary search or a scan in slot order do not.
+// They return a sum and are not inlined, because the compiler would otherwise remove the loads.
+
+const (
+	cacheLineBytes      = 64
+	recordsPerCacheLine = cacheLineBytes / int(unsafe.Sizeof(record{}))
+	// prefetchedKeyCount is the number of changes whose keys are loaded together.
+	prefetchedKeyCount = 64
+)
+
+//go:noinline
+func (p *page) prefetchContents() (sum uint32) { //nolint:unparam // The unused result keeps the loads.
+	if len(p.records) == 0 {
+		return 0
+	}
+	sum = uint32(p.data[0]) + uint32(p.data[len(p.data)-1])
+	for index := 0; index < len(p.records); index += recordsPerCacheLine {
+		sum += p.records[index].document
+	}
+	for offset := 0; offset < len(p.data); offset += cacheLineBytes {
+		sum += uint32(p.data[offset])
+	}
+	return sum
+}
+
+//go:noinline
+func prefetchKeys(changes []Change) (sum byte) {
+	for index := range changes {
+		if key := changes[index].Key; key != "" {
+			sum += key[0] + key[len(key)/2] + key[len(key)-1]
+		}
+	}
+	return sum
+}
+
+//go:noinline
+func prefetchRecords(leaves []*node) (sum uint32) {
+	for _, leaf := range leaves {
+		sum += uint32(leaf.totals.Count) + uint32(leaf.slots[0]) + uint32(leaf.slots[maxSlotCount/2]) + uint32(leaf.slots[maxSlotCount-1])
+	}
+	for _, leaf := range leaves {
+		for index := 0; index < len(leaf.records); index += recordsPerCacheLine {
+			sum += leaf.records[index].document
+		}
+	}
+	return sum
+}
+
+// prefetchFilters loads what maySatisfy reads first.
+//
+//go:noinline
+func prefetchFilters(leaves []*node, requirements []glob.Requirement) (sum uint64) {
+	if len(requirements) == 0 {
+		return 0
+	}
+	word := uint32(0)
+	if literal := requirements[0][0]; len(literal) >= gramBytes {
+		word = hashGram(literal) / 64
+	}
+	for _, leaf := range leaves {
+		sum += leaf.filter[word]
+		if leaf.filteredBytes < len(leaf.data) {
+			sum += uint64(leaf.data[leaf.filteredBytes])
+		}
+	}
+	return sum
+}

@@ -1,0 +1,72 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	"github.com/palisade-docs/quire/internal/index/segment"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/workload/namespace"
+)
+
+// BenchmarkTextQuery measures first pages in a partition of 1 million objects. "rare" is in one
+// object of 10,000 and "common" in every second one. Each query sees a new Set, so nothing is cached.
+func BenchmarkTextQuery(b *testing.B) {
+	names, err := namespace.New(namespace.Parameters{FormatVersion: namespace.FormatVersion, ObjectCount: 1_000_000, Seed: 1, ObjectBytes: 64, ManifestBytes: 64})
+	if err != nil {
+		b.Fatal(err)
+	}
+	var all []bindings.Binding
+	writer := segment.NewWriter()
+	for folder := range names.GetFolderCount() {
+		prefix := names.GetFolderPrefix(folder)
+		for file, end := names.GetLoadedFiles(folder); file < end; file++ {
+			body := strings.Repeat("filler ", 1+file%31) + strings.Repeat("common ", file%2*(1+file%7))
+			if file%10_000 == 0 {
+				body += "rare"
+			}
+			writer.AddBytes(uint32(file+1), []byte(body), textContentType)
+			all = append(all, bindings.Binding{Key: string(names.AppendFileName([]byte(prefix), file)), Version: 1, Size: 2048, Document: uint32(file + 1)})
+		}
+	}
+	textSegment, err := writer.Finish()
+	if err != nil {
+		b.Fatal(err)
+	}
+	slices.SortFunc(all, func(a, b bindings.Binding) int { return strings.Compare(a.Key, b.Key) })
+	loader := bindings.NewLoader(1)
+	for _, binding := range all {
+		loader.Add(binding)
+	}
+	set, catalog := loader.Finish(), generation.NewCatalog()
+	defer catalog.Close()
+	s := newServer(nil, catalog)
+	getTenantRange := func(tenant int) keyspace.Range {
+		folder, _ := names.GetTenantFolders(tenant)
+		name, _, _ := strings.Cut(names.GetFolderPrefix(folder), "/")
+		return keyspace.NewPrefixRange(name + "/")
+	}
+	for _, keyRange := range []keyspace.Range{getTenantRange(40), getTenantRange(0), keyspace.FullRange} {
+		for _, text := range []string{"rare", "common"} {
+			b.Run(fmt.Sprintf("objects=%d/%s", set.GetView(1, keyRange).GetTotals().Count, text), func(b *testing.B) {
+				for b.Loop() {
+					set = set.Apply(nil, 1)
+					catalog.Withdraw(1)
+					catalog.Publish(1, generation.KindText, &generation.Generation{
+						Range: keyspace.FullRange, From: 1, Through: 1, Bindings: set, Segments: []*segment.Segment{textSegment},
+					})
+					request := &querypb.PartitionRequest{PartitionId: 1, Range: topology.EncodeRange(keyRange), Text: text, Limit: defaultPageSize}
+					if _, err := s.handleRequest(b.Context(), request); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
+	}
+}
