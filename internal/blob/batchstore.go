@@ -6,7 +6,9 @@ import (
 	"sync"
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/wal"
 )
@@ -100,6 +102,9 @@ func (s *batchStore) removeEntry(groupID uint64, id itemID, position wal.Positio
 }
 
 func (s *batchStore) storeItems(groupID uint64, items []*blobpb.Item) error {
+	if usage := s.env.Disk.GetUsage(); disk.GetSpaceLevel(usage) == disk.SpaceExhausted {
+		return errcode.New(errcode.NoSpace, "node %d has %d free bytes", s.env.NodeID, usage.AvailBytes)
+	}
 	defer s.tracker.endAppend(s.tracker.beginAppend())
 	positions, err := appendItems(s.log, func(int) uint64 { return groupID }, items)
 	if err == nil {

@@ -7,14 +7,11 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/wal"
 )
-
-// maxReservedBytes of the disk, or a tenth if that is less, are not given to new chunks. They keep
-// the log, deletes and compaction working.
-const maxReservedBytes = 1 << 30
 
 // chunkBucket caches a digest. It is current if computedAt equals changeCount.
 type chunkBucket struct {
@@ -72,7 +69,7 @@ func (s *chunkStore) checkFreeSpace(items []*blobpb.Item) error {
 	if err != nil {
 		return nil // The write itself reports a full disk.
 	}
-	neededBytes := min(maxReservedBytes, usage.TotalBytes/10)
+	neededBytes := disk.GetReservedBytes(usage)
 	for _, item := range items {
 		neededBytes += uint64(len(item.Data))
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/wal"
 )
 
@@ -13,6 +14,8 @@ const (
 	// maxLivePercent is the density up to which a pack is compacted. Packs then take at most about
 	// 1.5 times the live bytes.
 	maxLivePercent = 66
+	// fullDiskMaxLivePercent replaces it on a full disk, where any delete should make room for puts.
+	fullDiskMaxLivePercent = 97
 	// maxCompactionEntries bounds the memory of one round.
 	maxCompactionEntries = 1 << 19
 )
@@ -24,8 +27,16 @@ type packUsage struct {
 	entryCount int
 }
 
-func (u packUsage) isSparse() bool {
-	return u.IsDamaged || u.liveBytes*100 <= (u.Bytes-wal.SegmentOverheadBytes)*maxLivePercent
+func (u packUsage) isSparse(livePercent int64) bool {
+	return u.IsDamaged || u.liveBytes*100 <= (u.Bytes-wal.SegmentOverheadBytes)*livePercent
+}
+
+func (s *chunkStore) getMaxLivePercent() int64 {
+	// The margin covers a disk that hovers around its reserve as logs grow and shrink.
+	if usage := s.env.Disk.GetUsage(); usage.AvailBytes < 2*disk.GetReservedBytes(usage) {
+		return fullDiskMaxLivePercent
+	}
+	return maxLivePercent
 }
 
 // compactPacks moves the live chunks out of sparse packs and removes those packs.
@@ -58,10 +69,10 @@ func (s *chunkStore) runCompactionRound(ctx context.Context, mayRotate bool) (ha
 	active := usages[len(usages)-1]
 	slices.SortFunc(usages, func(a, b packUsage) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
 	var victims []packUsage
-	entryCount := 0
+	entryCount, livePercent := 0, s.getMaxLivePercent()
 	for _, usage := range usages {
 		switch {
-		case !usage.isSparse() || usage.Number == active.Number:
+		case !usage.isSparse(livePercent) || usage.Number == active.Number:
 		case usage.Number >= indexedBelow:
 			s.mayHaveGarbage.Store(true)
 		case entryCount >= maxCompactionEntries:
@@ -73,7 +84,7 @@ func (s *chunkStore) runCompactionRound(ctx context.Context, mayRotate bool) (ha
 	if err := s.removePacks(ctx, victims); err != nil {
 		return false, err
 	}
-	if mayRotate && active.Bytes > wal.SegmentOverheadBytes && active.isSparse() {
+	if mayRotate && active.Bytes > wal.SegmentOverheadBytes && active.isSparse(livePercent) {
 		if _, err := s.packs.Rotate(); err != nil {
 			return false, reportLogFailure(s.env, s.packs, err)
 		}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/disk"
+	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
@@ -160,6 +162,9 @@ func (c inventoryCopier) copyMissingItems(ctx context.Context, ids []itemID) err
 				return ctx.Err()
 			}
 			continue
+		}
+		if usage := h.env.Disk.GetUsage(); c.kind == blobpb.Kind_KIND_CHUNK && disk.GetSpaceLevel(usage) != disk.SpaceAvailable {
+			return errcode.New(errcode.NoSpace, "node %d has %d free bytes, and copies no chunk", h.env.NodeID, usage.AvailBytes)
 		}
 		response, err := callWithTimeout(ctx, fetchMethod.Call, c.source, &blobpb.FetchRequest{GroupId: c.group.Id, Kind: c.kind, Ids: appendItemIDs(nil, ids...)})
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
@@ -100,13 +101,15 @@ func (c *Client) getGroupChoices() *groupChoices {
 
 // chooseGroup returns a random writable group outside excludedIDs with as few unhealthy members as it
 // can find, and whether the healthy ones make a write quorum. It returns nil if there is no group.
-func (c *Client) chooseGroup(lane *writeLane, preferLocal bool, excludedIDs []uint64) (best *topologypb.BlobGroup, hasQuorum bool) {
+// A batch prefers local groups, and may use the reserved space.
+func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64) (best *topologypb.BlobGroup, hasQuorum bool) {
 	choices, now := c.getGroupChoices(), time.Now()
 	candidateLists := [2][]*topologypb.BlobGroup{nil, choices.all}
-	if preferLocal {
-		candidateLists[0] = choices.local
+	refusingLevel := disk.SpaceReserved
+	if isBatch {
+		candidateLists[0], refusingLevel = choices.local, disk.SpaceExhausted
 	}
-	bestSlack := 0
+	bestSlack, fullNodes := 0, c.env.View.GetState().FullNodes
 	for _, groups := range candidateLists {
 		// The first probes are independent, which keeps the choice even when some groups are unhealthy.
 		// The scan after them finds any group that is left.
@@ -121,7 +124,7 @@ func (c *Client) chooseGroup(lane *writeLane, preferLocal bool, excludedIDs []ui
 			}
 			healthyCount := 0
 			for _, member := range group.Members {
-				if lane.isResponsive(member, now) && (member == c.env.NodeID || c.env.Peers.IsHealthy(member)) {
+				if lane.isResponsive(member, now) && fullNodes[member] < refusingLevel && (member == c.env.NodeID || c.env.Peers.IsHealthy(member)) {
 					healthyCount++
 				}
 			}

@@ -7,12 +7,17 @@ import (
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/throttle"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
 
-// mapTimeout bounds the wait for a map that another node already has.
-const mapTimeout = time.Second
+const (
+	// mapTimeout bounds the wait for a map that another node already has.
+	mapTimeout = time.Second
+	// maxObservedWriteBytes selects the writes whose latency depends on the disk's load, not on their size.
+	maxObservedWriteBytes = 256 << 10
+)
 
 func (h *Holder) registerHandlers() {
 	server := h.env.Server
@@ -88,11 +93,16 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 	if err := h.useInventory(request.Kind, func(store inventory) error { return store.storeItems(request.GroupId, request.Items) }); err != nil {
 		return nil, err
 	}
+	source, elapsed := throttle.SourceChunkSync, time.Since(startTime)
 	if isBatch {
-		h.metrics.storeBatchSeconds.Observe(time.Since(startTime).Seconds())
+		source = throttle.SourceBundleSync
+		h.metrics.storeBatchSeconds.Observe(elapsed.Seconds())
 		h.metrics.storedBatchBytes.Add(float64(byteCount))
 	} else {
 		h.metrics.storedChunkBytes.Add(float64(byteCount))
+	}
+	if byteCount <= maxObservedWriteBytes {
+		h.env.Background.ObserveLatency(source, elapsed)
 	}
 	// If the epoch has changed, a joining node may have taken this holder's inventory without the items.
 	return &blobpb.PutResponse{IsFenced: !h.isMemberAt(h.findGroup(request.GroupId), request.GroupEpoch)}, nil

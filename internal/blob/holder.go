@@ -37,7 +37,7 @@ type Holder struct {
 	cache     *batchCache
 	batches   *batchStore
 
-	indexDamaged, scrubRequested, groupDropped signal
+	indexDamaged, scrubRequested, compactionRequested signal
 	// damagedItemCount limits logging when a whole pack is lost.
 	damagedItemCount atomic.Uint64
 
@@ -52,7 +52,7 @@ type Holder struct {
 func OpenHolder(env environment.Environment, directory string) (*Holder, error) {
 	h := &Holder{
 		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(),
-		indexDamaged: newSignal(), scrubRequested: newSignal(), groupDropped: newSignal(), groups: map[uint64]*groupState{},
+		indexDamaged: newSignal(), scrubRequested: newSignal(), compactionRequested: newSignal(), groups: map[uint64]*groupState{},
 	}
 	var err error
 	h.batches, err = openBatchStore(env, env.FS.PathJoin(directory, "batches"), h.handleItemDamage, func(segment uint64, err error) {
@@ -133,13 +133,13 @@ func (h *Holder) useInventory(kind blobpb.Kind, operation func(inventory) error)
 	}
 }
 
-// maintainChunks rebuilds a damaged index, and frees the space of dropped groups.
+// maintainChunks rebuilds a damaged index, and frees the space of swept chunks and dropped groups.
 func (h *Holder) maintainChunks(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-h.groupDropped:
+		case <-h.compactionRequested:
 			if err := h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx) }); err != nil && ctx.Err() == nil {
 				h.env.Logger.Warn("compaction of chunk packs failed", "error", err)
 			}

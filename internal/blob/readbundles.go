@@ -77,7 +77,9 @@ func (h *Holder) findBundles(refs []object.BundleRef, bundles [][]byte) (isCompl
 			continue
 		}
 		// After a read error the other holders serve the batch.
-		if item, _ := h.batches.readItem(batchRef.GroupID, itemID{sequence: batchRef.BatchID}); item == nil || !run.fillFromBatch(item.Data) {
+		if h.env.Disk.IsStalled() {
+			incompleteRuns = append(incompleteRuns, run)
+		} else if item, _ := h.batches.readItem(batchRef.GroupID, itemID{sequence: batchRef.BatchID}); item == nil || !run.fillFromBatch(item.Data) {
 			incompleteRuns = append(incompleteRuns, run)
 		}
 	}

@@ -62,8 +62,11 @@ func (c *Client) readFromHolders(ctx context.Context, groupID uint64, hedgeDelay
 		var mutex sync.Mutex
 		var lacking []topology.NodeID
 		if index := slices.Index(holders, c.env.NodeID); index >= 0 && c.local != nil {
-			// The caller has tried it, but the item may have arrived since.
-			holders, lacking = append(slices.Delete(holders, index, index+1), c.env.NodeID), append(lacking, c.env.NodeID)
+			// The caller has tried it, but the item may have arrived since. A local call cannot be
+			// abandoned, so a stalled disk is the last resort only for a sole holder.
+			if holders = slices.Delete(holders, index, index+1); !c.env.Disk.IsStalled() || len(holders) == 0 {
+				holders, lacking = append(holders, c.env.NodeID), append(lacking, c.env.NodeID)
+			}
 		}
 		_, err = transport.Hedge(ctx, len(holders), hedgeDelay, func(ctx context.Context, index int) (struct{}, error) {
 			ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -104,7 +107,7 @@ func isChunkIntact(item *blobpb.Item, ref object.ChunkRef) bool {
 func (c *Client) GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, error) {
 	c.metrics.chunkReads.Inc()
 	id := convertChunkID(ref.ID)
-	if c.local != nil && c.local.isAssigned(c.local.findGroup(ref.GroupID)) {
+	if c.local != nil && !c.env.Disk.IsStalled() && c.local.isAssigned(c.local.findGroup(ref.GroupID)) {
 		var item *blobpb.Item
 		err := c.local.useChunks(func(chunks *chunkStore) (err error) {
 			item, err = chunks.readItem(ref.GroupID, id)

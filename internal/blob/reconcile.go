@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
@@ -73,10 +74,11 @@ func (h *Holder) requestComparison(groupID uint64, isDamaged bool) {
 	}
 }
 
-// followView reacts to each new map and bundle floor.
+// followView reacts to each new map and bundle floor, and to a full disk.
 func (h *Holder) followView(ctx context.Context) {
 	var lastMap *topology.Map
 	var lastFloor uint64
+	var wasFull bool
 	for {
 		state := h.env.View.GetState()
 		if state.Map != lastMap {
@@ -87,7 +89,16 @@ func (h *Holder) followView(ctx context.Context) {
 				return // The node is stopping.
 			}
 		}
-		lastMap, lastFloor = state.Map, state.Watermarks.BundleFloor
+		isFull := state.FullNodes[h.env.NodeID] != disk.SpaceAvailable
+		if isFull && !wasFull {
+			// Packs that were too dense to compact may qualify now.
+			_ = h.useChunks(func(chunks *chunkStore) error {
+				chunks.mayHaveGarbage.Store(true)
+				return nil
+			})
+			h.compactionRequested.notify()
+		}
+		lastMap, lastFloor, wasFull = state.Map, state.Watermarks.BundleFloor, isFull
 		select {
 		case <-state.Superseded:
 		case <-ctx.Done():
@@ -188,7 +199,7 @@ func (h *Holder) waitForNextComparison(ctx context.Context, state *groupState, d
 }
 
 func (h *Holder) dropGroup(groupID uint64) error {
-	defer h.groupDropped.notify()
+	defer h.compactionRequested.notify()
 	var errs []error
 	for _, kind := range itemKinds {
 		errs = append(errs, h.useInventory(kind, func(store inventory) error { return store.dropGroup(groupID) }))

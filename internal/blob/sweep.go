@@ -6,16 +6,20 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/topology"
 )
 
 const (
 	// tombstoneSeconds of log time pass before a sweep removes a tombstone. Until then, a member that
 	// missed the sweep cannot bring the chunk back; if it does so later, the next sweep deletes it again.
-	tombstoneSeconds = 24 * 60 * 60
+	tombstoneSeconds = 10 * 60
+	// sweepCallTimeout bounds the sweep of one page on one holder.
+	sweepCallTimeout = time.Minute
 	sweepPageIDs     = 1 << 16
 )
 
@@ -23,12 +27,18 @@ const (
 // live, and compacts sparse packs. isLive must be true for every such chunk that any readable
 // version references.
 func (h *Holder) Sweep(ctx context.Context, groupID, leaseFloor uint64, isLive func(object.ChunkID) bool) error {
-	return h.sweepRange(ctx, groupID, leaseFloor, itemID{}, maxItemID, func(id itemID) bool {
+	err := h.sweepRange(ctx, groupID, leaseFloor, itemID{}, maxItemID, func(id itemID) bool {
 		return isLive(object.ChunkID{LeaseEpoch: id.epoch, Sequence: id.sequence})
 	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := h.limitToLifetime(ctx)
+	defer cancel()
+	return h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx) })
 }
 
-// sweepRange sweeps the ids in [start, end). The last range, which ends at maxItemID, also compacts.
+// sweepRange sweeps the ids in [start, end).
 func (h *Holder) sweepRange(ctx context.Context, groupID, leaseFloor uint64, start, end itemID, isLive func(itemID) bool) error {
 	ctx, cancel := h.limitToLifetime(ctx)
 	defer cancel()
@@ -36,10 +46,7 @@ func (h *Holder) sweepRange(ctx context.Context, groupID, leaseFloor uint64, sta
 		boundedEnd := slices.MinFunc([]itemID{end, {epoch: leaseFloor}}, compareItemIDs)
 		sweptCount, err := chunks.sweepRange(ctx, groupID, leaseFloor, start, boundedEnd, isLive)
 		h.metrics.sweptChunks.Add(float64(sweptCount))
-		if err != nil || end != maxItemID {
-			return err
-		}
-		return chunks.compactPacks(ctx)
+		return err
 	})
 }
 
@@ -86,6 +93,11 @@ func (h *Holder) handleSweep(ctx context.Context, request *blobpb.SweepRequest) 
 	if boundsErr != nil || err != nil || len(bounds) != 2 || !slices.IsSortedFunc(liveIDs, compareItemIDs) {
 		return nil, errcode.New(errcode.InvalidArgument, "sweep of blob group %d needs two bounds and live ids in ascending order", request.GroupId)
 	}
+	if h.env.Disk.IsStalled() {
+		return nil, errcode.New(errcode.Unavailable, "the disk of node %d is stalled", h.env.NodeID)
+	}
+	// Compaction reads the whole index, so the sweeps of a node's groups share it.
+	defer h.compactionRequested.notify()
 	return &blobpb.Empty{}, h.sweepRange(ctx, request.GroupId, request.LeaseFloor, bounds[0], bounds[1], func(id itemID) bool {
 		_, isLive := slices.BinarySearchFunc(liveIDs, id, compareItemIDs)
 		return isLive
@@ -97,8 +109,19 @@ func CompareChunkIDs(a, b object.ChunkID) int {
 	return compareItemIDs(convertChunkID(a), convertChunkID(b))
 }
 
-// Sweep runs Holder.Sweep on every member and joining node of the group. liveIDs is sorted by
-// CompareChunkIDs. An error names the nodes that did not finish; the others did.
+// PartialSweepError reports the holders that did not finish a sweep. The others did.
+type PartialSweepError struct {
+	GroupID uint64
+	Holders []topology.NodeID
+	Cause   error
+}
+
+func (e *PartialSweepError) Error() string {
+	return fmt.Sprintf("sweep blob group %d on nodes %v: %v", e.GroupID, e.Holders, e.Cause)
+}
+
+// Sweep is Holder.Sweep on every member and joining node of the group, except that they compact in
+// the background. liveIDs is sorted by CompareChunkIDs.
 func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs []object.ChunkID) error {
 	if !slices.IsSortedFunc(liveIDs, CompareChunkIDs) {
 		return errcode.New(errcode.InvalidArgument, "live ids of blob group %d are not in ascending order", groupID)
@@ -110,17 +133,25 @@ func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs 
 	errs := make([]error, len(holders))
 	var waitGroup sync.WaitGroup
 	for index, holder := range holders {
-		waitGroup.Go(func() {
-			if err := c.sweepHolder(ctx, holder, groupID, leaseFloor, liveIDs); err != nil {
-				errs[index] = fmt.Errorf("sweep blob group %d on node %d: %w", groupID, holder, err)
-			}
-		})
+		waitGroup.Go(func() { errs[index] = c.sweepHolder(ctx, holder, groupID, leaseFloor, liveIDs) })
 	}
 	waitGroup.Wait()
-	return errors.Join(errs...)
+	partial := &PartialSweepError{GroupID: groupID, Cause: errors.Join(errs...)}
+	if partial.Cause == nil {
+		return nil
+	}
+	for index, holder := range holders {
+		if errs[index] != nil {
+			partial.Holders = append(partial.Holders, holder)
+		}
+	}
+	return partial
 }
 
 func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor uint64, liveIDs []object.ChunkID) error {
+	if c.env.View.GetState().IsDown(holder) {
+		return errcode.New(errcode.Unavailable, "node %d is down", holder)
+	}
 	for start := (itemID{}); start != maxItemID; {
 		page, end := liveIDs, maxItemID
 		if len(liveIDs) > sweepPageIDs {
@@ -130,7 +161,9 @@ func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor ui
 		for _, id := range page {
 			request.LiveIds = appendItemIDs(request.LiveIds, convertChunkID(id))
 		}
-		if _, err := sweepMethod.Call(ctx, c.env.Peers.GetPeer(holder), request); err != nil {
+		callContext, cancel := context.WithTimeout(ctx, sweepCallTimeout)
+		_, err := sweepMethod.Call(callContext, c.env.Peers.GetPeer(holder), request)
+		if cancel(); err != nil {
 			return err
 		}
 		start, liveIDs = end, liveIDs[len(page):]

@@ -36,6 +36,7 @@ func TestSweepFreesSpaceAndKeepsLiveAndLeasedChunks(t *testing.T) {
 		}
 		slices.SortFunc(ids, CompareChunkIDs)
 		requireNoError(t, f.clients[1].Sweep(t.Context(), 1, 100, ids))
+		synctest.Wait() // The holders compact in the background.
 		for id := range f.holders {
 			if count, byteCount := f.countLocalChunks(id, dead), f.getPackBytes(id); count != 0 || byteCount > 160_000 {
 				t.Errorf("node %d has %d dead chunks and %d bytes of packs", id, count, byteCount)

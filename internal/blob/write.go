@@ -34,8 +34,9 @@ type attempt struct {
 	// runningCount and isAcknowledged are guarded by the lane's mutex.
 	runningCount   int
 	isAcknowledged bool
-	// successCount and failureCount belong to the writing goroutine.
+	// These belong to the writing goroutine.
 	successCount, failureCount int
+	err                        error
 }
 
 // memberCall is the part of an attempt that goes to one member. The lane's mutex guards its flags,
@@ -206,10 +207,14 @@ func (w *write) recordResult(call *memberCall) (isWon, isLost bool) {
 		current.successCount++
 		return current.successCount == int(current.group.WriteQuorum), false
 	}
+	// A full disk is the cause to report, because it does not pass by itself.
+	if !errcode.Has(current.err, errcode.NoSpace) {
+		current.err = fmt.Errorf("node %d: %w", call.nodeID, call.err)
+	}
 	if current.failureCount++; current.failureCount != len(current.calls)-int(current.group.WriteQuorum)+1 {
 		return false, false
 	}
-	w.lastErr = fmt.Errorf("node %d: %w", call.nodeID, call.err)
+	w.lastErr = current.err
 	w.runningIDs = slices.DeleteFunc(w.runningIDs, func(id uint64) bool { return id == current.group.Id })
 	w.failedIDs = append(w.failedIDs, current.group.Id)
 	return false, true

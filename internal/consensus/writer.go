@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/palisade-docs/quire/internal/consensus/logstore"
+	"github.com/palisade-docs/quire/internal/throttle"
 )
 
 const (
@@ -102,7 +103,9 @@ func (n *Node) runWriter(ctx context.Context) {
 				n.runLocked(func() { n.fail(fmt.Errorf("write the log: %w", err)) })
 				return
 			}
-			n.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
+			elapsed := time.Since(startTime)
+			n.metrics.syncSeconds.Observe(elapsed.Seconds())
+			n.config.Background.ObserveLatency(throttle.SourceLogSync, elapsed)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/throttle"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/transport"
@@ -17,8 +18,10 @@ import (
 type Environment struct {
 	NodeID topology.NodeID
 	FS     vfs.FS
-	View   *topology.View
-	Peers  *topology.Peers
+	// Disk reports the state of FS. It may be nil.
+	Disk  *disk.Guard
+	View  *topology.View
+	Peers *topology.Peers
 	// Server serves the calls of other nodes.
 	Server *transport.Server
 	Logger *slog.Logger

@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/pacing"
 	"github.com/palisade-docs/quire/internal/sequencer"
+	"github.com/palisade-docs/quire/internal/throttle"
 	"github.com/palisade-docs/quire/internal/topology"
 )
 
@@ -33,6 +34,8 @@ type batchItem struct {
 	snapshot       keyspace.Version
 	record, bundle []byte
 	recipients     []topology.NodeID
+	// deadline is zero for a commit that is not small.
+	deadline time.Time
 }
 
 // commitBatch is the transactions that share one bundle batch and one log entry.
@@ -40,6 +43,8 @@ type commitBatch struct {
 	bundles   blob.Batch
 	records   [][]byte
 	byteCount int
+	// deadline is the earliest of its items, or zero.
+	deadline time.Time
 
 	// The results are set when done is closed.
 	done     chan struct{}
@@ -52,6 +57,7 @@ type commitBatch struct {
 type batcher struct {
 	blobs                *blob.Client
 	sequencer            *sequencer.Client
+	background           *throttle.Limiter
 	metrics              *metrics
 	storeSlots, bulkSlot chan struct{}
 
@@ -62,9 +68,9 @@ type batcher struct {
 	latest pacing.Batch
 }
 
-func newBatcher(blobs *blob.Client, sequencerClient *sequencer.Client, metrics *metrics) *batcher {
+func newBatcher(blobs *blob.Client, sequencerClient *sequencer.Client, background *throttle.Limiter, metrics *metrics) *batcher {
 	return &batcher{
-		blobs: blobs, sequencer: sequencerClient, metrics: metrics,
+		blobs: blobs, sequencer: sequencerClient, background: background, metrics: metrics,
 		storeSlots: make(chan struct{}, storeDepth), bulkSlot: make(chan struct{}, 1),
 	}
 }
@@ -92,6 +98,9 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 	batch.bundles.Recipients = append(batch.bundles.Recipients, item.recipients)
 	batch.bundles.NewestSnapshot = max(batch.bundles.NewestSnapshot, item.snapshot)
 	batch.byteCount += byteCount
+	if !item.deadline.IsZero() && (batch.deadline.IsZero() || item.deadline.Before(batch.deadline)) {
+		batch.deadline = item.deadline
+	}
 	b.mutex.Unlock()
 
 	if isOwner {
@@ -107,13 +116,23 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 }
 
 func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) error {
+	startTime := time.Now()
 	ref, err := b.storeBundles(batch, firstItemBytes)
 	if err != nil {
 		return err
 	}
 	b.metrics.batchRecords.Observe(float64(len(batch.records)))
 	defer startStage(b.metrics.certifySeconds).stop()
-	batch.outcomes, batch.version, err = b.sequencer.Certify(context.Background(), certifier.EncodeBatch(ref, batch.records))
+	ctx := context.Background()
+	if !batch.deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, batch.deadline)
+		defer cancel()
+	}
+	batch.outcomes, batch.version, err = b.sequencer.Certify(ctx, certifier.EncodeBatch(ref, batch.records))
+	if err == nil && firstItemBytes <= maxBatchBytes {
+		b.background.ObserveLatency(throttle.SourceCommit, time.Since(startTime))
+	}
 	return err
 }
 

@@ -55,6 +55,7 @@ func (g *Gateway) placeBodies(ctx context.Context, record *certifier.Record, wri
 		if err != nil {
 			return err
 		}
+		g.config.Garbage.NoteUpload(epoch)
 		chunks, err := g.config.Blobs.PutChunks(ctx, epoch, contents)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/errcode"
@@ -17,11 +18,14 @@ type commitAttempt struct {
 	record       certifier.Record
 	outcome      certifier.Outcome
 	nextSnapshot keyspace.Version
+	// deadline is zero for a commit that is not small.
+	deadline time.Time
 }
 
 // Commit decides a transaction.
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	defer startStage(g.metrics.commitSeconds).stop()
+	defer g.turns.EndTurn(request.TurnTicket)
 	response, err := g.decideRequest(ctx, request)
 	switch {
 	case err != nil:
@@ -49,7 +53,15 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	defer g.scheduler.endRequest(issued)
 
 	attempt := &commitAttempt{id: request.Id}
-	err := g.certifyRequest(ctx, request, attempt)
+	prepareContext := ctx
+	if isSmallCommit(request, requestBytes) {
+		startTime := time.Now()
+		var cancel context.CancelFunc
+		prepareContext, cancel = context.WithDeadline(ctx, startTime.Add(prepareTimeout))
+		defer cancel()
+		attempt.deadline = startTime.Add(commitTimeout)
+	}
+	err := g.certifyRequest(prepareContext, request, attempt)
 	if err != nil && request.Id != "" && isRejection(err) {
 		// An earlier send may have been decided, and its own effect may be what fails this one.
 		outcome, lookupErr := g.config.Sequencer.LookupOutcome(ctx, certifier.NewTransactionID(getPrincipalName(ctx), request.Id))
@@ -63,7 +75,7 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	if err != nil {
 		return nil, err
 	}
-	return attempt.buildResponse()
+	return attempt.buildResponse(g.describeContention(&attempt.record, &attempt.outcome))
 }
 
 // isRejection reports whether err is due to the content or age of a request.
@@ -113,10 +125,20 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 		return err
 	}
 	item, err := g.encodeCommit(record, mutations)
+	if err == nil {
+		err = checkPrepareDeadline(ctx)
+	}
 	if err != nil {
 		return err
 	}
+	item.deadline = attempt.deadline
+	defer g.turns.BeginCommit(request.TurnTicket, record.WriteKeys)()
 	attempt.outcome, attempt.nextSnapshot, err = g.batcher.submit(item)
+	if attempt.outcome.Status == certifier.StatusCommitted {
+		noteGarbage(g.config.Garbage, writes, attempt.outcome.Version)
+	} else if errcode.Has(err, errcode.OutcomeUnknown) {
+		g.config.Garbage.NoteRemoval(g.config.Sequencer.GetKnownVersion() + 1)
+	}
 	return err
 }
 
@@ -151,7 +173,7 @@ func newBundleLimitError(byteCount int) error {
 	return errcode.New(errcode.TooLarge, "the transaction's keys and descriptors take at least %d bytes; the limit is %d", byteCount, keyspace.MaxBundleBytes)
 }
 
-func (a *commitAttempt) buildResponse() (*quirev1.CommitResponse, error) {
+func (a *commitAttempt) buildResponse(contention *quirev1.Contention) (*quirev1.CommitResponse, error) {
 	outcome, err := encodeOutcome(a.id, a.outcome)
 	if err != nil {
 		return nil, err
@@ -163,6 +185,7 @@ func (a *commitAttempt) buildResponse() (*quirev1.CommitResponse, error) {
 		Snapshot:     a.record.Snapshot,
 		ConflictKey:  a.outcome.ConflictKey,
 		NextSnapshot: a.nextSnapshot,
+		Contention:   contention,
 	}
 	if conflict := a.outcome.ConflictRange; !conflict.IsEmpty() {
 		response.ConflictRange = &quirev1.KeyRange{Start: []byte(conflict.Start), End: []byte(conflict.End)}

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/sequencer"
 	"github.com/palisade-docs/quire/internal/shard"
+	"github.com/palisade-docs/quire/internal/turn"
 )
 
 // Config holds the collaborators of a Gateway.
@@ -19,6 +20,7 @@ type Config struct {
 	Sequencer *sequencer.Client
 	Shards    *shard.Router
 	Blobs     *blob.Client
+	Garbage   GarbageHints
 	// TokenSecret authenticates upload tokens. It is the same on every node.
 	TokenSecret []byte
 }
@@ -30,6 +32,7 @@ type Gateway struct {
 	batcher   *batcher
 	admission admission
 	scheduler scheduler
+	turns     turn.Table
 	// watchCount counts the calls of Watch in progress.
 	watchCount atomic.Int32
 }
@@ -37,7 +40,7 @@ type Gateway struct {
 // New returns a Gateway. It starts no goroutine that outlives a call.
 func New(config Config) *Gateway {
 	metrics := newMetrics(config.Metrics)
-	return &Gateway{config: config, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, metrics)}
+	return &Gateway{config: config, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, config.Background, metrics)}
 }
 
 func getPrincipalName(ctx context.Context) string {

@@ -61,6 +61,9 @@ func (g *Gateway) planCommit(ctx context.Context, record *certifier.Record, read
 	for index, state := range written {
 		record.WriteKeys[index] = state.key
 	}
+	if err := checkSpace(g.config.View.GetState(), written); err != nil {
+		return nil, err
+	}
 	if err := g.placeBodies(ctx, record, written, clientReadKeys); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/heartbeat/heartbeatpb"
@@ -58,6 +61,7 @@ type Tracker struct {
 	// The liveness of the members, as of countedAt.
 	countedAt            time.Time
 	downNodes            []topology.NodeID
+	fullNodes            map[topology.NodeID]uint32
 	upCount, memberCount int
 }
 
@@ -79,7 +83,7 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	t.beats[request.Report.GetNodeId()] = lastBeat{report: request.Report.CloneVT(), at: time.Now()}
 	if response.IsLeader {
 		t.countLiveness()
-		response.DownNodes = t.downNodes
+		response.DownNodes, response.FullNodes = t.downNodes, t.fullNodes
 	}
 	return response, nil
 }
@@ -102,9 +106,14 @@ func (t *Tracker) countLiveness() {
 	}
 	members := t.state.GetMap().Nodes
 	t.countedAt, t.downNodes, t.upCount, t.memberCount = now, nil, 0, len(members)
+	t.fullNodes = map[topology.NodeID]uint32{}
 	for _, member := range members {
 		if observation := t.observeMember(member.Id, now); observation.IsUp() {
 			t.upCount++
+			usage := vfs.DiskUsage{AvailBytes: observation.Report.DiskFreeBytes, TotalBytes: observation.Report.DiskTotalBytes}
+			if level := disk.GetSpaceLevel(usage); level != disk.SpaceAvailable {
+				t.fullNodes[member.Id] = uint32(level)
+			}
 		} else if observation.Silence >= silenceLimit {
 			t.downNodes = append(t.downNodes, member.Id)
 		}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,6 +37,16 @@ func readIdentity(fileSystem vfs.FS, directory string) (*membershippb.Identity, 
 		}
 	}
 	return nil, errors.Join(failures...)
+}
+
+// verifyIdentityCopies returns an error unless both copies are intact and equal.
+func verifyIdentityCopies(fileSystem vfs.FS, directory string) error {
+	first, firstErr := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, identityFileNames[0]), directoryFormatVersion)
+	second, secondErr := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, identityFileNames[1]), directoryFormatVersion)
+	if err := errors.Join(firstErr, secondErr); err != nil || bytes.Equal(first, second) {
+		return err
+	}
+	return errors.New("the copies of the identity differ")
 }
 
 func writeIdentity(fileSystem vfs.FS, directory string, identity *membershippb.Identity) error {

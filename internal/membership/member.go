@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/durable"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/membership/membershippb"
@@ -70,8 +72,7 @@ func Open(config Config) (*Member, error) {
 			return nil, fmt.Errorf("data directory %s belongs to node %d at %s, but this node advertises %s",
 				config.Directory, identity.NodeId, node.Address, config.Node.Address)
 		}
-		// Rewriting both copies repairs a damaged one.
-		if err := m.storeIdentity(identity); err != nil {
+		if err := m.repairIdentity(identity); err != nil {
 			return nil, err
 		}
 		close(m.adopted)
@@ -83,6 +84,21 @@ func Open(config Config) (*Member, error) {
 		return &membershippb.Empty{}, m.adoptIdentity(identity)
 	})
 	return m, nil
+}
+
+// repairIdentity adopts a stored identity. It writes nothing if both copies are intact, so that a
+// node starts on a full disk.
+func (m *Member) repairIdentity(identity *membershippb.Identity) error {
+	err := verifyIdentityCopies(m.config.FS, m.config.Directory)
+	if err == nil {
+		m.identity = identity
+		// A process that crashed may have renamed the files without a sync.
+		return durable.SyncDirectory(m.config.FS, m.config.Directory)
+	}
+	if errors.Is(err, durable.ErrCorrupt) {
+		m.config.Logger.Error("a copy of the identity is damaged; restoring it from the other", "error", err)
+	}
+	return m.storeIdentity(identity)
 }
 
 func findNode(identity *membershippb.Identity) *topologypb.Node {
@@ -178,8 +194,15 @@ func (m *Member) ServeJoins(admit func(context.Context, *topologypb.Node) (*topo
 }
 
 // SaveMap makes clusterMap durable as the newest map that this node has seen.
+// Calls must not be concurrent. It holds no lock while it writes, since the disk may be stalled.
 func (m *Member) SaveMap(clusterMap *topologypb.ClusterMap) error {
+	previous := m.getIdentity()
+	next := &membershippb.Identity{NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: clusterMap}
+	if err := writeIdentity(m.config.FS, m.config.Directory, next); err != nil {
+		return err
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.storeIdentity(&membershippb.Identity{NodeId: m.identity.NodeId, InitialMap: m.identity.InitialMap, Map: clusterMap})
+	m.identity = next
+	return nil
 }

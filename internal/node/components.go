@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/palisade-docs/quire/internal/blob"
+	"github.com/palisade-docs/quire/internal/changejournal"
+	"github.com/palisade-docs/quire/internal/collector"
 	"github.com/palisade-docs/quire/internal/controller"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/feed"
@@ -27,7 +29,14 @@ const (
 	shardDirectory = "shard"
 )
 
-const backgroundBytesPerSecond = 64 << 20
+// Bounds of the rate of background work, in bytes per second.
+const (
+	minBackgroundRate = 8 << 20
+	maxBackgroundRate = 256 << 20
+)
+
+// journalsPerDisk bounds the change journal on a small disk.
+const journalsPerDisk = 8
 
 // runMember starts the components, and then follows the node's entry in the map until ctx ends.
 func (n *Node) runMember(ctx context.Context) error {
@@ -40,10 +49,11 @@ func (n *Node) runMember(ctx context.Context) error {
 	pool.SetClusterID(identity.Map.ClusterId)
 	n.peerServer.SetIdentity(identity.Map.ClusterId, identity.NodeId)
 	env := environment.Environment{
-		NodeID: identity.NodeId, FS: n.config.FS, View: view, Peers: topology.NewPeers(view, pool), Server: n.peerServer,
+		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: view, Peers: topology.NewPeers(view, pool), Server: n.peerServer,
 		Logger: n.config.Logger.With("node", identity.NodeId), Metrics: n.registry,
-		Background: throttle.NewLimiter(backgroundBytesPerSecond), OnFatal: n.recordError,
+		Background: throttle.NewAdaptiveLimiter(minBackgroundRate, maxBackgroundRate), OnFatal: n.recordError,
 	}
+	n.closers = append(n.closers, n.stopVoter)
 	for isStarted := false; ; isStarted = true {
 		state := view.GetState()
 		self := state.Map.FindNode(env.NodeID)
@@ -68,6 +78,13 @@ func (n *Node) runMember(ctx context.Context) error {
 		}
 		select {
 		case <-state.Superseded:
+		case damage := <-n.voterDamage:
+			if err := n.stopDamagedVoter(env, damage); err != nil {
+				return err
+			}
+			if err := n.startVoter(env, identity.InitialMap); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return nil
 		}
@@ -89,7 +106,8 @@ func (n *Node) startComponents(env environment.Environment) error {
 	blobs := blob.NewClient(env, holder)
 	n.deferClose(blobs.Close)
 
-	replica, err := shard.OpenReplica(env, n.getPath(shardDirectory), feed.NewClient(env), blobs)
+	journalBytes := min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk))
+	replica, err := shard.OpenReplicaWithOptions(env, n.getPath(shardDirectory), feed.NewClient(env), blobs, shard.Options{JournalMaxBytes: journalBytes})
 	if err != nil {
 		return fmt.Errorf("open the shard replica: %w", err)
 	}
@@ -110,9 +128,12 @@ func (n *Node) startComponents(env environment.Environment) error {
 	}, n.member.SaveMap)
 	n.deferClose(heartbeats.Close)
 
+	garbage := collector.Start(collector.Config{Environment: env, Replica: replica, Shards: shards, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader})
+	n.deferClose(garbage.Close)
+
 	controllerClient := controller.NewClient(leader)
 	n.member.ServeJoins(controllerClient.AdmitNode)
-	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, TokenSecret: n.getTokenSecret(env)})
+	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, Garbage: garbage, TokenSecret: n.getTokenSecret(env)})
 	n.public.SetBackend(&publicapi.Backend{
 		Gateway: commitGateway, Client: controllerClient, NodeID: env.NodeID, View: env.View,
 		Searcher: query.NewCoordinator(env, shards, blobs, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),

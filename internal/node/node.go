@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/durable"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/membership"
@@ -37,6 +38,12 @@ type Node struct {
 	member     *membership.Member
 	// voter is nil until the node has that role.
 	voter atomic.Pointer[voter]
+	// voterDamage receives at most one error from each run of the voter.
+	voterDamage chan error
+	// hasStoppedVoter is set once a voter of this process has stopped, and may have lost state.
+	hasStoppedVoter bool
+	// disk is config.FS.
+	disk *disk.Guard
 	// tasks holds the goroutine that starts the components and then follows the map.
 	tasks *lifetime.Group
 	// stopServing closes the port and waits for the calls in progress.
@@ -56,9 +63,11 @@ func Start(config Config) (*Node, error) {
 	if err := config.openListener(); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, registry: newRegistry(), tasks: lifetime.NewGroup()}
+	n := &Node{config: config, registry: newRegistry(), tasks: lifetime.NewGroup(), voterDamage: make(chan error, 1)}
 	n.stopServing = func() { _ = config.Listener.Close() }
 	n.failure, n.recordError = context.WithCancelCause(context.Background())
+	n.disk = disk.NewGuard(disk.Config{FS: config.FS, Directory: config.DataDirectory, Logger: config.Logger, OnFatal: n.recordError})
+	n.config.FS = n.disk
 	if err := n.openDirectoryAndServe(); err != nil {
 		return nil, errors.Join(err, n.Halt())
 	}
@@ -80,6 +89,7 @@ func (n *Node) openDirectoryAndServe() error {
 		return fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)
 	}
 	n.closers = append(n.closers, lock.Close)
+	n.disk.StartMonitoring()
 
 	var serverTLS *tls.Config
 	if config.ClusterKey != nil {
@@ -162,6 +172,7 @@ func (n *Node) Close() error {
 // Halt stops the node without a handover. Repeated calls return the first result.
 func (n *Node) Halt() error {
 	n.stopOnce.Do(func() {
+		n.disk.Stop()
 		n.tasks.Stop()
 		n.stopServing()
 		for _, closeComponent := range slices.Backward(n.closers) {

@@ -19,9 +19,8 @@ func (n *Node) fillResourceUsage(report *topologypb.NodeReport) {
 	if voter := n.voter.Load(); voter != nil {
 		report.LogBytes = voter.log.GetStatus().AppendedBytes
 	}
-	if usage, err := n.config.FS.GetDiskUsage(n.config.DataDirectory); err == nil {
-		report.DiskFreeBytes, report.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
-	}
+	usage := n.disk.GetUsage()
+	report.DiskFreeBytes, report.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
 	if n.config.Dial != nil {
 		// A node on a simulated network shares its process with others.
 		return

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/consensus"
@@ -18,34 +20,76 @@ import (
 type voter struct {
 	log  *consensus.Node
 	feed *feed.Server
+	// closers run in reverse order.
+	closers []func() error
 }
 
-func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.ClusterMap) error {
+func (v *voter) deferClose(closeComponent func()) {
+	v.closers = append(v.closers, func() error {
+		closeComponent()
+		return nil
+	})
+}
+
+func (v *voter) close() (err error) {
+	for _, closeComponent := range slices.Backward(v.closers) {
+		err = errors.Join(err, closeComponent())
+	}
+	return err
+}
+
+// stopVoter stops the voter, if the node has one.
+func (n *Node) stopVoter() error {
+	running := n.voter.Swap(nil)
+	if running == nil {
+		return nil
+	}
+	n.hasStoppedVoter = true
+	return running.close()
+}
+
+func (n *Node) isLeader() bool {
+	running := n.voter.Load()
+	return running != nil && running.log.GetStatus().IsLeader
+}
+
+func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.ClusterMap) (err error) {
+	metrics := &revocableRegisterer{Registerer: env.Metrics}
+	env.Metrics, env.OnFatal = metrics, n.newVoterFailureHandler(env)
 	feedServer := feed.NewServer()
-	machine, err := certifier.Open(certifier.Config{
-		FS: env.FS, Directory: n.getPath(voterDirectory, "state"), InitialMap: initialMap, Listener: feedServer,
+	started := &voter{feed: feedServer, closers: []func() error{metrics.unregisterAll}}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, started.close())
+		}
+	}()
+	machine, err := n.openCertifier(certifier.Config{
+		FS: env.FS, Directory: n.getPath(voterDirectory, certifierDirectory), InitialMap: initialMap, Listener: feedServer,
 		Logger: env.Logger, Metrics: env.Metrics, OnFatal: env.OnFatal,
 	})
 	if err != nil {
 		return fmt.Errorf("open the certifier: %w", err)
 	}
-	n.closers = append(n.closers, machine.Close)
+	started.closers = append(started.closers, machine.Close)
 	log, err := consensus.Open(consensus.Config{
 		Environment: env, Directory: n.getPath(voterDirectory, "log"), Machine: machine,
-		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart,
+		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart && !n.hasStoppedVoter,
 	})
 	if err != nil {
 		return fmt.Errorf("open the Raft log: %w", err)
 	}
-	n.closers = append(n.closers, log.Close)
+	started.log, started.closers = log, append(started.closers, log.Close)
+	if err := env.FS.RemoveAll(n.getPath(voterDirectory, damagedCertifierDirectory)); err != nil {
+		return err
+	}
 
 	feedServer.Serve(env.Server, log)
 	heartbeats := heartbeat.NewTracker(env, machine, func() bool { return log.GetStatus().IsLeader })
 	sequencerServer := sequencer.NewServer(env, log, machine, heartbeats.CheckMajority)
-	n.deferClose(sequencerServer.Close)
-	n.deferClose(controller.Start(controller.Config{
+	started.deferClose(sequencerServer.Close)
+	started.deferClose(controller.Start(controller.Config{
 		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Heartbeats: heartbeats,
 	}).Close)
-	n.voter.Store(&voter{log: log, feed: feedServer})
+	n.voter.Store(started)
 	return nil
 }

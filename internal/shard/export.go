@@ -100,6 +100,13 @@ func (r *Replica) exportPage(ctx context.Context, keyRange keyspace.Range, throu
 // It fails with SnapshotTooOld if the floor passes version, because a descriptor that was moved
 // behind the scan could then be missed. A caller whose scan may outlast the read window pins version.
 func (r *Replica) ScanDescriptors(ctx context.Context, keyRange keyspace.Range, version keyspace.Version, visit func(descriptor []byte) error) error {
+	// Floors that lag behind the watermarks would make the scan report versions that are garbage.
+	if err := r.waitForVersion(ctx, version); err != nil {
+		return err
+	}
+	if err := r.writeLock.run(ctx, r.followReadFloors); err != nil {
+		return err
+	}
 	for cursor, isDone := (store.Cursor{}), keyRange.IsEmpty(); !isDone; {
 		entries, isLastPage, err := r.exportPage(ctx, keyRange, version, cursor)
 		if err != nil {

@@ -48,6 +48,9 @@ func NewRouter(env environment.Environment, local *Replica) *Router {
 // isLocalReady reports whether the local replica is complete through version, after a short wait
 // unless it is known to lag.
 func (r *Router) isLocalReady(ctx context.Context, version keyspace.Version) bool {
+	if r.env.Disk.IsStalled() {
+		return false
+	}
 	if r.local.progress.getApplied() >= version {
 		return !r.local.isDamaged.Load()
 	}
@@ -91,6 +94,10 @@ func (r *Router) orderReplicas(shard *topologypb.Shard) []topology.NodeID {
 		return 1
 	}
 	ids := append(rotateNodes(shard.Replicas, r.env.NodeID+shard.Id), shard.Joining...)
+	if r.env.Disk.IsStalled() && len(shard.Replicas) > 1 {
+		// A local call cannot be abandoned, so it would hold up the answer of another replica.
+		ids = slices.DeleteFunc(ids, func(id topology.NodeID) bool { return id == r.env.NodeID })
+	}
 	slices.SortStableFunc(ids, func(a, b topology.NodeID) int { return getRank(a) - getRank(b) })
 	return ids
 }

@@ -52,8 +52,8 @@ type SegmentInfo struct {
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// SegmentBytes is the target size of a segment (default 64 MiB, at most 1 GiB). A larger record
-	// gets a segment to itself.
+	// SegmentBytes is the target size of a segment (default 64 MiB, at most 1 GiB, and less on a small
+	// disk). A larger record gets a segment to itself.
 	SegmentBytes int
 	// Recycle reuses a bounded number of removed segments, so that syncs hit allocated blocks.
 	Recycle bool

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/durable"
 )
 
@@ -20,7 +21,6 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 	if options.SegmentBytes <= 0 {
 		options.SegmentBytes = defaultSegmentBytes
 	}
-	options.SegmentBytes = min(options.SegmentBytes, maxSegmentBytes)
 	if replay == nil {
 		replay = func(Position, []byte) error { return nil }
 	}
@@ -30,6 +30,7 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 	if err != nil {
 		return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
 	}
+	l.options.SegmentBytes = disk.LimitSegmentBytes(options.FS, options.Directory, min(options.SegmentBytes, maxSegmentBytes))
 	nextNumber := max(options.ReplayFrom, 1)
 	for index, number := range numbers {
 		if err := l.recoverSegment(number, index == len(numbers)-1, replay); err != nil {

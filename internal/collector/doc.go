@@ -1,0 +1,16 @@
+// Package collector deletes the chunks that no readable version references.
+//
+// The leader runs one cycle at a time (cycle.go), when hints from the gateways say that there may be
+// garbage (hints.go, schedule.go). One replica of each shard marks the chunks that it references
+// (marks.go). Then each blob group's marks are gathered on one node, which sweeps the group's holders
+// (sweep.go). The leader handles no chunk id, and nothing here is stored.
+//
+// Invariants:
+//   - A cycle takes its version S and its lease floor from one log position. After that position, a
+//     chunk below that floor can enter a commit only as a copy of a descriptor that exists at S.
+//   - Every range is scanned through S, whenever it is scanned, in all versions that its replica
+//     retains. A replica's floors never pass those of the log, so that includes every pinned version.
+//   - A scan fails if a floor passes S. The cycle pins S only so that it can finish.
+//   - A group is swept only with the complete marks of ranges that cover the key space.
+//   - Hints decide when a cycle runs, never what it deletes.
+package collector

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/errcode"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	// commitTimeout bounds a small commit. The timeouts of its stages add up to much more.
+	commitTimeout = 4800 * time.Millisecond
+	// prepareTimeout is the part of it before the commit joins a batch, which it cannot leave.
+	prepareTimeout = commitTimeout - storeTimeout - 300*time.Millisecond
+
+	maxSmallCommitBytes = 1 << 20
+	maxSmallWriteCount  = 1000
+)
+
+// isSmallCommit reports whether the work of a request is bounded by its size, and that size is small.
+func isSmallCommit(request *quirev1.CommitRequest, requestBytes int) bool {
+	return requestBytes <= maxSmallCommitBytes && len(request.Writes) <= maxSmallWriteCount &&
+		!slices.ContainsFunc(request.Writes, func(w *quirev1.Write) bool {
+			return w.GetDelete().GetRecursive() || w.GetMove().GetRecursive() || w.GetCopy().GetRecursive()
+		}) &&
+		!slices.ContainsFunc(request.Reads, func(read *quirev1.ReadDependency) bool {
+			_, isListing := read.GetTarget().(*quirev1.ReadDependency_Listing)
+			return isListing
+		})
+}
+
+// checkPrepareDeadline refuses a commit whose ctx has ended before its record was sent.
+func checkPrepareDeadline(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return errcode.New(errcode.Unavailable, "the transaction was not ready for the log in time: %v", err)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/disk"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/topology"
+)
+
+// GarbageHints receives the events after which a chunk may be unreferenced. See collector.Collector.
+// No method may block.
+type GarbageHints interface {
+	NoteUpload(leaseEpoch uint64)
+	NoteRemoval(version keyspace.Version)
+	NoteReplacement(version keyspace.Version, keys []string)
+}
+
+// noteGarbage reports what the commit of writes at version may have left unreferenced. A move or a
+// copy to a free key leaves nothing.
+func noteGarbage(hints GarbageHints, writes []write, version keyspace.Version) {
+	var replacedKeys []string
+	for index := range writes {
+		switch w := &writes[index]; {
+		case w.kind == writeDelete || w.isOverwrite || w.kind == writePut && len(w.body.descriptor.Chunks) > 0:
+			hints.NoteRemoval(version)
+			return
+		case w.kind == writePut:
+			replacedKeys = append(replacedKeys, w.key)
+		}
+	}
+	if len(replacedKeys) > 0 {
+		hints.NoteReplacement(version, replacedKeys)
+	}
+}
+
+// checkSpace returns NoSpace if most voters, or most replicas of a written shard, have no room for
+// the transaction. A minority of full disks falls behind instead. Deletes may use the reserve.
+func checkSpace(state *topology.State, written []keyState) error {
+	if len(state.FullNodes) == 0 {
+		return nil
+	}
+	refusingLevel, advice := disk.SpaceExhausted, "add space or nodes"
+	if slices.ContainsFunc(written, keyState.exists) {
+		refusingLevel, advice = disk.SpaceReserved, "delete objects, or add space or nodes"
+	}
+	checkNodes := func(role string, ids []topology.NodeID) error {
+		full := slices.DeleteFunc(slices.Clone(ids), func(id topology.NodeID) bool { return state.FullNodes[id] < refusingLevel })
+		if 2*len(full) > len(ids) {
+			return errcode.New(errcode.NoSpace, "the disks of %s %v are full; %s", role, full, advice)
+		}
+		return nil
+	}
+	err := checkNodes("voters", state.Map.GetVoterIDs())
+	for index, coveredEnd := 0, ""; index < len(written) && err == nil; index++ {
+		if key := written[index].key; key >= coveredEnd {
+			keyShard, shardRange := state.Map.FindShard(key)
+			err, coveredEnd = checkNodes("shard replicas", keyShard.Replicas), shardRange.End
+		}
+	}
+	return err
+}
