@@ -63,7 +63,10 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	if request.Snapshot, err = t.GetSnapshot(ctx); err != nil {
 		return err
 	}
-	request.Id, t.request = t.ID(), request
+	if t.session.gateway == nil {
+		t.session.gateway = t.session.client.gateways.pickForTransaction(nil)
+	}
+	request.Id, request.TurnTicket, t.request = t.ID(), t.turnTicket, request
 	return nil
 }
 

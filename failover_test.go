@@ -23,24 +23,33 @@ func runWithMock(t *testing.T, test func(t *testing.T, mock *mockCluster, client
 	})
 }
 
+// folderCount is enough folders to reach every gateway, since the folder selects the gateway.
+const folderCount = 12
+
+func getFolderName(number int) string { return fmt.Sprint("acme/inbox", number%folderCount) }
+
 func createFolderStore() modelStore {
-	store := modelStore{"acme/inbox.manifest": make([]byte, 512)}
-	for index := range 50 {
-		store[fmt.Sprintf("acme/inbox/quarterly-report-%02d.txt", index)] = []byte("note")
+	store := modelStore{}
+	for number := range folderCount {
+		store[getFolderName(number)+".manifest"] = make([]byte, 512)
+		for index := range 50 {
+			store[fmt.Sprintf("%s/quarterly-report-%02d.txt", getFolderName(number), index)] = []byte("note")
+		}
 	}
 	return store
 }
 
-func runFolderTransaction(ctx context.Context, client *quire.Client) (quire.Result, error) {
+func runFolderTransaction(ctx context.Context, client *quire.Client, number int) (quire.Result, error) {
+	folder := getFolderName(number)
 	return client.Transact(ctx, func(tx *quire.Tx) error {
-		results, err := tx.Read(ctx, quire.Reads{Gets: []string{"acme/inbox.manifest"}, Lists: []string{"acme/inbox/"}})
+		results, err := tx.Read(ctx, quire.Reads{Gets: []string{folder + ".manifest"}, Lists: []string{folder + "/"}})
 		if err != nil {
 			return err
 		}
 		for _, entry := range results.Lists[0].Entries[:6] {
 			tx.Move(entry.Key, "acme/archive/"+path.Base(entry.Key))
 		}
-		tx.Put("acme/inbox.manifest", results.Gets[0].Body)
+		tx.Put(folder+".manifest", results.Gets[0].Body)
 		return nil
 	})
 }
@@ -49,8 +58,8 @@ func TestFolderTransactionTakesTwoCallsToOneGateway(t *testing.T) {
 	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
 		mock.setStore(createFolderStore(), 0)
 		usedGateways := map[int]bool{}
-		for range 100 {
-			result, err := runFolderTransaction(t.Context(), client)
+		for number := range 100 {
+			result, err := runFolderTransaction(t.Context(), client, number)
 			requireNoError(t, err)
 			calls := mock.takeCalls()
 			requireEqual(t, "calls", formatMethods(calls), "Read Commit")
@@ -90,9 +99,9 @@ func TestFailedGatewayIsAvoidedUntilItRecovers(t *testing.T) {
 				setFault(mock, true)
 				// The clock is simulated, so it counts only the waits of the client.
 				var totalWait time.Duration
-				for range 300 {
+				for number := range 300 {
 					startTime := time.Now()
-					_, err := runFolderTransaction(t.Context(), client)
+					_, err := runFolderTransaction(t.Context(), client, number)
 					requireNoError(t, err)
 					totalWait += time.Since(startTime)
 					time.Sleep(100 * time.Millisecond)
@@ -105,8 +114,8 @@ func TestFailedGatewayIsAvoidedUntilItRecovers(t *testing.T) {
 				time.Sleep(20 * time.Second)
 				mock.takeCalls()
 				usedGateways := map[int]bool{}
-				for range 100 {
-					_, err := runFolderTransaction(t.Context(), client)
+				for number := range 100 {
+					_, err := runFolderTransaction(t.Context(), client, number)
 					requireNoError(t, err)
 					usedGateways[mock.takeCalls()[0].gatewayIndex] = true
 				}

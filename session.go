@@ -37,6 +37,9 @@ type session struct {
 // sendRead sends request at the session's version. It records no dependency.
 func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*readResponse, error) {
 	request.Snapshot = s.version
+	if s.gateway == nil && s.reads != nil {
+		s.gateway = s.client.gateways.pickForTransaction(request)
+	}
 	options, requestTime := callOptions{gateway: s.gateway}, time.Now()
 	response, err := invoke(ctx, s.client, &options, readMethod.Call, request)
 	if err != nil {

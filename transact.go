@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/lifetime"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const (
 	// immediateRetryCount is the number of retries that use the snapshot returned with the abort.
+	// Later ones take a turn, or back off if they get none.
 	immediateRetryCount = 2
 	minConflictBackoff  = 2 * time.Millisecond
 	maxConflictBackoff  = 128 * time.Millisecond
@@ -43,6 +45,10 @@ type transaction struct {
 	bodies       *uploadedBodies
 	gateway      *gateway
 	nextSnapshot Version
+	turnTicket   uint64
+	// contention and attemptDuration describe the previous attempt.
+	contention      *quirev1.Contention
+	attemptDuration time.Duration
 }
 
 func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
@@ -52,7 +58,7 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 		if !isRetryable {
 			return result, err
 		}
-		if t.attemptCount > immediateRetryCount {
+		if (t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()) && !t.takeTurn(ctx) {
 			lifetime.Sleep(ctx, rand.N(backoff))
 			t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
 		}
@@ -68,7 +74,8 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryable bool, err error) {
 	t.attemptCount++
 	tx := t.client.Begin()
-	tx.canRetry, tx.bodies = true, t.bodies
+	tx.canRetry, tx.bodies, tx.turnTicket = true, t.bodies, t.turnTicket
+	startTime := time.Now()
 	tx.session.gateway, tx.session.version, tx.session.isVerified = t.gateway, t.nextSnapshot, t.nextSnapshot != 0
 	if t.ids != nil {
 		tx.id = t.ids.getID()
@@ -79,7 +86,11 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		result, err = tx.Commit(ctx)
 	}
 	tx.isSealed = true
-	t.bodies, t.gateway, t.nextSnapshot = tx.bodies, tx.session.gateway, 0
+	if t.turnTicket != 0 && tx.request == nil {
+		t.endUnusedTurn()
+	}
+	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
+	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)
 	if functionErr != nil {
 		return Result{}, tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld), functionErr
 	}

@@ -27,6 +27,8 @@ type Tx struct {
 	isLogRequired bool
 	// canRetry is set under Transact, where an abort for the age of the snapshot is invisible.
 	canRetry bool
+	// turnTicket is the turn that Transact has taken for this attempt, or 0.
+	turnTicket uint64
 	// err is the first invalid argument, or the reason that the Tx is unusable.
 	err error
 
@@ -46,7 +48,7 @@ type Tx struct {
 // should use Transact, which retries after a conflict.
 func (c *Client) Begin(options ...TxOption) *Tx {
 	tx := &Tx{}
-	tx.source, tx.session = tx, session{client: c, reads: &tx.reads, gateway: c.gateways.list.Load().forTransactions}
+	tx.source, tx.session = tx, session{client: c, reads: &tx.reads}
 	for _, option := range options {
 		option(tx)
 	}

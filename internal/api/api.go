@@ -26,6 +26,8 @@ var (
 	FinishUpload   = transport.NewMethod[quirev1.FinishUploadRequest, quirev1.FinishUploadResponse](storeService+"FinishUpload", transport.LaneRead)
 	RenewUpload    = transport.NewMethod[quirev1.RenewUploadRequest, quirev1.RenewUploadResponse](storeService+"RenewUpload", transport.LaneCommit)
 	Commit         = transport.NewMethod[quirev1.CommitRequest, quirev1.CommitResponse](storeService+"Commit", transport.LaneCommit)
+	TakeTurn       = transport.NewMethod[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse](storeService+"TakeTurn", transport.LaneRead)
+	EndTurn        = transport.NewMethod[quirev1.EndTurnRequest, quirev1.EndTurnResponse](storeService+"EndTurn", transport.LaneRead)
 	GetOutcome     = transport.NewMethod[quirev1.GetOutcomeRequest, quirev1.GetOutcomeResponse](storeService+"GetOutcome", transport.LaneCommit)
 	ResolveOutcome = transport.NewMethod[quirev1.ResolveOutcomeRequest, quirev1.ResolveOutcomeResponse](storeService+"ResolveOutcome", transport.LaneCommit)
 	PinSnapshot    = transport.NewMethod[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse](storeService+"PinSnapshot", transport.LaneCommit)

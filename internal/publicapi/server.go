@@ -63,6 +63,8 @@ func NewServer(logger *slog.Logger, initCluster func(context.Context, *quirev1.I
 	routeMethod(s, api.FinishUpload, (*Backend).FinishUpload)
 	routeMethod(s, api.RenewUpload, (*Backend).RenewUpload)
 	routeMethod(s, api.Commit, (*Backend).Commit)
+	routeMethod(s, api.TakeTurn, (*Backend).TakeTurn)
+	routeMethod(s, api.EndTurn, (*Backend).EndTurn)
 	routeMethod(s, api.GetOutcome, (*Backend).GetOutcome)
 	routeMethod(s, api.ResolveOutcome, (*Backend).ResolveOutcome)
 	routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)

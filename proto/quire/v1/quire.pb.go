@@ -1121,7 +1121,9 @@ type CommitRequest struct {
 	Snapshot uint64            `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Reads    []*ReadDependency `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
 	// Applied in order: each write sees the earlier ones.
-	Writes        []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	Writes []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	// From TakeTurn, if the transaction has a turn. The commit ends it.
+	TurnTicket    uint64 `protobuf:"fixed64,5,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1184,13 @@ func (x *CommitRequest) GetWrites() []*Write {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetTurnTicket() uint64 {
+	if x != nil {
+		return x.TurnTicket
+	}
+	return 0
 }
 
 // ReadDependency aborts the transaction if a key in it was written after the snapshot.
@@ -1710,7 +1719,9 @@ type CommitResponse struct {
 	ConflictKey   string    `protobuf:"bytes,4,opt,name=conflict_key,json=conflictKey,proto3" json:"conflict_key,omitempty"`
 	ConflictRange *KeyRange `protobuf:"bytes,5,opt,name=conflict_range,json=conflictRange,proto3" json:"conflict_range,omitempty"`
 	// The newest version when this request was decided. It is a fresh snapshot for a retry.
-	NextSnapshot  uint64 `protobuf:"varint,6,opt,name=next_snapshot,json=nextSnapshot,proto3" json:"next_snapshot,omitempty"`
+	NextSnapshot uint64 `protobuf:"varint,6,opt,name=next_snapshot,json=nextSnapshot,proto3" json:"next_snapshot,omitempty"`
+	// Set with a conflict.
+	Contention    *Contention `protobuf:"bytes,7,opt,name=contention,proto3" json:"contention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1787,6 +1798,253 @@ func (x *CommitResponse) GetNextSnapshot() uint64 {
 	return 0
 }
 
+func (x *CommitResponse) GetContention() *Contention {
+	if x != nil {
+		return x.Contention
+	}
+	return nil
+}
+
+type Contention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The folder or key to pass to TakeTurn.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Other transactions are taking turns on it, so a retry without one is likely to abort.
+	HasQueue      bool `protobuf:"varint,2,opt,name=has_queue,json=hasQueue,proto3" json:"has_queue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contention) Reset() {
+	*x = Contention{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contention) ProtoMessage() {}
+
+func (x *Contention) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contention.ProtoReflect.Descriptor instead.
+func (*Contention) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Contention) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Contention) GetHasQueue() bool {
+	if x != nil {
+		return x.HasQueue
+	}
+	return false
+}
+
+type TakeTurnRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// How long other writers wait for this transaction's commit, at most 2,000.
+	HoldMs        uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeTurnRequest) Reset() {
+	*x = TakeTurnRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeTurnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeTurnRequest) ProtoMessage() {}
+
+func (x *TakeTurnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeTurnRequest.ProtoReflect.Descriptor instead.
+func (*TakeTurnRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *TakeTurnRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TakeTurnRequest) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+type TakeTurnResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ticket uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// A fresh snapshot, taken after the turn began.
+	Snapshot      uint64 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeTurnResponse) Reset() {
+	*x = TakeTurnResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeTurnResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeTurnResponse) ProtoMessage() {}
+
+func (x *TakeTurnResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeTurnResponse.ProtoReflect.Descriptor instead.
+func (*TakeTurnResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *TakeTurnResponse) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *TakeTurnResponse) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+type EndTurnRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndTurnRequest) Reset() {
+	*x = EndTurnRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndTurnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndTurnRequest) ProtoMessage() {}
+
+func (x *EndTurnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndTurnRequest.ProtoReflect.Descriptor instead.
+func (*EndTurnRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *EndTurnRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+type EndTurnResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndTurnResponse) Reset() {
+	*x = EndTurnResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndTurnResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndTurnResponse) ProtoMessage() {}
+
+func (x *EndTurnResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndTurnResponse.ProtoReflect.Descriptor instead.
+func (*EndTurnResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{30}
+}
+
 type GetOutcomeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1796,7 +2054,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +2066,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +2079,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{26}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetOutcomeRequest) GetId() string {
@@ -1840,7 +2098,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2110,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2123,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{27}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() *Outcome {
@@ -1886,7 +2144,7 @@ type ResolveOutcomeRequest struct {
 
 func (x *ResolveOutcomeRequest) Reset() {
 	*x = ResolveOutcomeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2156,7 @@ func (x *ResolveOutcomeRequest) String() string {
 func (*ResolveOutcomeRequest) ProtoMessage() {}
 
 func (x *ResolveOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2169,7 @@ func (x *ResolveOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*ResolveOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{28}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ResolveOutcomeRequest) GetId() string {
@@ -1937,7 +2195,7 @@ type ResolveOutcomeResponse struct {
 
 func (x *ResolveOutcomeResponse) Reset() {
 	*x = ResolveOutcomeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2207,7 @@ func (x *ResolveOutcomeResponse) String() string {
 func (*ResolveOutcomeResponse) ProtoMessage() {}
 
 func (x *ResolveOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2220,7 @@ func (x *ResolveOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*ResolveOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{29}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResolveOutcomeResponse) GetOutcome() *Outcome {
@@ -1985,7 +2243,7 @@ type PinSnapshotRequest struct {
 
 func (x *PinSnapshotRequest) Reset() {
 	*x = PinSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2255,7 @@ func (x *PinSnapshotRequest) String() string {
 func (*PinSnapshotRequest) ProtoMessage() {}
 
 func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2268,7 @@ func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*PinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{30}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PinSnapshotRequest) GetPinId() string {
@@ -2044,7 +2302,7 @@ type PinSnapshotResponse struct {
 
 func (x *PinSnapshotResponse) Reset() {
 	*x = PinSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2314,7 @@ func (x *PinSnapshotResponse) String() string {
 func (*PinSnapshotResponse) ProtoMessage() {}
 
 func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2327,7 @@ func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*PinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{31}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PinSnapshotResponse) GetLeaseMs() uint64 {
@@ -2088,7 +2346,7 @@ type UnpinSnapshotRequest struct {
 
 func (x *UnpinSnapshotRequest) Reset() {
 	*x = UnpinSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2358,7 @@ func (x *UnpinSnapshotRequest) String() string {
 func (*UnpinSnapshotRequest) ProtoMessage() {}
 
 func (x *UnpinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2371,7 @@ func (x *UnpinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UnpinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{32}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UnpinSnapshotRequest) GetPinId() string {
@@ -2131,7 +2389,7 @@ type UnpinSnapshotResponse struct {
 
 func (x *UnpinSnapshotResponse) Reset() {
 	*x = UnpinSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2401,7 @@ func (x *UnpinSnapshotResponse) String() string {
 func (*UnpinSnapshotResponse) ProtoMessage() {}
 
 func (x *UnpinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2414,7 @@ func (x *UnpinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*UnpinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{33}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{38}
 }
 
 type InitClusterRequest struct {
@@ -2173,7 +2431,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2443,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2456,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{34}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InitClusterRequest) GetEndpoints() []string {
@@ -2235,7 +2493,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2505,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2518,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{35}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ClusterSettings) GetConflictWindowMs() uint64 {
@@ -2308,7 +2566,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2578,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2591,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{36}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -2358,7 +2616,7 @@ type GetEndpointsRequest struct {
 
 func (x *GetEndpointsRequest) Reset() {
 	*x = GetEndpointsRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2628,7 @@ func (x *GetEndpointsRequest) String() string {
 func (*GetEndpointsRequest) ProtoMessage() {}
 
 func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2641,7 @@ func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{37}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{42}
 }
 
 type GetEndpointsResponse struct {
@@ -2396,7 +2654,7 @@ type GetEndpointsResponse struct {
 
 func (x *GetEndpointsResponse) Reset() {
 	*x = GetEndpointsResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2666,7 @@ func (x *GetEndpointsResponse) String() string {
 func (*GetEndpointsResponse) ProtoMessage() {}
 
 func (x *GetEndpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2679,7 @@ func (x *GetEndpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetEndpointsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{38}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetEndpointsResponse) GetClusterId() string {
@@ -2455,7 +2713,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2725,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2738,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{39}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Endpoint) GetNodeId() uint64 {
@@ -2526,7 +2784,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2796,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2809,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{40}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{45}
 }
 
 type GetClusterStatusResponse struct {
@@ -2576,7 +2834,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2846,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2859,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{41}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetClusterStatusResponse) GetClusterId() string {
@@ -2697,7 +2955,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2967,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2980,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{42}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -2882,12 +3140,14 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x12RenewUploadRequest\x12$\n" +
 	"\x0ehandle_or_part\x18\x01 \x01(\fR\fhandleOrPart\"0\n" +
 	"\x13RenewUploadResponse\x12\x19\n" +
-	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\x94\x01\n" +
+	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xb5\x01\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12.\n" +
 	"\x05reads\x18\x03 \x03(\v2\x18.quire.v1.ReadDependencyR\x05reads\x12'\n" +
-	"\x06writes\x18\x04 \x03(\v2\x0f.quire.v1.WriteR\x06writes\"\x90\x01\n" +
+	"\x06writes\x18\x04 \x03(\v2\x0f.quire.v1.WriteR\x06writes\x12\x1f\n" +
+	"\vturn_ticket\x18\x05 \x01(\x06R\n" +
+	"turnTicket\"\x90\x01\n" +
 	"\x0eReadDependency\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x18\n" +
 	"\x06prefix\x18\x02 \x01(\tH\x00R\x06prefix\x12*\n" +
@@ -2922,14 +3182,30 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xf9\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xaf\x02\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x11.quire.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\tid_reused\x18\x02 \x01(\bR\bidReused\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12!\n" +
 	"\fconflict_key\x18\x04 \x01(\tR\vconflictKey\x129\n" +
 	"\x0econflict_range\x18\x05 \x01(\v2\x12.quire.v1.KeyRangeR\rconflictRange\x12#\n" +
-	"\rnext_snapshot\x18\x06 \x01(\x04R\fnextSnapshot\"#\n" +
+	"\rnext_snapshot\x18\x06 \x01(\x04R\fnextSnapshot\x124\n" +
+	"\n" +
+	"contention\x18\a \x01(\v2\x14.quire.v1.ContentionR\n" +
+	"contention\"=\n" +
+	"\n" +
+	"Contention\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\thas_queue\x18\x02 \x01(\bR\bhasQueue\">\n" +
+	"\x0fTakeTurnRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\"F\n" +
+	"\x10TakeTurnResponse\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"(\n" +
+	"\x0eEndTurnRequest\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\"\x11\n" +
+	"\x0fEndTurnResponse\"#\n" +
 	"\x11GetOutcomeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"A\n" +
 	"\x12GetOutcomeResponse\x12+\n" +
@@ -3003,7 +3279,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x10disk_write_bytes\x18\t \x01(\x04R\x0ediskWriteBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\n" +
 	" \x01(\x04R\blogBytes\x12%\n" +
-	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes2\xe5\x05\n" +
+	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes2\xe8\x06\n" +
 	"\fStoreService\x125\n" +
 	"\x04Read\x12\x15.quire.v1.ReadRequest\x1a\x16.quire.v1.ReadResponse\x12A\n" +
 	"\bReadBody\x12\x19.quire.v1.ReadBodyRequest\x1a\x1a.quire.v1.ReadBodyResponse\x12G\n" +
@@ -3011,7 +3287,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"UploadPart\x12\x1b.quire.v1.UploadPartRequest\x1a\x1c.quire.v1.UploadPartResponse\x12M\n" +
 	"\fFinishUpload\x12\x1d.quire.v1.FinishUploadRequest\x1a\x1e.quire.v1.FinishUploadResponse\x12J\n" +
 	"\vRenewUpload\x12\x1c.quire.v1.RenewUploadRequest\x1a\x1d.quire.v1.RenewUploadResponse\x12;\n" +
-	"\x06Commit\x12\x17.quire.v1.CommitRequest\x1a\x18.quire.v1.CommitResponse\x12G\n" +
+	"\x06Commit\x12\x17.quire.v1.CommitRequest\x1a\x18.quire.v1.CommitResponse\x12A\n" +
+	"\bTakeTurn\x12\x19.quire.v1.TakeTurnRequest\x1a\x1a.quire.v1.TakeTurnResponse\x12>\n" +
+	"\aEndTurn\x12\x18.quire.v1.EndTurnRequest\x1a\x19.quire.v1.EndTurnResponse\x12G\n" +
 	"\n" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
@@ -3034,7 +3312,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),              // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                 // 1: quire.v1.KeyRange
@@ -3062,28 +3340,33 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*Transfer)(nil),                 // 23: quire.v1.Transfer
 	(*Outcome)(nil),                  // 24: quire.v1.Outcome
 	(*CommitResponse)(nil),           // 25: quire.v1.CommitResponse
-	(*GetOutcomeRequest)(nil),        // 26: quire.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),       // 27: quire.v1.GetOutcomeResponse
-	(*ResolveOutcomeRequest)(nil),    // 28: quire.v1.ResolveOutcomeRequest
-	(*ResolveOutcomeResponse)(nil),   // 29: quire.v1.ResolveOutcomeResponse
-	(*PinSnapshotRequest)(nil),       // 30: quire.v1.PinSnapshotRequest
-	(*PinSnapshotResponse)(nil),      // 31: quire.v1.PinSnapshotResponse
-	(*UnpinSnapshotRequest)(nil),     // 32: quire.v1.UnpinSnapshotRequest
-	(*UnpinSnapshotResponse)(nil),    // 33: quire.v1.UnpinSnapshotResponse
-	(*InitClusterRequest)(nil),       // 34: quire.v1.InitClusterRequest
-	(*ClusterSettings)(nil),          // 35: quire.v1.ClusterSettings
-	(*InitClusterResponse)(nil),      // 36: quire.v1.InitClusterResponse
-	(*GetEndpointsRequest)(nil),      // 37: quire.v1.GetEndpointsRequest
-	(*GetEndpointsResponse)(nil),     // 38: quire.v1.GetEndpointsResponse
-	(*Endpoint)(nil),                 // 39: quire.v1.Endpoint
-	(*GetClusterStatusRequest)(nil),  // 40: quire.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 41: quire.v1.GetClusterStatusResponse
-	(*NodeStatus)(nil),               // 42: quire.v1.NodeStatus
-	nil,                              // 43: quire.v1.ObjectInfo.MetadataEntry
-	nil,                              // 44: quire.v1.Put.MetadataEntry
+	(*Contention)(nil),               // 26: quire.v1.Contention
+	(*TakeTurnRequest)(nil),          // 27: quire.v1.TakeTurnRequest
+	(*TakeTurnResponse)(nil),         // 28: quire.v1.TakeTurnResponse
+	(*EndTurnRequest)(nil),           // 29: quire.v1.EndTurnRequest
+	(*EndTurnResponse)(nil),          // 30: quire.v1.EndTurnResponse
+	(*GetOutcomeRequest)(nil),        // 31: quire.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),       // 32: quire.v1.GetOutcomeResponse
+	(*ResolveOutcomeRequest)(nil),    // 33: quire.v1.ResolveOutcomeRequest
+	(*ResolveOutcomeResponse)(nil),   // 34: quire.v1.ResolveOutcomeResponse
+	(*PinSnapshotRequest)(nil),       // 35: quire.v1.PinSnapshotRequest
+	(*PinSnapshotResponse)(nil),      // 36: quire.v1.PinSnapshotResponse
+	(*UnpinSnapshotRequest)(nil),     // 37: quire.v1.UnpinSnapshotRequest
+	(*UnpinSnapshotResponse)(nil),    // 38: quire.v1.UnpinSnapshotResponse
+	(*InitClusterRequest)(nil),       // 39: quire.v1.InitClusterRequest
+	(*ClusterSettings)(nil),          // 40: quire.v1.ClusterSettings
+	(*InitClusterResponse)(nil),      // 41: quire.v1.InitClusterResponse
+	(*GetEndpointsRequest)(nil),      // 42: quire.v1.GetEndpointsRequest
+	(*GetEndpointsResponse)(nil),     // 43: quire.v1.GetEndpointsResponse
+	(*Endpoint)(nil),                 // 44: quire.v1.Endpoint
+	(*GetClusterStatusRequest)(nil),  // 45: quire.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil), // 46: quire.v1.GetClusterStatusResponse
+	(*NodeStatus)(nil),               // 47: quire.v1.NodeStatus
+	nil,                              // 48: quire.v1.ObjectInfo.MetadataEntry
+	nil,                              // 49: quire.v1.Put.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	43, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	48, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -3099,45 +3382,50 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	22, // 13: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	23, // 14: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	23, // 15: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	44, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	49, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	24, // 17: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 18: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
-	24, // 19: quire.v1.GetOutcomeResponse.outcome:type_name -> quire.v1.Outcome
-	24, // 20: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
-	35, // 21: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	39, // 22: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
-	42, // 23: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
-	3,  // 24: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 25: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 26: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 27: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 28: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 29: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	26, // 30: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	28, // 31: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	30, // 32: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	32, // 33: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	34, // 34: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	37, // 35: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	40, // 36: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	6,  // 37: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 38: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 39: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 40: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 41: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	25, // 42: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	27, // 43: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	29, // 44: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	31, // 45: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	33, // 46: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	36, // 47: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	38, // 48: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	41, // 49: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	37, // [37:50] is the sub-list for method output_type
-	24, // [24:37] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	26, // 19: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
+	24, // 20: quire.v1.GetOutcomeResponse.outcome:type_name -> quire.v1.Outcome
+	24, // 21: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
+	40, // 22: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	44, // 23: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
+	47, // 24: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
+	3,  // 25: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 26: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 27: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 28: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 29: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 30: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	27, // 31: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	29, // 32: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	31, // 33: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	33, // 34: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	35, // 35: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	37, // 36: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	39, // 37: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	42, // 38: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	45, // 39: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	6,  // 40: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 41: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 42: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 43: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 44: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	25, // 45: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	28, // 46: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	30, // 47: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	32, // 48: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	34, // 49: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	36, // 50: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	38, // 51: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	41, // 52: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	43, // 53: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	46, // 54: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	40, // [40:55] is the sub-list for method output_type
+	25, // [25:40] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }
@@ -3158,14 +3446,14 @@ func file_proto_quire_v1_quire_proto_init() {
 		(*Write_Move)(nil),
 		(*Write_Copy)(nil),
 	}
-	file_proto_quire_v1_quire_proto_msgTypes[34].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -52,6 +52,10 @@ const (
 	StoreServiceRenewUploadProcedure = "/quire.v1.StoreService/RenewUpload"
 	// StoreServiceCommitProcedure is the fully-qualified name of the StoreService's Commit RPC.
 	StoreServiceCommitProcedure = "/quire.v1.StoreService/Commit"
+	// StoreServiceTakeTurnProcedure is the fully-qualified name of the StoreService's TakeTurn RPC.
+	StoreServiceTakeTurnProcedure = "/quire.v1.StoreService/TakeTurn"
+	// StoreServiceEndTurnProcedure is the fully-qualified name of the StoreService's EndTurn RPC.
+	StoreServiceEndTurnProcedure = "/quire.v1.StoreService/EndTurn"
 	// StoreServiceGetOutcomeProcedure is the fully-qualified name of the StoreService's GetOutcome RPC.
 	StoreServiceGetOutcomeProcedure = "/quire.v1.StoreService/GetOutcome"
 	// StoreServiceResolveOutcomeProcedure is the fully-qualified name of the StoreService's
@@ -89,6 +93,11 @@ type StoreServiceClient interface {
 	// Commit decides a transaction. A logged decision, commit or abort, is a response.
 	// The error outcome_unknown means that the caller must resend or resolve the same id.
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
+	// TakeTurn waits, for up to 10 s, until the transactions queued before it on a contended folder or
+	// key have committed. Turns are advisory, and only the node that granted one knows of it.
+	TakeTurn(context.Context, *v1.TakeTurnRequest) (*v1.TakeTurnResponse, error)
+	// EndTurn gives up a turn that no commit will use.
+	EndTurn(context.Context, *v1.EndTurnRequest) (*v1.EndTurnResponse, error)
 	// GetOutcome looks an id up and changes nothing. An id without a decision is outcome_unknown.
 	GetOutcome(context.Context, *v1.GetOutcomeRequest) (*v1.GetOutcomeResponse, error)
 	// ResolveOutcome returns the decision of an id, and logs an abort if there is none.
@@ -145,6 +154,18 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("Commit")),
 			connect.WithClientOptions(opts...),
 		),
+		takeTurn: connect.NewClient[v1.TakeTurnRequest, v1.TakeTurnResponse](
+			httpClient,
+			baseURL+StoreServiceTakeTurnProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("TakeTurn")),
+			connect.WithClientOptions(opts...),
+		),
+		endTurn: connect.NewClient[v1.EndTurnRequest, v1.EndTurnResponse](
+			httpClient,
+			baseURL+StoreServiceEndTurnProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("EndTurn")),
+			connect.WithClientOptions(opts...),
+		),
 		getOutcome: connect.NewClient[v1.GetOutcomeRequest, v1.GetOutcomeResponse](
 			httpClient,
 			baseURL+StoreServiceGetOutcomeProcedure,
@@ -180,6 +201,8 @@ type storeServiceClient struct {
 	finishUpload   *connect.Client[v1.FinishUploadRequest, v1.FinishUploadResponse]
 	renewUpload    *connect.Client[v1.RenewUploadRequest, v1.RenewUploadResponse]
 	commit         *connect.Client[v1.CommitRequest, v1.CommitResponse]
+	takeTurn       *connect.Client[v1.TakeTurnRequest, v1.TakeTurnResponse]
+	endTurn        *connect.Client[v1.EndTurnRequest, v1.EndTurnResponse]
 	getOutcome     *connect.Client[v1.GetOutcomeRequest, v1.GetOutcomeResponse]
 	resolveOutcome *connect.Client[v1.ResolveOutcomeRequest, v1.ResolveOutcomeResponse]
 	pinSnapshot    *connect.Client[v1.PinSnapshotRequest, v1.PinSnapshotResponse]
@@ -240,6 +263,24 @@ func (c *storeServiceClient) Commit(ctx context.Context, req *v1.CommitRequest) 
 	return nil, err
 }
 
+// TakeTurn calls quire.v1.StoreService.TakeTurn.
+func (c *storeServiceClient) TakeTurn(ctx context.Context, req *v1.TakeTurnRequest) (*v1.TakeTurnResponse, error) {
+	response, err := c.takeTurn.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// EndTurn calls quire.v1.StoreService.EndTurn.
+func (c *storeServiceClient) EndTurn(ctx context.Context, req *v1.EndTurnRequest) (*v1.EndTurnResponse, error) {
+	response, err := c.endTurn.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetOutcome calls quire.v1.StoreService.GetOutcome.
 func (c *storeServiceClient) GetOutcome(ctx context.Context, req *v1.GetOutcomeRequest) (*v1.GetOutcomeResponse, error) {
 	response, err := c.getOutcome.CallUnary(ctx, connect.NewRequest(req))
@@ -291,6 +332,11 @@ type StoreServiceHandler interface {
 	// Commit decides a transaction. A logged decision, commit or abort, is a response.
 	// The error outcome_unknown means that the caller must resend or resolve the same id.
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
+	// TakeTurn waits, for up to 10 s, until the transactions queued before it on a contended folder or
+	// key have committed. Turns are advisory, and only the node that granted one knows of it.
+	TakeTurn(context.Context, *v1.TakeTurnRequest) (*v1.TakeTurnResponse, error)
+	// EndTurn gives up a turn that no commit will use.
+	EndTurn(context.Context, *v1.EndTurnRequest) (*v1.EndTurnResponse, error)
 	// GetOutcome looks an id up and changes nothing. An id without a decision is outcome_unknown.
 	GetOutcome(context.Context, *v1.GetOutcomeRequest) (*v1.GetOutcomeResponse, error)
 	// ResolveOutcome returns the decision of an id, and logs an abort if there is none.
@@ -343,6 +389,18 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("Commit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceTakeTurnHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceTakeTurnProcedure,
+		svc.TakeTurn,
+		connect.WithSchema(storeServiceMethods.ByName("TakeTurn")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceEndTurnHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceEndTurnProcedure,
+		svc.EndTurn,
+		connect.WithSchema(storeServiceMethods.ByName("EndTurn")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceGetOutcomeHandler := connect.NewUnaryHandlerSimple(
 		StoreServiceGetOutcomeProcedure,
 		svc.GetOutcome,
@@ -381,6 +439,10 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceRenewUploadHandler.ServeHTTP(w, r)
 		case StoreServiceCommitProcedure:
 			storeServiceCommitHandler.ServeHTTP(w, r)
+		case StoreServiceTakeTurnProcedure:
+			storeServiceTakeTurnHandler.ServeHTTP(w, r)
+		case StoreServiceEndTurnProcedure:
+			storeServiceEndTurnHandler.ServeHTTP(w, r)
 		case StoreServiceGetOutcomeProcedure:
 			storeServiceGetOutcomeHandler.ServeHTTP(w, r)
 		case StoreServiceResolveOutcomeProcedure:
@@ -420,6 +482,14 @@ func (UnimplementedStoreServiceHandler) RenewUpload(context.Context, *v1.RenewUp
 
 func (UnimplementedStoreServiceHandler) Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.StoreService.Commit is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) TakeTurn(context.Context, *v1.TakeTurnRequest) (*v1.TakeTurnResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.StoreService.TakeTurn is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) EndTurn(context.Context, *v1.EndTurnRequest) (*v1.EndTurnResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.StoreService.EndTurn is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) GetOutcome(context.Context, *v1.GetOutcomeRequest) (*v1.GetOutcomeResponse, error) {

@@ -1,0 +1,58 @@
+package quire_test
+
+import (
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testcluster"
+)
+
+func TestSlowClientCommitsOnAHotFolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 5})
+		cluster.Network.SetDelay(200*time.Microsecond, 100*time.Microsecond)
+		client := cluster.Connect()
+		var commitCount, attemptCount atomic.Int64
+		addFile := func(thinkTime time.Duration) int {
+			result, err := client.Transact(t.Context(), func(tx *quire.Tx) error {
+				listing, err := tx.List(t.Context(), "hot/")
+				if err != nil {
+					return err
+				}
+				time.Sleep(thinkTime)
+				tx.Put("hot/"+strconv.Itoa(len(listing.Entries)), nil)
+				return nil
+			})
+			if err != nil {
+				t.Error(err)
+			}
+			commitCount.Add(1)
+			attemptCount.Add(int64(result.Attempts))
+			return result.Attempts
+		}
+		var isStopping atomic.Bool
+		var clients sync.WaitGroup
+		for range 16 {
+			clients.Go(func() {
+				for count := 0; !isStopping.Load() && count < 200; count++ {
+					addFile(time.Millisecond)
+				}
+			})
+		}
+		slowAttemptCount := max(addFile(50*time.Millisecond), addFile(50*time.Millisecond), addFile(50*time.Millisecond))
+		isStopping.Store(true)
+		clients.Wait()
+
+		listing, err := client.List(t.Context(), "hot/")
+		requireNoError(t, err)
+		requireEqual(t, "file count", int64(len(listing.Entries)), commitCount.Load())
+		if slowAttemptCount > 5 || attemptCount.Load() > 4*commitCount.Load() {
+			t.Errorf("the slow client needed %d attempts, and %d commits needed %d", slowAttemptCount, commitCount.Load(), attemptCount.Load())
+		}
+	})
+}
