@@ -45,6 +45,7 @@ var exitCodes = map[errcode.Code]int{
 	errcode.UploadExpired:    exitRefused,
 	errcode.JournalTruncated: exitRefused,
 	errcode.Unavailable:      exitRefused,
+	errcode.IndexUnavailable: exitRefused,
 	errcode.Overloaded:       exitRefused,
 	errcode.NoSpace:          exitRefused,
 	errcode.Unauthenticated:  exitRefused,
@@ -57,11 +58,12 @@ var exitCodes = map[errcode.Code]int{
 
 // defaultHints holds the next step for the codes whose next step is the same in every command.
 var defaultHints = map[errcode.Code]string{
-	errcode.Unavailable:     "Check that --endpoint lists a running node, and run `quire cluster status`. `quire dev` starts a local cluster.",
-	errcode.Unauthenticated: "Pass --ca-file and --token-file, or --cluster-key.",
-	errcode.Overloaded:      "Retry after a pause.",
-	errcode.IDReused:        "Use a new id for different writes.",
-	errcode.OutcomeExpired:  "Read the keys that the transaction writes to find out whether it committed.",
+	errcode.Unavailable:      "Check that --endpoint lists a running node, and run `quire cluster status`. `quire dev` starts a local cluster.",
+	errcode.Unauthenticated:  "Pass --ca-file and --token-file, or --cluster-key.",
+	errcode.Overloaded:       "Retry after a pause.",
+	errcode.IndexUnavailable: "`quire index status` shows what the indexes are waiting for. --max-wait waits longer.",
+	errcode.IDReused:         "Use a new id for different writes.",
+	errcode.OutcomeExpired:   "Read the keys that the transaction writes to find out whether it committed.",
 }
 
 // exitError ends a command that has already reported its failure with this exit code.

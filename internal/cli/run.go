@@ -83,6 +83,7 @@ Exit codes: 0 success; 1 any other error; 2 usage; 3 aborted; 4 refused, with no
 		inv.newPutCommand(), inv.newGetCommand(), inv.newStatCommand(), inv.newListCommand(),
 		inv.newRemoveCommand(), inv.newMoveCommand(), inv.newCopyCommand(),
 		inv.newImportCommand(), inv.newExportCommand(), inv.newTransactionCommand(), inv.newOutcomeCommand())
+	addCommandGroup(root, "Search and changes", inv.newSearchCommand(), inv.newWatchCommand(), inv.newIndexCommand())
 	addCommandGroup(root, "Clusters",
 		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newClusterCommand())
 	inv.trackStart(root)

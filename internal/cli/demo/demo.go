@@ -65,6 +65,7 @@ func (d *demo) runSteps(ctx context.Context) error {
 		{"Store the documents", d.createFolders},
 		{"Run one folder transaction: list a folder, move six files, rewrite its manifest", d.showTransaction},
 		{fmt.Sprintf("Run folder transactions from %d concurrent clients", loadClientCount), d.showLoad},
+		{"Search by text, path and prefix", d.showSearch},
 		{"Kill the leader while the clients run", d.showLeaderFailure},
 		{"Check the results on the two remaining nodes", d.verifyResults},
 	}
