@@ -130,6 +130,43 @@ type VersionSource interface {
 	GetVersion(ctx context.Context) (uint64, error)
 }
 
+// Searcher is the optional interface of a Backend with indexes. Without it, the peak mix has no
+// searches and the index lag is not measured.
+type Searcher interface {
+	// Search returns the first page of an answer. It waits until search.MinVersion is covered.
+	Search(ctx context.Context, search Search) (SearchAnswer, error)
+	// WaitForIndexes returns once the indexes cover every commit acknowledged before the call.
+	WaitForIndexes(ctx context.Context) error
+}
+
+// SearchKind is the meaning of Search.Pattern.
+type SearchKind int
+
+// The kinds of searches: a glob, a key prefix and a full-text query.
+const (
+	SearchPath SearchKind = iota
+	SearchPrefix
+	SearchText
+)
+
+// Search is one query.
+type Search struct {
+	Kind    SearchKind
+	Pattern string
+	// Scope is a key prefix that restricts a path or text search.
+	Scope        string
+	MinVersion   uint64
+	Limit        int
+	WithSnippets bool
+}
+
+// SearchAnswer is the first page of an answer. Total counts the hits of all pages.
+type SearchAnswer struct {
+	Version uint64
+	Total   int64
+	Keys    []string
+}
+
 // StatusSource is the optional interface of a Backend that reports server costs and lag.
 type StatusSource interface {
 	GetStatus(ctx context.Context) (ServerStatus, error)

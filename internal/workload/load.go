@@ -56,6 +56,8 @@ type LoadReport struct {
 	WrittenCount     int64   `json:"written_count"`
 	DurationSeconds  float64 `json:"duration_seconds"`
 	ObjectsPerSecond float64 `json:"objects_per_second"`
+	// IndexWaitSeconds is the time after the last write until the indexes had caught up.
+	IndexWaitSeconds float64 `json:"index_wait_seconds"`
 }
 
 // Load writes one part of a namespace. An interrupted load may be repeated. Once every part is
@@ -101,6 +103,10 @@ func Load(ctx context.Context, backend Backend, options LoadOptions) (*LoadRepor
 	report.WrittenCount = writtenCount.Load()
 	report.DurationSeconds = time.Since(start).Seconds()
 	report.ObjectsPerSecond = divide(float64(report.WrittenCount), report.DurationSeconds)
+	if err := waitForIndexes(ctx, backend); err != nil {
+		return nil, err
+	}
+	report.IndexWaitSeconds = time.Since(start).Seconds() - report.DurationSeconds
 	return report, nil
 }
 

@@ -37,6 +37,8 @@ func MergeReports(parts []*Report) (*Report, error) {
 		merged.IsLagGrowing = merged.IsLagGrowing || part.IsLagGrowing
 		merged.LongestCommitGap = max(merged.LongestCommitGap, part.LongestCommitGap)
 		merged.DispatchDelayP99 = getLargerLatency(merged.DispatchDelayP99, part.DispatchDelayP99)
+		merged.IndexLagP50 = getLargerLatency(merged.IndexLagP50, part.IndexLagP50)
+		merged.IndexLagP99 = getLargerLatency(merged.IndexLagP99, part.IndexLagP99)
 		merged.ApplyLagP99 = getLargerLatency(merged.ApplyLagP99, part.ApplyLagP99)
 		if part.ClientCPUMicrosecondsPerCommit != nil {
 			clientCPUMicroseconds += *part.ClientCPUMicrosecondsPerCommit * float64(part.AcknowledgedCount)

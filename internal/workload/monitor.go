@@ -120,9 +120,17 @@ func (m *costMonitor) fillReport(report *Report, isSplit bool) {
 	if len(m.lags) > 0 {
 		report.ApplyLagP99 = new(getLagPercentile(m.lags, 0.99))
 	}
-	if third := len(m.lags) / 3; third > 0 {
-		report.IsLagGrowing = getLagPercentile(m.lags[len(m.lags)-third:], 0.5) > getLagPercentile(m.lags[:third], 0.5)+lagGrowthLimit
+	report.IsLagGrowing = isLagGrowing(m.lags)
+}
+
+// isLagGrowing compares the medians of the first and the last third of samples, which are in time order.
+func isLagGrowing(samples []lagSample) bool {
+	third := len(samples) / 3
+	if third == 0 {
+		return false
 	}
+	lastLag := getLagPercentile(samples[len(samples)-third:], 0.5)
+	return lastLag == InfiniteLatency || lastLag > getLagPercentile(samples[:third], 0.5)+lagGrowthLimit
 }
 
 func getLagPercentile(samples []lagSample, fraction float64) Milliseconds {

@@ -86,6 +86,8 @@ type Report struct {
 	UnknownOutcomeCount int   `json:"unknown_outcome_count"`
 	AuditReport
 
+	SearchRefusedFraction          *float64      `json:"search_refused_fraction"`
+	IndexLagP50                    *Milliseconds `json:"index_lag_p50_ms"`
 	IndexLagP99                    *Milliseconds `json:"index_lag_p99_ms"`
 	ApplyLagP99                    *Milliseconds `json:"apply_lag_p99_ms"`
 	IsLagGrowing                   bool          `json:"lag_growing"`
@@ -166,6 +168,7 @@ func (r *Report) fillResults(headline *statistics, others map[string]*statistics
 			return err
 		}
 	}
+	r.SearchRefusedFraction = getSearchRefusedFraction(r.Operations)
 	return nil
 }
 
@@ -189,6 +192,7 @@ func (r *runner) buildReport(audit AuditReport) (*Report, error) {
 		report.DispatchDelayP99 = new(r.recorder.dispatchDelays.getPercentile(0.99))
 	}
 	r.costs.fillReport(report, options.Part.Count > 1)
+	r.indexLag.fillReport(report)
 	if err := report.fillResults(r.recorder.headline, r.otherStatistics, options.Part.Count > 1); err != nil {
 		return nil, err
 	}

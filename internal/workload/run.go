@@ -21,6 +21,7 @@ const (
 	labelArrivals
 	labelHotArrivals
 	labelWorkers
+	labelIndexProbes
 )
 
 // scenario is a variation of the standard workload. Its constructor adjusts the runner.
@@ -70,6 +71,7 @@ type runner struct {
 	recorder        *recorder
 	otherStatistics map[string]*statistics
 	costs           costMonitor
+	indexLag        indexLagMonitor
 	// commitCount counts the acknowledged folder transactions of every kind.
 	commitCount      atomic.Int64
 	substitutedCount atomic.Int64
@@ -93,6 +95,9 @@ func Run(ctx context.Context, backend Backend, options RunOptions) (*Report, err
 	r.start = time.Now()
 	var background sync.WaitGroup
 	background.Go(func() { r.monitorCosts(ctx) })
+	if searcher, hasIndexes := backend.(Searcher); hasIndexes {
+		background.Go(func() { r.monitorIndexLag(ctx, searcher) })
+	}
 	if r.scenario != nil {
 		background.Go(func() { r.scenario.runBackground(ctx) })
 	}
@@ -122,12 +127,18 @@ func newRunner(ctx context.Context, backend Backend, options RunOptions) (*runne
 		getRate: func(time.Duration) float64 { return options.Rate }, queueLength: defaultQueueLength,
 		otherStatistics: map[string]*statistics{},
 	}
+	if _, hasIndexes := backend.(Searcher); hasIndexes && options.Mix == MixPeak {
+		r.operations = append(r.operations, getSearchOperations()...)
+	}
 	if options.Tree != "" {
 		r.layout, err = findTreeLayout(ctx, backend, options.Tree, options.Seed)
 	} else {
 		r.layout, err = findGeneratedLayout(ctx, backend, options.Part)
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := waitForIndexes(ctx, backend); err != nil {
 		return nil, err
 	}
 	if r.scenario, err = r.newScenario(); err != nil {

@@ -86,6 +86,7 @@ func (m *folderMove) commit(ctx context.Context) (uint64, error) {
 	m.worker.entryBuffer, m.request.EntryBuffer = m.request.EntryBuffer, nil
 	if err == nil {
 		m.worker.commitCount.Add(1)
+		m.worker.offerCommit(version, m.source)
 	}
 	return version, err
 }

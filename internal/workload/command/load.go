@@ -44,5 +44,6 @@ func printLoadReport(output io.Writer, report *workload.LoadReport) {
 		fmt.Fprintf(output, "part %s has nothing left to write\n", report.Part)
 		return
 	}
-	fmt.Fprintf(output, "part %s wrote %d objects in %.1f s (%.0f/s)\n", report.Part, report.WrittenCount, report.DurationSeconds, report.ObjectsPerSecond)
+	fmt.Fprintf(output, "part %s wrote %d objects in %.1f s (%.0f/s), and waited %.1f s for the indexes\n",
+		report.Part, report.WrittenCount, report.DurationSeconds, report.ObjectsPerSecond, report.IndexWaitSeconds)
 }

@@ -21,6 +21,9 @@ func printReport(output io.Writer, report *workload.Report) {
 	fmt.Fprintf(table, "log per commit\t%s\n", formatOptional("%.0f bytes", report.LogBytesPerCommit))
 	fmt.Fprintf(table, "apply lag p99\t%s\n", formatOptional("%v ms", report.ApplyLagP99))
 	fmt.Fprintf(table, "index lag p99\t%s\n", formatOptional("%v ms", report.IndexLagP99))
+	if fraction := report.SearchRefusedFraction; fraction != nil {
+		fmt.Fprintf(table, "searches refused\t%.3f%%\n", 100**fraction)
+	}
 	fmt.Fprintf(table, "dispatch delay p99\t%s\n", formatOptional("%v ms", report.DispatchDelayP99))
 	fmt.Fprintf(table, "longest commit gap\t%v ms\n", report.LongestCommitGap)
 	if old := report.OldSnapshots; old != nil {

@@ -33,17 +33,17 @@ var nonASCIIScripts = [...]struct {
 func (n *Namespace) GetFolderPrefix(folder int) string {
 	tenant := n.findTenant(folder)
 	directory := n.newSequence(labelTenantNames, tenant)
-	prefix := n.Vocabulary.appendRareWord(make([]byte, 0, 128), &directory)
+	prefix := n.Vocabulary.AppendRareWord(make([]byte, 0, 128), &directory)
 	prefix = append(strconv.AppendInt(append(prefix, '-'), int64(tenant), 10), '/')
 
 	sequence := n.newSequence(labelFolderPaths, folder)
 	for range sequence.DrawBelow(maxFolderDepth - minFolderDepth + 1) {
 		// A directory's name depends only on its parent and its child index, so folders share ancestors.
 		directory = distribution.Sequence(distribution.DeriveSeed(uint64(directory), uint64(sequence.DrawBelow(directoryFanout))))
-		prefix = append(n.Vocabulary.appendRareWord(prefix, &directory), '/')
+		prefix = append(n.Vocabulary.AppendRareWord(prefix, &directory), '/')
 	}
 	// Only the last segment contains "_", so no folder is the ancestor of another.
-	prefix = append(n.Vocabulary.appendRareWord(prefix, &sequence), '_')
+	prefix = append(n.Vocabulary.AppendRareWord(prefix, &sequence), '_')
 	prefix = strconv.AppendInt(prefix, int64(folder-n.firstFolders[tenant]), 10)
 	return string(append(prefix, '/'))
 }
@@ -63,7 +63,7 @@ func (n *Namespace) AppendFileName(buffer []byte, file int) []byte {
 		buffer = append(buffer, '-')
 	}
 	for len(buffer)-start < stemBytes {
-		buffer = append(n.Vocabulary.appendWord(buffer, &sequence), '-')
+		buffer = append(n.Vocabulary.AppendWord(buffer, &sequence), '-')
 	}
 	buffer = buffer[:start+stemBytes]
 	if stemBytes > 1 {

@@ -72,14 +72,14 @@ func (v *Vocabulary) AppendText(buffer []byte, byteCount int, sequence *distribu
 	return buffer[:end]
 }
 
-// appendWord appends a word drawn by its frequency.
-func (v *Vocabulary) appendWord(buffer []byte, sequence *distribution.Sequence) []byte {
+// AppendWord appends a word drawn by its frequency.
+func (v *Vocabulary) AppendWord(buffer []byte, sequence *distribution.Sequence) []byte {
 	next := &v.words[v.ranks.DrawIndex(sequence.DrawBits())]
 	return append(buffer, next.letters[:next.length]...)
 }
 
-// appendRareWord appends a word drawn uniformly.
-func (v *Vocabulary) appendRareWord(buffer []byte, sequence *distribution.Sequence) []byte {
+// AppendRareWord appends a word drawn uniformly.
+func (v *Vocabulary) AppendRareWord(buffer []byte, sequence *distribution.Sequence) []byte {
 	next := &v.words[sequence.DrawBelow(len(v.words))]
 	return append(buffer, next.letters[:next.length]...)
 }

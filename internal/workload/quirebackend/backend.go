@@ -21,6 +21,7 @@ var _ interface {
 	workload.Uploader
 	workload.VersionSource
 	workload.StatusSource
+	workload.Searcher
 } = (*Backend)(nil)
 
 // New returns a backend on client, which the caller closes.

@@ -74,6 +74,9 @@ func TestMixes(t *testing.T) {
 			if report.AuditedFileCount != testObjectCount || report.LogBytesPerCommit == nil || *report.LogBytesPerCommit == 0 || report.ApplyLagP99 == nil {
 				t.Errorf("unexpected report: %+v", report)
 			}
+			if hasSearches := report.SearchRefusedFraction != nil; hasSearches != (mix == workload.MixPeak) || *report.IndexLagP99 == workload.InfiniteLatency {
+				t.Errorf("mix %s has searches: %t, and an index lag of %v ms", mix, hasSearches, *report.IndexLagP99)
+			}
 		}
 	})
 }
