@@ -26,9 +26,9 @@ func AfterVersion(version Version) WatchOption {
 	return func(options *watchOptions) { options.after = version }
 }
 
-// WithProgressEvents adds events without Changes: one at the start, and one whenever the watch has
-// advanced past transactions outside the prefix. A caller that stores their Version can resume a
-// watch whose last transaction is past the journal's retention.
+// WithProgressEvents adds events without Changes: one with the fresh snapshot at which a watch
+// starts, and one whenever it has advanced past transactions outside the prefix. A caller that stores
+// their Version can resume a watch whose last transaction is past the journal's retention.
 func WithProgressEvents() WatchOption {
 	return func(options *watchOptions) { options.hasProgressEvents = true }
 }

@@ -24,9 +24,6 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
 		return nil, err
 	}
-	if request.MaxWaitMs > maxWatchWaitMs {
-		return nil, errcode.New(errcode.InvalidArgument, "max_wait_ms is %d; the maximum is %d", request.MaxWaitMs, maxWatchWaitMs)
-	}
 	defer g.watchCount.Add(-1)
 	if g.watchCount.Add(1) > maxWatchCount {
 		return nil, errcode.New(errcode.Overloaded, "the gateway has reached its limit of %d concurrent watches", maxWatchCount)
@@ -39,7 +36,7 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 		return &quirev1.WatchResponse{Through: after}, nil
 	}
 	changes, err := g.config.Shards.ReadChanges(ctx, keyspace.NewPrefixRange(request.Prefix), after, shard.ChangeOptions{
-		MaxWait: time.Duration(request.MaxWaitMs) * time.Millisecond, MaxBytes: maxWatchBytes,
+		MaxWait: time.Duration(min(request.MaxWaitMs, maxWatchWaitMs)) * time.Millisecond, MaxBytes: maxWatchBytes,
 	})
 	if err != nil {
 		return nil, err

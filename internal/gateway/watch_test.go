@@ -16,7 +16,7 @@ import (
 
 func TestWatchRefusesInvalidRequests(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
-		for _, request := range []*quirev1.WatchRequest{{After: 1000}, {MaxWaitMs: 30_001}, {Prefix: strings.Repeat("a", 1025)}} {
+		for _, request := range []*quirev1.WatchRequest{{After: 1000}, {Prefix: strings.Repeat("a", 1025)}} {
 			if _, err := api.Watch.Call(f.Context(), f.peers[0], request); !errcode.Has(err, errcode.InvalidArgument) {
 				f.Errorf("request %.100v returned error %v, expected invalid_argument", request, err)
 			}
