@@ -92,7 +92,7 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 	j := &Journal{config: config}
 	j.resetIndex(0)
 	options := wal.Options{
-		FS: config.FS, Directory: config.Directory, SegmentBytes: int(min(maxSegmentBytes, config.MaxBytes/8)),
+		FS: config.FS, Directory: config.Directory, SegmentBytes: int(min(maxSegmentBytes, config.MaxBytes/8)), Recycle: true,
 		OnDamage: func(segment uint64, err error) {
 			config.Logger.Error("change journal segment is damaged", "segment", segment, "error", err)
 		},

@@ -21,9 +21,10 @@ const (
 
 	maintenanceInterval = 500 * time.Millisecond
 
-	// A checkpoint is due after checkpointInterval, or when a restart would replay checkpointBytes.
+	// A checkpoint is due after checkpointInterval, or when a restart would replay checkpointBytes,
+	// which is about 1.5 million folder transactions.
 	checkpointInterval = time.Minute
-	checkpointBytes    = 512 << 20
+	checkpointBytes    = 4 << 30
 )
 
 // runJournalSyncs makes the journal durable shortly after each append.
@@ -89,7 +90,9 @@ func (r *Replica) isCheckpointDue() bool {
 	if r.options.JournalMaxBytes > 0 {
 		maxReplayBytes = min(maxReplayBytes, r.options.JournalMaxBytes/2)
 	}
-	return r.progress.getApplied() > last.version && (time.Since(last.time) >= checkpointInterval ||
+	need := r.store.GetCheckpointNeed()
+	hasChanges := r.progress.getApplied() > last.version || need != store.CheckpointUnneeded
+	return hasChanges && (time.Since(last.time) >= checkpointInterval || need == store.CheckpointUrgent ||
 		r.appendedBytes.Load()-last.appendedBytes >= maxReplayBytes ||
 		r.journal.GetDamageCount() > last.journalDamageCount)
 }
@@ -149,7 +152,13 @@ func (r *Replica) followReadFloors() error {
 		pinned := keyspace.NewRangeSet(topology.DecodeRange(pin.Range))
 		floors = floors.Update(pinned, func(floor keyspace.Version) keyspace.Version { return min(floor, pin.Version) })
 	}
-	return r.raiseFloors(floors.Restrict(r.ranges.Load().held.Subtract(r.getLeasedRanges())))
+	state := r.ranges.Load()
+	// A floor of 0 outside the tracked ranges would retain the history of the keys next to them.
+	untracked := keyspace.RangeSet{keyspace.FullRange}.Subtract(state.tracked)
+	if err := r.store.RaiseFloors(floors.Restrict(untracked)); err != nil {
+		return err
+	}
+	return r.raiseFloors(floors.Restrict(state.held.Subtract(r.getLeasedRanges())))
 }
 
 // raiseFloors publishes floors to reads before the store may act on them. The caller holds writeLock.

@@ -14,7 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/shard/store"
-	"github.com/palisade-docs/quire/internal/shard/store/pebblestore"
+	"github.com/palisade-docs/quire/internal/shard/store/pagestore"
 	"github.com/palisade-docs/quire/internal/shard/versionmap"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
@@ -35,7 +35,7 @@ type BundleSource interface {
 
 // Options are the settings of a Replica. The zero value selects the defaults.
 type Options struct {
-	// OpenStore selects the storage engine. The default is pebblestore.Open.
+	// OpenStore selects the storage engine. The default is pagestore.Open.
 	OpenStore store.OpenFunc
 	// JournalMaxBytes bounds the change journal. The default is changejournal.DefaultMaxBytes.
 	JournalMaxBytes int64
@@ -108,7 +108,7 @@ func OpenReplica(env environment.Environment, directory string, feed Feed, bundl
 // OpenReplicaWithOptions is OpenReplica with other than the default Options.
 func OpenReplicaWithOptions(env environment.Environment, directory string, feed Feed, bundles BundleSource, options Options) (*Replica, error) {
 	if options.OpenStore == nil {
-		options.OpenStore = pebblestore.Open
+		options.OpenStore = pagestore.Open
 	}
 	if options.TransferPageBytes == 0 {
 		options.TransferPageBytes = 1 << 20

@@ -98,13 +98,14 @@ func TestCommitInFlightReachesANewRange(t *testing.T) {
 
 func TestLeaseLetsASlowTransferFinish(t *testing.T) {
 	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(_ *testing.T, c *testCluster) {
-		version := c.fillAndTruncate(200)
+		version := c.fillAndTruncate(400)
 		c.throttleNode(2)
 		c.setShards(shardSpec{replicas: []topology.NodeID{1}, joining: []topology.NodeID{2}})
 		c.waitUntilPartlyHeld(2)
 		newest := c.commitRandomly(20)
 		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.ReadFloor = newest })
 		time.Sleep(10 * time.Second)
+		c.waitUntilPartlyHeld(2)
 		if floor := c.replicas[1].ranges.Load().floors.Get("é"); floor > version {
 			c.t.Fatalf("the source's floor is %d, above the transfer's version %d", floor, version)
 		}
@@ -156,10 +157,10 @@ func TestDamageIsRepairedFromAPeer(t *testing.T) {
 		"journal": func(disk vfs.FS) error {
 			return storetest.CorruptLargestFile(disk, path.Join(replicaDirectory, journalDirectory))
 		},
-		"missing tables": func(disk vfs.FS) error {
+		"missing data files": func(disk vfs.FS) error {
 			names, err := disk.List(storePath)
 			for _, name := range names {
-				if path.Ext(name) == ".sst" {
+				if path.Ext(name) == ".data" {
 					err = errors.Join(err, disk.Remove(path.Join(storePath, name)))
 				}
 			}

@@ -66,6 +66,7 @@ type Writer interface {
 	Apply(commits []object.Commit) error
 	// Import writes the next entries of an Export through the given version. Their range has been
 	// dropped, and since then has received only the earlier entries and commits above through.
+	// The entries of two exports are not interleaved.
 	Import(through keyspace.Version, entries []object.Entry) error
 	// DropRange removes every version in keyRange and resets its floors to 0.
 	DropRange(keyRange keyspace.Range) error
@@ -82,6 +83,18 @@ type Writer interface {
 	Reset() error
 }
 
+// CheckpointNeed tells how much a store gains from a checkpoint, apart from a shorter replay.
+type CheckpointNeed int
+
+const (
+	// CheckpointUnneeded means that a checkpoint would free no space.
+	CheckpointUnneeded CheckpointNeed = iota
+	// CheckpointUseful asks for the next periodic checkpoint even if no commit is applied.
+	CheckpointUseful
+	// CheckpointUrgent asks for a checkpoint now, because garbage accumulates quickly.
+	CheckpointUrgent
+)
+
 // Store is a versioned map from keys to descriptors.
 type Store interface {
 	Reader
@@ -90,6 +103,8 @@ type Store interface {
 	// floor needs, and reports whether more is due. Commits through appliedVersion will not be
 	// applied again. One Reclaim may run concurrently with all other methods except Close.
 	Reclaim(appliedVersion keyspace.Version) (hasMore bool, err error)
+	// GetCheckpointNeed may be called concurrently with all other methods except Close.
+	GetCheckpointNeed() CheckpointNeed
 	// Close releases the store without a checkpoint.
 	Close() error
 }

@@ -51,6 +51,23 @@ func (m Map) GetMax(keyRange keyspace.Range) keyspace.Version {
 	return highest
 }
 
+// GetMin returns the lowest version in keyRange, which is not empty.
+func (m Map) GetMin(keyRange keyspace.Range) keyspace.Version {
+	lowest := m.Get(keyRange.Start)
+	for _, next := range m.steps[m.countStepsThrough(keyRange.Start):] {
+		if next.start >= keyRange.End {
+			break
+		}
+		lowest = min(lowest, next.version)
+	}
+	return lowest
+}
+
+// GetRangesBelow returns the keys whose version is below limit.
+func (m Map) GetRangesBelow(limit keyspace.Version) keyspace.RangeSet {
+	return m.Combine(Map{}, func(version, _ keyspace.Version) keyspace.Version { return limit - min(version, limit) }).GetNonzeroRanges()
+}
+
 // Equal reports whether m and other assign the same version to every key.
 func (m Map) Equal(other Map) bool { return slices.Equal(m.steps, other.steps) }
 

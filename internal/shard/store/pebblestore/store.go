@@ -247,6 +247,9 @@ func (s *Store) BeginCheckpoint(metadata []byte) (func(context.Context) error, e
 	}, nil
 }
 
+// GetCheckpointNeed implements store.Store. Pebble frees space without checkpoints.
+func (s *Store) GetCheckpointNeed() store.CheckpointNeed { return store.CheckpointUnneeded }
+
 // ReadMetadata implements store.Writer.
 func (s *Store) ReadMetadata() ([]byte, error) { return s.readSingleton(metadataTable) }
 
