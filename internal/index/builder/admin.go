@@ -78,7 +78,7 @@ func (a *Admin) readVersion(ctx context.Context) uint64 {
 	leader := sequencer.NewClient(a.env)
 	defer leader.Close()
 	// A read round ends only with the client.
-	context.AfterFunc(ctx, leader.Close)
+	defer context.AfterFunc(ctx, leader.Close)()
 	_, _ = leader.ReadVersion(ctx)
 	return leader.GetKnownVersion()
 }

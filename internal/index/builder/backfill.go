@@ -37,8 +37,11 @@ func (l *lineage) runBackfill(ctx context.Context) {
 	var retries backoff
 	for l.backfillSignal.wait(ctx) {
 		l.mutex.Lock()
-		start, missing := l.tracker.GetNewestCheckpoint(), l.tracker.CopyMissingDocuments()
-		hasWork := !missing.IsEmpty() && start.Bindings != nil && !l.progress.isScanning
+		start, missing := l.tracker.GetNewestCheckpoint(), roaring.New()
+		if start.Bindings != nil && !l.progress.isScanning {
+			missing = l.tracker.CopyMissingDocuments()
+		}
+		hasWork := !missing.IsEmpty()
 		if hasWork && l.progress.backfillStartTime.IsZero() {
 			l.progress.backfillStartTime, l.progress.backfilledCount = time.Now(), 0
 		}

@@ -18,10 +18,8 @@ import (
 )
 
 const (
-	// A lineage with fewer unused document ids than lowIDCount is replaced. Below reservedIDCount,
-	// which exceeds the changes of any page, it stops following.
-	lowIDCount      = 1 << 30
-	reservedIDCount = 1 << 24
+	// A lineage with fewer unused document ids than lowIDCount is replaced.
+	lowIDCount = 1 << 30
 	// closeTimeout bounds the final persist.
 	closeTimeout = 2 * time.Second
 )
@@ -133,6 +131,8 @@ func (l *lineage) startServing() {
 func (l *lineage) takeOver(predecessor *lineage) {
 	l.mutex.Lock()
 	l.published, l.isPersistUrgent = predecessor.published, true
+	// Rounds of different lineages are unrelated.
+	l.published[generation.KindText].round = 0
 	l.mutex.Unlock()
 	l.startServing()
 	l.diskSignal.send()

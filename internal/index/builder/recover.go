@@ -87,7 +87,7 @@ func rankSource(source generationstore.Source, keyRange keyspace.Range) []uint64
 	case manifest.GetIsReplacement():
 		return []uint64{0, manifest.GetThrough()}
 	case !source.GetRange().Covers(keyRange):
-		return []uint64{1, manifest.GetObjectCount()}
+		return []uint64{1, manifest.GetObjectCount(), manifest.GetThrough()}
 	default:
 		return []uint64{2, manifest.GetThrough()}
 	}

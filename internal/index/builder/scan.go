@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	scanPageBytes = 1 << 20
+	scanPageBytes     = 1 << 20
+	throttleStepBytes = 128 << 10
 	// spoolInterval is the time between two reads of the journal during a scan.
 	spoolInterval = 200 * time.Millisecond
 	// A scan moves to a newer snapshot when it has spooled more changes than maxSpooledChangeCount
@@ -53,7 +54,7 @@ func (l *lineage) scanSnapshot(ctx context.Context) error {
 		return err
 	}
 	for !scan.remaining.IsEmpty() {
-		if err := scan.runStep(ctx); err != nil {
+		if err := scan.readPage(ctx); err != nil {
 			return err
 		}
 	}
@@ -79,15 +80,7 @@ func (l *lineage) beginScan() {
 	l.progress = recoveryProgress{isActive: true, isScanning: true, scanStartTime: time.Now(), expectedCount: expectedCount}
 }
 
-func (s *snapshotScan) runStep(ctx context.Context) error {
-	if time.Since(s.spooledAt) >= spoolInterval {
-		if err := s.spoolJournal(ctx); err != nil {
-			return err
-		}
-	}
-	if err := s.pin.renewIfDue(ctx); err != nil {
-		return err
-	}
+func (s *snapshotScan) readPage(ctx context.Context) error {
 	page, err := s.lineage.host.config.Shards.List(ctx, s.pin.version, shard.ListOptions{Range: s.remaining, MaxBytes: scanPageBytes})
 	if err != nil {
 		return err
@@ -98,31 +91,46 @@ func (s *snapshotScan) runStep(ctx context.Context) error {
 	}
 	if s.remaining.Start = page.NextStart; page.NextStart == "" {
 		s.remaining.Start = s.remaining.End
+		return nil
 	}
-	return s.lineage.host.config.Background.WaitForBytes(ctx, byteCount)
+	return s.waitForThrottle(ctx, byteCount)
+}
+
+// waitForThrottle pays for a page in small steps, so that a slow throttle never keeps the scan from
+// the journal or from its pin.
+func (s *snapshotScan) waitForThrottle(ctx context.Context, byteCount int) error {
+	for ; byteCount > 0; byteCount -= throttleStepBytes {
+		if err := s.lineage.host.config.Background.WaitForBytes(ctx, min(byteCount, throttleStepBytes)); err != nil {
+			return err
+		}
+		if err := s.pin.renewIfDue(ctx); err != nil {
+			return err
+		}
+		if time.Since(s.spooledAt) >= spoolInterval {
+			if err := s.spoolJournal(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (s *snapshotScan) loadEntries(entries []object.Entry) (byteCount int, err error) {
-	l := s.lineage
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if err := l.checkIDSupplyLocked(); err != nil {
-		return 0, err
-	}
+	binder := changeBinder{lineage: s.lineage, changes: make([]bindings.Change, 0, len(entries))}
 	for _, entry := range entries {
-		binding := bindings.Binding{Key: entry.Key, Version: entry.Version}
-		isNew, err := l.bindDescriptorLocked(&binding, entry.Descriptor)
-		if err != nil {
-			return 0, err
-		}
-		if isNew {
-			l.tracker.MarkMissing(binding.Document)
-		}
-		s.loader.Add(binding)
+		binder.addChange(entry.Key, entry.Version, entry.Descriptor)
 		byteCount += len(entry.Key) + len(entry.Descriptor)
 	}
+	if binder.bindPending(); binder.err != nil {
+		return 0, binder.err
+	}
+	for _, change := range binder.changes {
+		s.loader.Add(change.Binding)
+	}
 	s.keyCount += len(entries)
-	l.progress.scannedCount = uint64(s.keyCount)
+	s.lineage.mutex.Lock()
+	defer s.lineage.mutex.Unlock()
+	s.lineage.progress.scannedCount = uint64(s.keyCount)
 	return byteCount, nil
 }
 
@@ -139,6 +147,9 @@ func (s *snapshotScan) spoolJournal(ctx context.Context) error {
 			return err
 		}
 		s.spoolThrough = page.Through
+		if err := s.pin.renewIfDue(ctx); err != nil {
+			return err
+		}
 		if len(s.spool) > max(maxSpooledChangeCount, s.keyCount) || time.Since(s.pin.movedAt) >= maxSnapshotAge {
 			if err := s.advanceSnapshot(ctx); err != nil {
 				return err

@@ -11,10 +11,10 @@ import (
 // scrubInterval is the time between two checks of every byte of a builder's or standby's files.
 const scrubInterval = 30 * time.Minute
 
-// reportCorruption starts a check of every segment. It does not block.
+// reportCorruption starts a check of every file. It does not block.
 func (l *lineage) reportCorruption(err error) {
 	if !l.isCorruptionSuspected.Swap(true) {
-		l.partition.logger.Warn("a text segment is damaged; checking the index files", "error", err)
+		l.partition.logger.Warn("an index file is damaged; checking all of them", "error", err)
 	}
 	l.diskSignal.send()
 }
@@ -64,7 +64,9 @@ func (l *lineage) repairSegment(ctx context.Context, entry *textSegment, hasLost
 	}
 	l.partition.logger.Warn("discarding a damaged text segment; its documents are tokenized again", "error", err)
 	l.tracker.MarkLost(entry.GetDocuments())
-	l.progress.isActive = true
+	if !l.progress.isActive {
+		l.progress = recoveryProgress{isActive: true}
+	}
 	l.replaceSegmentsLocked([]*textSegment{entry}, nil)
 	l.backfillSignal.send()
 }

@@ -2,6 +2,7 @@ package builder
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
@@ -20,9 +21,10 @@ type standby struct {
 	host  *Host
 	tasks *lifetime.Group
 	// verified holds the files whose checksums this standby has checked since scrubbedAt.
-	verified      []*builderpb.File
-	scrubbedAt    time.Time
-	copiedVersion uint64
+	verified       []*builderpb.File
+	scrubbedAt     time.Time
+	copiedVersion  uint64
+	hasFoundDamage bool
 }
 
 func startStandby(host *Host, assigned assignment) *standby {
@@ -30,7 +32,8 @@ func startStandby(host *Host, assigned assignment) *standby {
 	s.tasks.Start(func(ctx context.Context) {
 		for ctx.Err() == nil {
 			reportedVersion := s.copiedVersion
-			if err := s.refreshCopy(ctx); err != nil {
+			err := s.refreshCopy(ctx)
+			if s.hasFoundDamage = errors.Is(err, generationstore.ErrDamaged); err != nil {
 				host.config.Logger.Debug("cannot copy the index from its builder", "index_partition", s.id, "error", err)
 			}
 			if s.copiedVersion == reportedVersion {
@@ -46,7 +49,7 @@ func (s *standby) stop(bool) { s.tasks.Stop() }
 func (s *standby) refreshCopy(ctx context.Context) error {
 	pollContext, cancel := context.WithTimeout(ctx, standbyPollInterval)
 	defer cancel()
-	request := &builderpb.PollGenerationRequest{PartitionId: s.id, CopiedVersion: s.copiedVersion}
+	request := &builderpb.PollGenerationRequest{PartitionId: s.id, CopiedVersion: s.copiedVersion, HasFoundDamage: s.hasFoundDamage}
 	response, err := pollMethod.Call(pollContext, s.host.config.Peers.GetPeer(s.builder), request)
 	stored := response.GetGeneration()
 	source := generationstore.Source{Node: s.builder, Location: generationstore.DecodeLocation(stored.GetLocation()), Manifest: stored.GetManifest()}
@@ -72,6 +75,9 @@ func (h *Host) handlePoll(_ context.Context, request *builderpb.PollGenerationRe
 	response := &builderpb.PollGenerationResponse{}
 	if current := h.findPartition(request.PartitionId).getCurrent(); current != nil {
 		current.partition.standbyVersion.Store(request.CopiedVersion)
+		if request.HasFoundDamage {
+			current.reportCorruption(generationstore.ErrDamaged)
+		}
 		if manifest := current.getManifest(); manifest != nil {
 			response.Generation = &builderpb.StoredGeneration{Location: current.directory.Location.Encode(), Manifest: manifest}
 		}

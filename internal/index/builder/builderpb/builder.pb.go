@@ -414,8 +414,10 @@ type PollGenerationRequest struct {
 	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// The version of the standby's copy, or 0.
 	CopiedVersion uint64 `protobuf:"varint,2,opt,name=copied_version,json=copiedVersion,proto3" json:"copied_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The standby's last copy failed because a file of the builder differed from its manifest.
+	HasFoundDamage bool `protobuf:"varint,3,opt,name=has_found_damage,json=hasFoundDamage,proto3" json:"has_found_damage,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PollGenerationRequest) Reset() {
@@ -460,6 +462,13 @@ func (x *PollGenerationRequest) GetCopiedVersion() uint64 {
 		return x.CopiedVersion
 	}
 	return 0
+}
+
+func (x *PollGenerationRequest) GetHasFoundDamage() bool {
+	if x != nil {
+		return x.HasFoundDamage
+	}
+	return false
 }
 
 type PollGenerationResponse struct {
@@ -724,10 +733,11 @@ const file_internal_index_builder_builderpb_builder_proto_rawDesc = "" +
 	"drop_count\x18\x01 \x01(\x04R\tdropCount\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\"k\n" +
 	"\x17ListGenerationsResponse\x12P\n" +
-	"\vgenerations\x18\x01 \x03(\v2..quire.internal.index.builder.StoredGenerationR\vgenerations\"a\n" +
+	"\vgenerations\x18\x01 \x03(\v2..quire.internal.index.builder.StoredGenerationR\vgenerations\"\x8b\x01\n" +
 	"\x15PollGenerationRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12%\n" +
-	"\x0ecopied_version\x18\x02 \x01(\x04R\rcopiedVersion\"h\n" +
+	"\x0ecopied_version\x18\x02 \x01(\x04R\rcopiedVersion\x12(\n" +
+	"\x10has_found_damage\x18\x03 \x01(\bR\x0ehasFoundDamage\"h\n" +
 	"\x16PollGenerationResponse\x12N\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\v2..quire.internal.index.builder.StoredGenerationR\n" +

@@ -168,6 +168,7 @@ func (m *PollGenerationRequest) CloneVT() *PollGenerationRequest {
 	r := new(PollGenerationRequest)
 	r.PartitionId = m.PartitionId
 	r.CopiedVersion = m.CopiedVersion
+	r.HasFoundDamage = m.HasFoundDamage
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -672,6 +673,16 @@ func (m *PollGenerationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFoundDamage {
+		i--
+		if m.HasFoundDamage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.CopiedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedVersion))
 		i--
@@ -1050,6 +1061,9 @@ func (m *PollGenerationRequest) SizeVT() (n int) {
 	}
 	if m.CopiedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedVersion))
+	}
+	if m.HasFoundDamage {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2042,6 +2056,26 @@ func (m *PollGenerationRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFoundDamage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFoundDamage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3414,6 +3448,26 @@ func (m *PollGenerationRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFoundDamage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFoundDamage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

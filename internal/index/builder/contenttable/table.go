@@ -45,6 +45,8 @@ type Table struct {
 	count int
 	// multiplier is odd and random, so that a client cannot choose bodies whose slots collide.
 	multiplier uint64
+	// prefetchSum keeps the compiler from removing the loads of PrefetchEntries.
+	prefetchSum uint32
 }
 
 // New returns an empty Table.
@@ -71,6 +73,14 @@ func (t *Table) findSlot(content ContentID) *Entry {
 		if slot := &t.slots[index]; slot.Document == 0 || slot.Content == content {
 			return slot
 		}
+	}
+}
+
+// PrefetchEntries loads the home slots of contents. The loads are independent, so their cache
+// misses overlap, which those of successive lookups do not.
+func (t *Table) PrefetchEntries(contents []ContentID) {
+	for _, content := range contents {
+		t.prefetchSum += t.slots[t.getHomeIndex(content)].Document
 	}
 }
 

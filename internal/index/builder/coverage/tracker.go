@@ -103,6 +103,11 @@ func (t *Tracker) SelectLiveDocuments(documents *roaring.Bitmap) *roaring.Bitmap
 // CopyMissingDocuments returns the documents that a backfill must find.
 func (t *Tracker) CopyMissingDocuments() *roaring.Bitmap { return t.missing.Clone() }
 
+// PrefetchContents makes the following BindContent calls for contents cheaper.
+func (t *Tracker) PrefetchContents(contents []contenttable.ContentID) {
+	t.table.PrefetchEntries(contents)
+}
+
 // BindContent records that the current round binds content to a key. A new document is queued.
 func (t *Tracker) BindContent(content contenttable.ContentID) (document uint32, isNew bool) {
 	round := t.newest.Round + 1

@@ -1,0 +1,97 @@
+package builder
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
+	"github.com/palisade-docs/quire/internal/object"
+)
+
+// bindGroupCount is the number of contents that are looked up together, under one lock.
+const bindGroupCount = 128
+
+var errIDsExhausted = errors.New("the lineage has no document ids left and waits for its replacement")
+
+// changeBinder converts descriptors to changes, and gives each text body its document.
+type changeBinder struct {
+	lineage *lineage
+	// isQueueing sends new documents to the tokenizers while there is room. Others become missing.
+	isQueueing bool
+	changes    []bindings.Change
+	err        error
+
+	// The first pendingCount elements describe the text bodies that have no document yet.
+	pendingCount  int
+	contents      [bindGroupCount]contenttable.ContentID
+	descriptors   [bindGroupCount][]byte
+	changeIndexes [bindGroupCount]int
+}
+
+// bindCommits appends the changes of commits, and queues the bodies that the lineage has not seen.
+func (l *lineage) bindCommits(changes []bindings.Change, commits []object.Commit) ([]bindings.Change, error) {
+	l.mutex.Lock()
+	binder := changeBinder{lineage: l, isQueueing: l.getSegmentMemoryBytesLocked() <= maxSegmentMemoryBytes, changes: changes}
+	l.mutex.Unlock()
+	for _, commit := range commits {
+		for _, mutation := range commit.Mutations {
+			binder.addChange(mutation.Key, commit.Version, mutation.Descriptor)
+		}
+	}
+	binder.bindPending()
+	l.host.metrics.appliedChanges.Add(float64(len(binder.changes) - len(changes)))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.startTokenizerLocked()
+	return binder.changes, binder.err
+}
+
+// addChange appends a change, which is a delete if encodedDescriptor is empty.
+func (b *changeBinder) addChange(key string, version uint64, encodedDescriptor []byte) {
+	change := bindings.Change{Binding: bindings.Binding{Key: key, Version: version}, IsDelete: len(encodedDescriptor) == 0}
+	var descriptor object.Descriptor
+	if !change.IsDelete {
+		if err := descriptor.DecodeHeader(encodedDescriptor); err != nil {
+			b.err = fmt.Errorf("key %q at version %d: %w", key, version, err)
+		}
+		change.Size = descriptor.Size
+	}
+	b.changes = append(b.changes, change)
+	if !descriptor.IsText || b.err != nil {
+		return
+	}
+	index := b.pendingCount
+	b.contents[index], b.descriptors[index], b.changeIndexes[index] = contenttable.ComputeContentID(&descriptor), encodedDescriptor, len(b.changes)-1
+	if b.pendingCount++; b.pendingCount == bindGroupCount {
+		b.bindPending()
+	}
+}
+
+// bindPending completes the changes that have been added.
+func (b *changeBinder) bindPending() {
+	l, contents := b.lineage, b.contents[:b.pendingCount]
+	b.pendingCount = 0
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if remainingCount := l.tracker.GetRemainingIDCount(); remainingCount < lowIDCount {
+		if l.partition.rebuildSignal.send(); remainingCount < bindGroupCount {
+			b.err = errIDsExhausted
+			return
+		}
+	}
+	l.tracker.PrefetchContents(contents)
+	for index, content := range contents {
+		change := &b.changes[b.changeIndexes[index]]
+		var isNew bool
+		if change.Document, isNew = l.tracker.BindContent(content); !isNew {
+			continue
+		}
+		l.changeCount++
+		l.documentCount++
+		if !b.isQueueing || !l.queue.pushJob(tokenizerJob{document: change.Document, size: change.Size, descriptor: b.descriptors[index]}) {
+			l.tracker.MarkMissing(change.Document)
+			l.backfillSignal.send()
+		}
+	}
+}

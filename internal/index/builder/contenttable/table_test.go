@@ -1,0 +1,77 @@
+package contenttable
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/palisade-docs/quire/internal/object"
+)
+
+func newContentID(number uint32) ContentID {
+	return ComputeContentID(&object.Descriptor{SHA256: sha256.Sum256(binary.LittleEndian.AppendUint32(nil, number))})
+}
+
+func keepAll(uint32) bool { return true }
+
+func TestTableMatchesMap(t *testing.T) {
+	const maxDocument = 3000
+	rapid.Check(t, func(t *rapid.T) {
+		table, model := New(), map[uint32]bool{}
+		t.Repeat(map[string]func(*rapid.T){
+			"insert": func(t *rapid.T) {
+				start := rapid.Uint32Range(1, maxDocument).Draw(t, "start")
+				for document, end := start, rapid.Uint32Range(start, maxDocument).Draw(t, "end"); document <= end; document++ {
+					if !model[document] {
+						model[document] = true
+						table.InsertEntry(Entry{Content: newContentID(document), Document: document})
+					}
+				}
+			},
+			"remove": func(t *rapid.T) {
+				modulus, step := rapid.Uint32Range(1, 50).Draw(t, "modulus"), rapid.IntRange(1, 5000).Draw(t, "step")
+				for index, isFirst := 0, true; index != 0 || isFirst; isFirst = false {
+					index = table.RemoveEntries(index, step, func(entry Entry) bool { return entry.Document%modulus != 1 })
+				}
+				for document := range model {
+					if document%modulus != 1 {
+						delete(model, document)
+					}
+				}
+			},
+			"reload": func(t *rapid.T) {
+				var err error
+				if table, err = Decode(table.AppendEncoding(nil), keepAll); err != nil {
+					t.Fatal(err)
+				}
+			},
+		})
+		for document := range uint32(maxDocument + 1) {
+			if entry := table.FindEntry(newContentID(document)); (entry != nil) != model[document] || entry != nil && entry.Document != document {
+				t.Fatalf("document %d has entry %v; present in the model: %t", document, entry, model[document])
+			}
+		}
+		if table.GetCount() != len(model) {
+			t.Fatalf("the table has %d entries, expected %d", table.GetCount(), len(model))
+		}
+	})
+}
+
+func TestContentTypeIsPartOfContentID(t *testing.T) {
+	if ComputeContentID(&object.Descriptor{ContentType: "text/plain"}) == ComputeContentID(&object.Descriptor{ContentType: "text/plain; charset=utf-16"}) {
+		t.Error("bodies with different charsets have one content id")
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	table := New()
+	table.InsertEntry(Entry{Content: newContentID(1), Document: 1})
+	f.Add(table.AppendEncoding(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if decoded, err := Decode(encoded, keepAll); err == nil && len(decoded.AppendEncoding(nil)) != len(encoded) {
+			t.Errorf("%d bytes decode to %d entries", len(encoded), decoded.GetCount())
+		}
+	})
+}

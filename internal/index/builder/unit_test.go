@@ -1,0 +1,67 @@
+package builder
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/index/bindings"
+)
+
+func TestFindSplitKey(t *testing.T) {
+	type directory struct {
+		prefix   string
+		keyCount int
+	}
+	for _, testCase := range []struct {
+		directories []directory
+		expected    string
+	}{
+		{nil, ""},
+		{[]directory{{"a/", 1}}, ""},
+		{[]directory{{"a/", 2}}, "a/001"},
+		{[]directory{{"acme/x/", 40}, {"acorn/x/", 10}, {"acorn/y/", 50}}, "acorn/"},
+		{[]directory{{"acme/x/", 10}, {"bolt/x/", 45}, {"bolt/y/", 45}}, "bolt/y/"},
+		{[]directory{{"a/", 40}, {"b/", 12}, {"c/", 48}}, "c/"},
+	} {
+		loader := bindings.NewLoader(1)
+		for _, entry := range testCase.directories {
+			for number := range entry.keyCount {
+				loader.Add(bindings.Binding{Key: fmt.Sprintf("%s%03d", entry.prefix, number), Version: 1})
+			}
+		}
+		if actual := findSplitKey(loader.Finish()); actual != testCase.expected {
+			t.Errorf("%v splits at %q, expected %q", testCase.directories, actual, testCase.expected)
+		}
+	}
+}
+
+func TestTimelineIsBoundedAndNeverUnderstatesLag(t *testing.T) {
+	const versionCount = 10 * maxSampleCount
+	var timeline versionTimeline
+	getTime := func(version uint64) time.Time { return time.Unix(int64(version), 0) }
+	for version := range uint64(versionCount + 1) {
+		timeline.recordVersion(version, getTime(version))
+	}
+	for through := range uint64(versionCount) {
+		actual, expected := timeline.getLag(through, getTime(versionCount)), getTime(versionCount).Sub(getTime(through+1))
+		if actual < expected || actual != expected && through > versionCount-maxSampleCount/2 {
+			t.Fatalf("the lag at version %d is %v, expected %v", through, actual, expected)
+		}
+	}
+	if len(timeline.samples) > maxSampleCount || timeline.getLag(versionCount, getTime(2*versionCount)) != 0 {
+		t.Errorf("the timeline has %d samples, or a lag at the newest version", len(timeline.samples))
+	}
+}
+
+func TestProgressEstimatesRemainingTime(t *testing.T) {
+	now := time.Unix(100, 0)
+	backfill := recoveryProgress{backfillStartTime: now.Add(-10 * time.Second), backfilledCount: 250}
+	if actual := backfill.estimateProgress(1000, 750, now); actual.DoneCount != 250 || actual.TotalCount != 1000 || actual.RemainingMs != 30_000 {
+		t.Errorf("a quarter of a backfill in 10 s gives %v", actual)
+	}
+	scan := recoveryProgress{isScanning: true, scanStartTime: now.Add(-time.Second), scannedCount: 100, expectedCount: 400}
+	if actual := scan.estimateProgress(0, 0, now); actual.DoneCount != 100 || actual.TotalCount != 400 || actual.RemainingMs != 3000 {
+		t.Errorf("a quarter of a scan in 1 s gives %v", actual)
+	}
+}
