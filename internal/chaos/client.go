@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"io"
 	"strings"
 
 	"github.com/palisade-docs/quire"
@@ -32,8 +33,8 @@ func (c *Client) Read(ctx context.Context, queries ...history.Query) *history.Op
 	return c.recorder.recordOperation(operation, performQueries(ctx, c.store, operation, queries))
 }
 
-// openSnapshot returns the snapshot at version, or a fresh one for 0. It returns nil on an error.
-func (c *Client) openSnapshot(ctx context.Context, version uint64) *quire.Snapshot {
+// OpenSnapshot returns the snapshot at version, or a fresh one for 0. It returns nil on an error.
+func (c *Client) OpenSnapshot(ctx context.Context, version uint64) *quire.Snapshot {
 	operation := c.beginOperation(history.KindRead)
 	operation.Snapshot, operation.IsFresh = version, version == 0
 	var snapshot *quire.Snapshot
@@ -47,7 +48,8 @@ func (c *Client) openSnapshot(ctx context.Context, version uint64) *quire.Snapsh
 	return snapshot
 }
 
-func (c *Client) readSnapshot(ctx context.Context, snapshot *quire.Snapshot, queries ...history.Query) *history.Operation {
+// ReadSnapshot performs queries at snapshot.
+func (c *Client) ReadSnapshot(ctx context.Context, snapshot *quire.Snapshot, queries ...history.Query) *history.Operation {
 	operation := c.beginOperation(history.KindRead)
 	operation.Snapshot = snapshot.Version()
 	return c.recorder.recordOperation(operation, performQueries(ctx, snapshot, operation, queries))
@@ -155,10 +157,17 @@ func convertObject(info quire.ObjectInfo) history.Object {
 
 // uploadBody makes put refer to an upload of its body, which the caller must release.
 func (c *Client) uploadBody(ctx context.Context, put *Write) (isUploaded bool) {
+	upload, _ := c.UploadFrom(ctx, put, bytes.NewReader(put.body))
+	return upload != nil
+}
+
+// UploadFrom makes put refer to an upload from source, which supplies the body of put. The upload
+// is nil after an error.
+func (c *Client) UploadFrom(ctx context.Context, put *Write, source io.Reader) (*quire.Upload, *history.Operation) {
 	operation := c.beginOperation(history.KindUpload)
 	var err error
-	put.upload, err = c.store.Upload(ctx, bytes.NewReader(put.body))
-	return c.recorder.recordOperation(operation, err).Error == ""
+	put.upload, err = c.store.Upload(ctx, source)
+	return put.upload, c.recorder.recordOperation(operation, err)
 }
 
 // LookupOutcome looks id up.

@@ -251,7 +251,7 @@ func (w *worker) settleUndecided(ctx context.Context) {
 func (w *worker) readFreshSnapshot(ctx context.Context) { w.client.Read(ctx, w.chooseQueries()...) }
 
 func (w *worker) readOldVersion(ctx context.Context) {
-	if snapshot := w.client.openSnapshot(ctx, w.chooseOldVersion()); snapshot != nil {
+	if snapshot := w.client.OpenSnapshot(ctx, w.chooseOldVersion()); snapshot != nil {
 		defer snapshot.Close()
 		w.readPages(ctx, snapshot)
 	}
@@ -263,7 +263,7 @@ func (w *worker) readLongSnapshot(ctx context.Context) {
 		w.longSnapshot = nil
 	}
 	if w.longSnapshot == nil {
-		w.longSnapshot = w.client.openSnapshot(ctx, 0)
+		w.longSnapshot = w.client.OpenSnapshot(ctx, 0)
 		w.longSnapshotEndTime = time.Now().Add(w.drawDuration(maxSnapshotLifetime >> w.IntN(6)))
 	}
 	if w.longSnapshot != nil {
@@ -275,7 +275,7 @@ func (w *worker) readLongSnapshot(ctx context.Context) {
 func (w *worker) readPages(ctx context.Context, snapshot *quire.Snapshot) {
 	queries := w.chooseQueries()
 	for range maxPageCount {
-		read := w.client.readSnapshot(ctx, snapshot, queries...)
+		read := w.client.ReadSnapshot(ctx, snapshot, queries...)
 		if read.Error != "" || read.Reads[0].NextStart == "" {
 			return
 		}

@@ -48,8 +48,7 @@ type Collector struct {
 	// replacements holds the writes whose previous values checkReplacements has not read yet.
 	replacements chan replacement
 
-	cycleCount   *prometheus.CounterVec
-	scannedCount prometheus.Counter
+	cycleCount, failureCount, scannedCount prometheus.Counter
 
 	mutex sync.Mutex
 	// The hints that the leader has not received, as in collectorpb.HintRequest.
@@ -63,9 +62,12 @@ func Start(config Config) *Collector {
 	factory := promauto.With(config.Metrics)
 	c := &Collector{
 		config: config, tasks: lifetime.NewGroup(), replacements: make(chan replacement, maxQueuedReplacements),
-		cycleCount: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "quire_collector_cycles_total", Help: "Collection cycles that this node has led, by result.",
-		}, []string{"result"}),
+		cycleCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "quire_collector_cycles_total", Help: "Collection cycles that this node has led to their end.",
+		}),
+		failureCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "quire_collector_failed_cycles_total", Help: "Collection cycles that this node has led and abandoned.",
+		}),
 		scannedCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "quire_collector_scanned_descriptors_total", Help: "Descriptors that this node has scanned for chunk references.",
 		}),
@@ -119,9 +121,9 @@ func (c *Collector) runCycleIfDue(ctx context.Context) {
 	c.schedule.endCycle(state, missedHolders, err == nil, startTime, time.Now())
 	c.mutex.Unlock()
 	if err == nil {
-		c.cycleCount.WithLabelValues("complete").Inc()
+		c.cycleCount.Inc()
 	} else if ctx.Err() == nil {
-		c.cycleCount.WithLabelValues("failed").Inc()
+		c.failureCount.Inc()
 		c.config.Logger.Info("a collection of chunks did not finish and will be repeated", "version", state.Watermarks.Version, "error", err)
 	}
 }

@@ -122,32 +122,32 @@ func TestBodiesStayOutOfConsensus(t *testing.T) {
 		}
 		// Random bytes are incompressible, so they appear unchanged wherever they go. A key is in the
 		// log by design, which shows that the scanner sees what the log carries.
-		keyMarker := hex.EncodeToString(f.generateBody(markerBytes / 2))
+		keyMarker := hex.EncodeToString(f.GenerateBody(markerBytes / 2))
 		scanner := &markerScanner{
 			markers: map[string][]byte{"key": []byte(keyMarker)}, isSeen: map[[2]string]bool{}, lanes: map[uint64]string{}, tails: map[string][]byte{},
 		}
 		bodies := map[string][]byte{}
 		for _, test := range tests {
-			bodies[test.name] = f.generateBody(test.size)
+			bodies[test.name] = f.GenerateBody(test.size)
 			scanner.markers[test.name] = bodies[test.name][(test.size-markerBytes)/2:][:markerBytes]
 		}
-		f.cluster.Network.SetTap(scanner.scanWrite)
-		for _, address := range f.config.Endpoints {
-			f.cluster.Network.ResetConnections(address)
+		f.Cluster.Network.SetTap(scanner.scanWrite)
+		for _, address := range f.Config.Endpoints {
+			f.Cluster.Network.ResetConnections(address)
 		}
 		time.Sleep(time.Second)
 
-		leader := f.cluster.FindLeader()
-		for _, gateway := range []int{leader, f.listNodesExcept(leader)[0]} {
-			client := f.connectClient(gateway)
+		leader := f.Cluster.FindLeader()
+		for _, gateway := range []int{leader, f.ListNodesExcept(leader)[0]} {
+			client := f.ConnectClient(gateway)
 			for _, test := range tests {
-				put := chaos.NewPut(f.generateID()+keyMarker, bodies[test.name])
+				put := chaos.NewPut(f.GenerateID()+keyMarker, bodies[test.name])
 				transaction := client.Begin("", 0)
 				if test.isKeyRead {
 					transaction.Read(t.Context(), history.Query{Key: put.Key})
 				}
 				// Transfers carry descriptors, and with them inline bodies.
-				transfer := history.Write{Kind: history.WriteCopy, Key: put.Key, Destination: f.generateID()}
+				transfer := history.Write{Kind: history.WriteCopy, Key: put.Key, Destination: f.GenerateID()}
 				for _, commit := range []*history.Operation{
 					transaction.Commit(t.Context(), put), client.Begin("", 0).Commit(t.Context(), chaos.Write{Write: transfer}),
 				} {
@@ -158,13 +158,13 @@ func TestBodiesStayOutOfConsensus(t *testing.T) {
 			}
 		}
 		// A new leader and a returning one repeat log entries, and a restart replays them.
-		_ = f.cluster.Kill(leader)
+		_ = f.Cluster.Kill(leader)
 		time.Sleep(2 * time.Second)
-		f.restartNodes(leader)
-		f.cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
-		f.cluster.Network.SetTap(nil)
-		for index := range f.config.Endpoints {
-			scanner.scanPath(t, f.cluster.CopyDisk(index), testcluster.DataDirectory)
+		f.RestartNodes(leader)
+		f.Cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
+		f.Cluster.Network.SetTap(nil)
+		for index := range f.Config.Endpoints {
+			scanner.scanPath(t, f.Cluster.CopyDisk(index), testcluster.DataDirectory)
 		}
 
 		requireSeen := func(name string, isExpected bool, locations ...string) {

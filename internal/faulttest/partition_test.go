@@ -3,18 +3,14 @@ package faulttest
 import (
 	"context"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/chaos"
 	"github.com/palisade-docs/quire/internal/history"
+	"github.com/palisade-docs/quire/internal/scenario"
 )
 
 const (
@@ -44,29 +40,29 @@ func TestPartition(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runScenario(t, test.nodeCount, 3, func(_ *testing.T, f *fixture) {
-				leader := f.cluster.FindLeader()
-				minority := f.listNodesExcept(leader)[:test.minoritySize]
+				leader := f.Cluster.FindLeader()
+				minority := f.ListNodesExcept(leader)[:test.minoritySize]
 				if test.hasLeader {
 					minority[0] = leader
 				}
-				majority := f.listNodesExcept(minority...)
-				client, electionCount := f.connectClient(majority...), f.countElections()
-				snapshot := f.commitPut(client, failoverTimeout, chaos.NewPut(f.generateID(), nil))
+				majority := f.ListNodesExcept(minority...)
+				client, electionCount := f.ConnectClient(majority...), f.countElections()
+				snapshot := f.CommitPut(client, scenario.FailoverTimeout, chaos.NewPut(f.GenerateID(), nil))
 				for _, inside := range minority {
 					for _, outside := range majority {
-						f.cluster.SetBlocked(inside, outside, test.isOutboundBlocked)
-						f.cluster.SetBlocked(outside, inside, test.isInboundBlocked)
+						f.Cluster.SetBlocked(inside, outside, test.isOutboundBlocked)
+						f.Cluster.SetBlocked(outside, inside, test.isInboundBlocked)
 					}
 				}
-				f.load.RecordEvent(fmt.Sprintf("cut off nodes %v", minority))
+				f.Load.RecordEvent(fmt.Sprintf("cut off nodes %v", minority))
 				waitForProbes := f.startMinorityProbes(minority, snapshot, 0)
 				defer waitForProbes()
-				f.commitPut(client, failoverTimeout, chaos.NewPut(f.generateID(), f.generateBody(2000)))
+				f.CommitPut(client, scenario.FailoverTimeout, chaos.NewPut(f.GenerateID(), f.GenerateBody(2000)))
 				waitForProbes()
-				f.commitPut(client, time.Second, chaos.NewPut(f.generateID(), f.generateBody(2000)))
+				f.CommitPut(client, time.Second, chaos.NewPut(f.GenerateID(), f.GenerateBody(2000)))
 
-				f.cluster.Heal()
-				f.cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
+				f.Cluster.Heal()
+				f.Cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
 				f.requireBoundedElections(electionCount, test.hasLeader)
 			})
 		})
@@ -76,22 +72,22 @@ func TestPartition(t *testing.T) {
 // Five of twelve nodes refuse commits although they include every voter.
 func TestMinorityWithAllVotersRefuses(t *testing.T) {
 	runScenario(t, 12, 4, func(t *testing.T, f *fixture) {
-		status, err := f.cluster.Connect().GetClusterStatus(t.Context())
+		status, err := f.Cluster.Connect().GetClusterStatus(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
 		var voters []int
 		for _, node := range status.Nodes {
 			if slices.Contains(node.Roles, "voter") {
-				voters = append(voters, slices.Index(f.config.Endpoints, node.Endpoint))
+				voters = append(voters, slices.Index(f.Config.Endpoints, node.Endpoint))
 			}
 		}
-		snapshot := f.commitPut(f.connectClient(), failoverTimeout, chaos.NewPut(f.generateID(), nil))
-		f.cluster.Partition(voters, f.listNodesExcept(voters...))
-		f.load.RecordEvent(fmt.Sprintf("cut off the voters %v", voters))
+		snapshot := f.CommitPut(f.ConnectClient(), scenario.FailoverTimeout, chaos.NewPut(f.GenerateID(), nil))
+		f.Cluster.Partition(voters, f.ListNodesExcept(voters...))
+		f.Load.RecordEvent(fmt.Sprintf("cut off the voters %v", voters))
 		// Until the leader notices the silence its commits are safe: no other side has a quorum.
 		f.startMinorityProbes(voters, snapshot, 3*time.Second)()
-		f.cluster.Heal()
+		f.Cluster.Heal()
 	})
 }
 
@@ -101,19 +97,19 @@ func TestLeaderLosesOneFollower(t *testing.T) {
 	for _, nodeCount := range []int{3, 5} {
 		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
 			runScenario(t, nodeCount, 5, func(_ *testing.T, f *fixture) {
-				leader := f.cluster.FindLeader()
-				follower := f.listNodesExcept(leader)[0]
-				client, electionCount := f.connectClient(), f.countElections()
-				f.cluster.SetBlocked(leader, follower, true)
-				f.cluster.SetBlocked(follower, leader, true)
-				f.load.RecordEvent(fmt.Sprintf("cut the link between nodes %d and %d", leader, follower))
+				leader := f.Cluster.FindLeader()
+				follower := f.ListNodesExcept(leader)[0]
+				client, electionCount := f.ConnectClient(), f.countElections()
+				f.Cluster.SetBlocked(leader, follower, true)
+				f.Cluster.SetBlocked(follower, leader, true)
+				f.Load.RecordEvent(fmt.Sprintf("cut the link between nodes %d and %d", leader, follower))
 				for range partitionDuration / time.Second {
-					put := chaos.NewPut(f.generateID(), f.generateBody(2000))
-					f.requireObject(client, failoverTimeout, put, f.commitPut(client, failoverTimeout, put))
+					put := chaos.NewPut(f.GenerateID(), f.GenerateBody(2000))
+					f.RequireObject(client, scenario.FailoverTimeout, put, f.CommitPut(client, scenario.FailoverTimeout, put))
 					time.Sleep(time.Second)
 				}
-				f.cluster.Heal()
-				f.cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
+				f.Cluster.Heal()
+				f.Cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
 				f.requireBoundedElections(electionCount, false)
 			})
 		})
@@ -126,22 +122,22 @@ func (f *fixture) startMinorityProbes(minority []int, snapshot uint64, gracePeri
 	var probes sync.WaitGroup
 	for delay := time.Duration(0); delay < partitionDuration; delay += 250 * time.Millisecond {
 		for _, index := range minority {
-			id := f.generateID()
-			request := &chaos.Request{ID: id, Writes: []chaos.Write{chaos.NewPut(id, f.generateBody(bodySizes[f.idCount/len(minority)%2]))}}
-			if f.idCount%3 != 0 {
+			id := f.GenerateID()
+			request := &chaos.Request{ID: id, Writes: []chaos.Write{chaos.NewPut(id, f.GenerateBody(bodySizes[f.IDCount/len(minority)%2]))}}
+			if f.IDCount%3 != 0 {
 				request.Snapshot = snapshot
 			}
 			probes.Go(func() {
 				time.Sleep(delay)
-				ctx, cancel := context.WithTimeout(f.t.Context(), refusalTimeout)
+				ctx, cancel := context.WithTimeout(f.T.Context(), refusalTimeout)
 				defer cancel()
-				switch reply := f.load.SendRequest(ctx, f.config.Endpoints[index], request); {
+				switch reply := f.Load.SendRequest(ctx, f.Config.Endpoints[index], request); {
 				case ctx.Err() != nil:
-					f.t.Errorf("node %d did not answer id %q, sent %v into the partition, within %v", index, id, delay, refusalTimeout)
+					f.T.Errorf("node %d did not answer id %q, sent %v into the partition, within %v", index, id, delay, refusalTimeout)
 				case reply.Outcome != nil && delay >= gracePeriod:
-					f.t.Errorf("node %d answered that id %q, sent %v into the partition, is %v", index, id, delay, reply.Outcome)
+					f.T.Errorf("node %d answered that id %q, sent %v into the partition, is %v", index, id, delay, reply.Outcome)
 				case reply.Error != history.ErrorUnavailable && delay >= refusalTimeout:
-					f.t.Errorf("node %d answered id %q, sent %v into the partition, with %s (%s), expected unavailable", index, id, delay, reply.Error, reply.Message)
+					f.T.Errorf("node %d answered id %q, sent %v into the partition, with %s (%s), expected unavailable", index, id, delay, reply.Error, reply.Message)
 				}
 			})
 		}
@@ -150,37 +146,17 @@ func (f *fixture) startMinorityProbes(minority []int, snapshot uint64, gracePeri
 }
 
 func (f *fixture) requireBoundedElections(countBefore int, wasLeaderCutOff bool) {
-	f.t.Helper()
+	f.T.Helper()
 	minCount, maxCount := 0, 0
 	if wasLeaderCutOff {
 		minCount, maxCount = 1, maxElectionCount
 	}
 	if count := f.countElections() - countBefore; count < minCount || count > maxCount {
-		f.t.Errorf("the partition and its end caused %d elections, expected %d to %d", count, minCount, maxCount)
+		f.T.Errorf("the partition and its end caused %d elections, expected %d to %d", count, minCount, maxCount)
 	}
 }
 
 // countElections sums the election counters of all nodes, which must be voters.
-func (f *fixture) countElections() (total int) {
-	f.t.Helper()
-	client := &http.Client{Transport: &http.Transport{
-		DisableKeepAlives: true,
-		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return f.config.Dial(ctx, address) },
-	}}
-	for _, address := range f.config.Endpoints {
-		response, err := client.Get("http://" + address + "/metrics")
-		if err != nil {
-			f.t.Fatal(err)
-		}
-		metrics, readErr := io.ReadAll(response.Body)
-		response.Body.Close()
-		_, remainder, _ := strings.Cut(string(metrics), "\nquire_consensus_elections_total ")
-		value, _, _ := strings.Cut(remainder, "\n")
-		count, err := strconv.Atoi(value)
-		if err != nil {
-			f.t.Fatalf("read quire_consensus_elections_total of %s: %v (read error: %v)", address, err, readErr)
-		}
-		total += count
-	}
-	return total
+func (f *fixture) countElections() int {
+	return int(f.SumMetric("quire_consensus_elections_total", f.ListNodesExcept()...))
 }

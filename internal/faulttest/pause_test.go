@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cli"
 	"github.com/palisade-docs/quire/internal/devcluster"
 	"github.com/palisade-docs/quire/internal/history"
+	"github.com/palisade-docs/quire/internal/scenario"
 )
 
 // TestMain makes the test binary serve as the quire executable of the node processes.
@@ -28,7 +29,7 @@ func TestPausedLeaderInSimulation(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{3, 5} {
 		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
-			runScenario(t, nodeCount, 6, func(_ *testing.T, f *fixture) { f.checkPausedLeaders(f.cluster) })
+			runScenario(t, nodeCount, 6, func(_ *testing.T, f *fixture) { checkPausedLeaders(f.Recording, f.Cluster) })
 		})
 	}
 }
@@ -48,40 +49,40 @@ func TestPausedLeaderProcess(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	r := startRecording(t, chaos.Options{Config: cluster.GetClientConfig(), WorkerCount: workerCount, Seed: 6, ThinkTime: thinkTime})
-	r.checkPausedLeaders(cluster)
-	r.checkHistory()
+	r := scenario.StartRecording(t, chaos.Options{Config: cluster.GetClientConfig(), WorkerCount: scenario.WorkerCount, Seed: 6, ThinkTime: scenario.ThinkTime})
+	checkPausedLeaders(r, cluster)
+	r.CheckHistory()
 }
 
 // checkPausedLeaders pauses the leader until its successor has overwritten a key. When it resumes, a
 // read and a commit are waiting for it. The read must get the new value or a refusal, and the
 // commit, which depends on the old value, must not succeed. In every second round the old leader is
 // cut off from the other nodes, so it cannot learn of its successor.
-func (r *recording) checkPausedLeaders(cluster chaos.Cluster) {
+func checkPausedLeaders(r *scenario.Recording, cluster chaos.Cluster) {
 	const roundCount = 4
-	t := r.t
+	t := r.T
 	for round := range roundCount {
-		key := r.generateID()
-		oldVersion := r.commitPut(r.connectClient(), chaos.RecoveryTimeout, chaos.NewPut(key, []byte("old")))
-		leader := r.findLeader(cluster)
-		leaderClient, otherClient := r.connectClient(leader), r.connectClient(r.listNodesExcept(leader)...)
+		key := r.GenerateID()
+		oldVersion := r.CommitPut(r.ConnectClient(), chaos.RecoveryTimeout, chaos.NewPut(key, []byte("old")))
+		leader := findLeader(r, cluster)
+		leaderClient, otherClient := r.ConnectClient(leader), r.ConnectClient(r.ListNodesExcept(leader)...)
 		setCutOff := func(isBlocked bool) {
-			for _, other := range r.listNodesExcept(leader) {
+			for _, other := range r.ListNodesExcept(leader) {
 				cluster.SetBlocked(other, leader, isBlocked)
 				cluster.SetBlocked(leader, other, isBlocked)
 			}
 		}
-		r.requireObject(leaderClient, chaos.RecoveryTimeout, chaos.NewPut(key, []byte("old")), oldVersion)
+		r.RequireObject(leaderClient, chaos.RecoveryTimeout, chaos.NewPut(key, []byte("old")), oldVersion)
 		if err := cluster.SetPaused(leader, true); err != nil {
 			t.Fatal(err)
 		}
 		setCutOff(round%2 == 0)
-		r.load.RecordEvent(fmt.Sprintf("pause node %d", leader))
-		newVersion := r.commitPut(otherClient, chaos.RecoveryTimeout, chaos.NewPut(key, []byte("new")))
+		r.Load.RecordEvent(fmt.Sprintf("pause node %d", leader))
+		newVersion := r.CommitPut(otherClient, chaos.RecoveryTimeout, chaos.NewPut(key, []byte("new")))
 
 		ctx, cancel := context.WithTimeout(t.Context(), refusalTimeout)
 		staleRequest := &chaos.Request{
-			ID: r.generateID(), Snapshot: oldVersion, Dependencies: []history.Query{{Key: key}}, Writes: []chaos.Write{chaos.NewPut(key, []byte("stale"))},
+			ID: r.GenerateID(), Snapshot: oldVersion, Dependencies: []history.Query{{Key: key}}, Writes: []chaos.Write{chaos.NewPut(key, []byte("stale"))},
 		}
 		var requests sync.WaitGroup
 		requests.Go(func() {
@@ -90,7 +91,7 @@ func (r *recording) checkPausedLeaders(cluster chaos.Cluster) {
 			}
 		})
 		requests.Go(func() {
-			if commit := r.load.SendRequest(ctx, r.config.Endpoints[leader], staleRequest); commit.IsCommitted() {
+			if commit := r.Load.SendRequest(ctx, r.Config.Endpoints[leader], staleRequest); commit.IsCommitted() {
 				t.Errorf("the resumed leader reported %v for a transaction that read the old value", commit.Outcome)
 			}
 		})
@@ -102,20 +103,20 @@ func (r *recording) checkPausedLeaders(cluster chaos.Cluster) {
 		requests.Wait()
 		cancel()
 		setCutOff(false)
-		r.requireObject(leaderClient, chaos.RecoveryTimeout, chaos.NewPut(key, []byte("new")), newVersion)
+		r.RequireObject(leaderClient, chaos.RecoveryTimeout, chaos.NewPut(key, []byte("new")), newVersion)
 	}
 }
 
-func (r *recording) findLeader(cluster chaos.Cluster) int {
-	r.t.Helper()
-	client, err := quire.Connect(r.t.Context(), r.config)
+func findLeader(r *scenario.Recording, cluster chaos.Cluster) int {
+	r.T.Helper()
+	client, err := quire.Connect(r.T.Context(), r.Config)
 	if err != nil {
-		r.t.Fatal(err)
+		r.T.Fatal(err)
 	}
 	defer client.Close()
-	status, err := client.GetClusterStatus(r.t.Context())
+	status, err := client.GetClusterStatus(r.T.Context())
 	if err != nil {
-		r.t.Fatal(err)
+		r.T.Fatal(err)
 	}
 	return chaos.GetLeaderIndex(cluster, status)
 }

@@ -24,7 +24,7 @@ func TestRandomFaults(t *testing.T) {
 				runScenario(t, nodeCount, seed, func(t *testing.T, f *fixture) {
 					t.Logf("replay: go test ./internal/faulttest -run 'TestRandomFaults/nodes=%d,' -fault.seed=%d -fault.seed-count=1 -fault.duration=%v",
 						nodeCount, seed, *faultDuration)
-					_, err := chaos.InjectFaults(t.Context(), f.cluster, f.load, chaos.Schedule{
+					_, err := chaos.InjectFaults(t.Context(), f.Cluster, f.Load, chaos.Schedule{
 						Seed: seed, Duration: *faultDuration, Progress: t.Output(),
 						Kinds: []chaos.FaultKind{chaos.FaultPowerLoss, chaos.FaultPartition, chaos.FaultKill, chaos.FaultPause},
 					})

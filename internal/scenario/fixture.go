@@ -1,0 +1,92 @@
+package scenario
+
+import (
+	"cmp"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/chaos"
+	"github.com/palisade-docs/quire/internal/testcluster"
+)
+
+// The settings of every scenario.
+const (
+	// The windows are short, so that snapshots expire and history is reclaimed during a test.
+	ConflictWindow   = 4 * time.Second
+	ReadWindow       = 8 * time.Second
+	JournalRetention = 10 * time.Second
+	OutcomeRetention = 3 * time.Minute
+	UploadLease      = 6 * time.Second
+	pinDelay         = 2 * time.Second
+
+	WorkerCount = 8
+	ThinkTime   = 40 * time.Millisecond
+	// warmUpDuration lets the load fill the key space before the first fault.
+	warmUpDuration = 2 * time.Second
+	// FailoverTimeout bounds the time until a majority commits again.
+	FailoverTimeout = 5 * time.Second
+	// maxShortNodeCount keeps -short usable with the race detector, which slows a bubble over tenfold.
+	maxShortNodeCount = 3
+)
+
+// Options configure Run.
+type Options struct {
+	NodeCount int
+	Seed      uint64
+	// DiskBytes is the size of each disk. With 0 the disks report no size and never fill.
+	DiskBytes int64
+	// OutcomeRetention defaults to the constant of that name.
+	OutcomeRetention time.Duration
+	// OnNodeFailure is as in testcluster.Options.
+	OnNodeFailure func(index int, err error)
+	// IsSerial keeps other tests from running meanwhile.
+	IsSerial bool
+}
+
+// Fixture is a simulated cluster under recorded load.
+type Fixture struct {
+	*Recording
+	Cluster *Cluster
+}
+
+// Run runs scenario in a bubble, and then checks the history. scenario must heal its faults.
+func Run(t *testing.T, options Options, scenario func(*testing.T, *Fixture)) {
+	if testing.Short() && options.NodeCount > maxShortNodeCount {
+		t.Skipf("-short skips clusters of more than %d nodes", maxShortNodeCount)
+	}
+	if !options.IsSerial {
+		t.Parallel()
+	}
+	synctest.Test(t, func(t *testing.T) {
+		outcomeRetention := cmp.Or(options.OutcomeRetention, OutcomeRetention)
+		cluster := StartCluster(t, options.DiskBytes, testcluster.Options{
+			NodeCount: options.NodeCount, Seed: options.Seed, LogLevel: slog.LevelInfo, OnNodeFailure: options.OnNodeFailure,
+			Init: quire.InitOptions{
+				ConflictWindow: ConflictWindow, ReadWindow: ReadWindow, JournalRetention: JournalRetention,
+				OutcomeRetention: outcomeRetention, UploadLease: UploadLease,
+			},
+		})
+		config := cluster.GetClientConfig()
+		config.PinDelay = pinDelay
+		f := &Fixture{Cluster: cluster, Recording: StartRecording(t, chaos.Options{
+			Config: config, WorkerCount: WorkerCount, Seed: options.Seed, ThinkTime: ThinkTime,
+			SnapshotWindow: ConflictWindow, OutcomeRetention: outcomeRetention, JournalRetention: JournalRetention,
+		})}
+		time.Sleep(warmUpDuration)
+		scenario(t, f)
+		if report := f.CheckHistory(); report.ReplyCounts["commit aborted (conflict)"] == 0 {
+			t.Error("the load had no conflict, so it did not test certification")
+		}
+		cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
+	})
+}
+
+// RestartNodes starts the nodes on their current disks.
+func (f *Fixture) RestartNodes(indexes ...int) {
+	for _, index := range indexes {
+		f.Cluster.Cluster.Restart(index)
+	}
+}
