@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -121,6 +122,8 @@ func decodeObjectInfo(info *ObjectInfo, fields fieldReader) {
 			}
 			name, text := decodeStringPair(fields.openMessage())
 			info.Metadata[name] = text
+		case 7:
+			info.WriteTime = time.UnixMilli(int64(fields.integer)).UTC()
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package quire
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+	"maps"
+)
 
 // ListOption modifies List and Scan.
 type ListOption func(*listQuery)
@@ -17,9 +20,13 @@ func StartingAt(start string) ListOption { return func(query *listQuery) { query
 // PutOption modifies a put.
 type PutOption func(*putOptions)
 
+type objectAttributes struct {
+	contentType string
+	metadata    map[string]string
+}
+
 type putOptions struct {
-	contentType    string
-	metadata       map[string]string
+	objectAttributes
 	expectedSHA256 []byte
 }
 
@@ -42,7 +49,15 @@ func WithSHA256(digest [sha256.Size]byte) PutOption {
 type TransferOption func(*transferOptions)
 
 type transferOptions struct {
-	overwrite bool
+	overwrite  bool
+	attributes *objectAttributes
+}
+
+// ReplaceAttributes gives the destination of Move or Copy this metadata and, unless it is empty,
+// this content type. The body is still shared. With Overwrite, the destination may be the source.
+func ReplaceAttributes(contentType string, metadata map[string]string) TransferOption {
+	attributes := &objectAttributes{contentType: contentType, metadata: maps.Clone(metadata)}
+	return func(options *transferOptions) { options.attributes = attributes }
 }
 
 // Overwrite replaces an occupied destination instead of failing with ErrAlreadyExists.

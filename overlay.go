@@ -197,6 +197,9 @@ func (s *session) applyTransfer(transfer *write, storedSources map[string]value)
 	if transfer.kind == writeMove {
 		s.overlay.deleteKey(transfer.key)
 	}
+	if attributes := transfer.attributes; attributes != nil {
+		source.info.ContentType, source.info.Metadata = cmp.Or(attributes.contentType, source.info.ContentType), attributes.metadata
+	}
 	s.overlay.putValue(transfer.destination, source)
 }
 

@@ -2,6 +2,7 @@ package quire
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/keyspace"
 )
@@ -33,6 +34,9 @@ type ObjectInfo struct {
 	Version     Version
 	ContentType string
 	Metadata    map[string]string
+	// WriteTime is when a node received the put, in UTC by that node's clock, or zero for a
+	// transaction's own put. Moves and copies keep it. Only Version orders writes.
+	WriteTime time.Time
 }
 
 // Object is an object with its whole body.

@@ -31,6 +31,8 @@ type write struct {
 	// key is the source of a transfer.
 	key, destination string
 	put              *putWrite
+	// attributes, if set, replaces those of a transfer's source.
+	attributes *objectAttributes
 }
 
 // putWrite is the content of a put: upload if that is set, and otherwise body.
@@ -47,7 +49,8 @@ func newPutWrite(key string, body []byte, upload *Upload, options []PutOption) w
 }
 
 func newTransferWrite(kind writeKind, isRecursive bool, from, to string, options []TransferOption) write {
-	return write{kind: kind, isRecursive: isRecursive, key: from, destination: to, overwrite: applyOptions(options).overwrite}
+	settings := applyOptions(options)
+	return write{kind: kind, isRecursive: isRecursive, key: from, destination: to, overwrite: settings.overwrite, attributes: settings.attributes}
 }
 
 func (w *write) validateWrite() error {
@@ -65,7 +68,12 @@ func (w *write) validateWrite() error {
 		if err := validateKey(w.destination); err != nil {
 			return convertError(err)
 		}
-		if w.key == w.destination {
+		switch {
+		case w.attributes != nil && w.isRecursive:
+			return newError(CodeInvalidArgument, "ReplaceAttributes applies to one key, not to the prefix %q", w.key)
+		case w.attributes != nil:
+			return w.attributes.validateAttributes(w.destination)
+		case w.key == w.destination:
 			return newError(CodeInvalidArgument, "source and destination are both %q", w.key)
 		}
 	}
@@ -73,8 +81,18 @@ func (w *write) validateWrite() error {
 }
 
 func (p *putWrite) validatePut(key string) error {
+	if err := p.validateAttributes(key); err != nil {
+		return err
+	}
+	if p.expectedSHA256 != nil && (p.upload != nil || len(p.body) > maxEmbeddedBodyBytes) {
+		return verifyExpectedDigest(p.buildValue().info.SHA256, p.expectedSHA256)
+	}
+	return nil
+}
+
+func (a *objectAttributes) validateAttributes(key string) error {
 	metadataBytes := 0
-	for name, text := range p.metadata {
+	for name, text := range a.metadata {
 		if name == "" || !utf8.ValidString(name) || !utf8.ValidString(text) {
 			return newError(CodeInvalidArgument, "metadata entry %.40q of key %q has an empty name or is not valid UTF-8", name, key)
 		}
@@ -83,10 +101,8 @@ func (p *putWrite) validatePut(key string) error {
 	switch {
 	case metadataBytes > MaxMetadataBytes:
 		return newError(CodeTooLarge, "metadata of key %q has %d bytes; the limit is %d", key, metadataBytes, MaxMetadataBytes)
-	case len(p.contentType) > maxContentTypeBytes || !utf8.ValidString(p.contentType):
-		return newError(CodeInvalidArgument, "content type %.40q of key %q is not UTF-8 of at most %d bytes", p.contentType, key, maxContentTypeBytes)
-	case p.expectedSHA256 != nil && (p.upload != nil || len(p.body) > maxEmbeddedBodyBytes):
-		return verifyExpectedDigest(p.buildValue().info.SHA256, p.expectedSHA256)
+	case len(a.contentType) > maxContentTypeBytes || !utf8.ValidString(a.contentType):
+		return newError(CodeInvalidArgument, "content type %.40q of key %q is not UTF-8 of at most %d bytes", a.contentType, key, maxContentTypeBytes)
 	}
 	return nil
 }
@@ -140,6 +156,9 @@ func (w *write) buildMessage() *quirev1.Write {
 		return &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: w.key, Recursive: w.isRecursive}}}
 	}
 	transfer := &quirev1.Transfer{From: w.key, To: w.destination, Overwrite: w.overwrite, Recursive: w.isRecursive}
+	if w.attributes != nil {
+		transfer.Attributes = &quirev1.Attributes{ContentType: w.attributes.contentType, Metadata: w.attributes.metadata}
+	}
 	if w.kind == writeMove {
 		return &quirev1.Write{Operation: &quirev1.Write_Move{Move: transfer}}
 	}

@@ -237,6 +237,12 @@ func (p *planner) transferKeys(w write, sources []keyState) error {
 		if !w.isOverwrite && p.readKey(destination).exists() {
 			return errcode.New(errcode.AlreadyExists, "destination key %q exists at version %d", destination, p.snapshot)
 		}
+		if w.attributes != nil {
+			var err error
+			if source.value, err = replaceAttributes(source.value, w.attributes); err != nil {
+				return err
+			}
+		}
 		p.writeKey(destination, source.value)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"mime"
 	"net/http"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/palisade-docs/quire/internal/codec"
@@ -38,6 +39,8 @@ type write struct {
 	key, destination         string
 	isRecursive, isOverwrite bool
 	body                     *newBody
+	// attributes, if set, replaces those of a transfer's source.
+	attributes *quirev1.Attributes
 }
 
 // newBody is the object that a put creates.
@@ -99,10 +102,16 @@ func (g *Gateway) parseWrite(ctx context.Context, message *quirev1.Write) (write
 func parseTransfer(kind writeKind, message *quirev1.Transfer) (write, error) {
 	parsed := write{
 		kind: kind, key: message.GetFrom(), destination: message.GetTo(),
-		isRecursive: message.GetRecursive(), isOverwrite: message.GetOverwrite(),
+		isRecursive: message.GetRecursive(), isOverwrite: message.GetOverwrite(), attributes: message.GetAttributes(),
 	}
 	if err := cmp.Or(parsed.validateOperand(parsed.key), parsed.validateOperand(parsed.destination)); err != nil {
 		return write{}, err
+	}
+	if attributes := parsed.attributes; attributes != nil {
+		if parsed.isRecursive {
+			return write{}, errcode.New(errcode.InvalidArgument, "both attributes and recursive are set")
+		}
+		return parsed, validateAttributes(attributes.ContentType, attributes.Metadata)
 	}
 	if parsed.key == parsed.destination {
 		return write{}, errcode.New(errcode.InvalidArgument, "source and destination are both %q", parsed.key)
@@ -118,7 +127,7 @@ func (w *write) validateOperand(operand string) error {
 }
 
 func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, error) {
-	if err := validateAttributes(put); err != nil {
+	if err := validateAttributes(put.ContentType, put.Metadata); err != nil {
 		return nil, err
 	}
 	body := &newBody{content: put.Body}
@@ -145,15 +154,33 @@ func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, er
 	}
 	descriptor.ContentType, descriptor.Metadata = cmp.Or(put.ContentType, detectedType), put.Metadata
 	descriptor.IsText = isTextBody(put.ContentType, detectedType)
+	descriptor.WriteTimeMs = uint64(time.Now().UnixMilli())
 	return body, checkExpectedHash(put.ExpectedSha256, descriptor.SHA256[:])
 }
 
-func validateAttributes(put *quirev1.Put) error {
-	if len(put.ContentType) > maxContentTypeBytes || !utf8.ValidString(put.ContentType) {
+// replaceAttributes returns source with other attributes and the same body. IsText stays, because
+// it is fixed when the body is written.
+func replaceAttributes(source value, attributes *quirev1.Attributes) (value, error) {
+	var body newBody
+	if source.body != nil {
+		body = *source.body
+	} else if err := body.descriptor.Decode(source.descriptor); err != nil {
+		return value{}, err
+	}
+	body.descriptor.ContentType = cmp.Or(attributes.ContentType, body.descriptor.ContentType)
+	body.descriptor.Metadata = attributes.Metadata
+	if source.body != nil {
+		return value{body: &body}, nil
+	}
+	return value{descriptor: body.descriptor.Append(nil)}, nil
+}
+
+func validateAttributes(contentType string, metadata map[string]string) error {
+	if len(contentType) > maxContentTypeBytes || !utf8.ValidString(contentType) {
 		return errcode.New(errcode.InvalidArgument, "content_type must be UTF-8 of at most %d bytes", maxContentTypeBytes)
 	}
 	metadataBytes := 0
-	for name, value := range put.Metadata {
+	for name, value := range metadata {
 		if name == "" || !utf8.ValidString(name) || !utf8.ValidString(value) {
 			return errcode.New(errcode.InvalidArgument, "metadata entry %.40q has an empty name or is not UTF-8", name)
 		}
@@ -183,7 +210,7 @@ func isTextBody(declaredType, detectedType string) bool {
 }
 
 // digestWrites identifies the logical writes: it is the same whether a body was uploaded or sent
-// in the request, and whatever the snapshot.
+// in the request, and whatever the snapshot and the time.
 func digestWrites(writes []write) (digest [8]byte) {
 	var stackBuffer [2048]byte
 	buffer := stackBuffer[:0]
@@ -195,10 +222,16 @@ func digestWrites(writes []write) (digest [8]byte) {
 		if w.isOverwrite {
 			header |= 1 << 7
 		}
+		if w.attributes != nil {
+			header |= 1 << 5
+		}
 		buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, header), w.key), w.destination)
 		if w.body != nil {
 			logical := w.body.descriptor
-			logical.Chunks = nil
+			logical.Chunks, logical.WriteTimeMs = nil, 0
+			buffer = logical.Append(buffer)
+		} else if w.attributes != nil {
+			logical := object.Descriptor{ContentType: w.attributes.ContentType, Metadata: w.attributes.Metadata}
 			buffer = logical.Append(buffer)
 		}
 	}

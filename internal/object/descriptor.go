@@ -16,6 +16,7 @@ const (
 	flagText = 1 << iota
 	flagInline
 	flagMetadata
+	flagWriteTime
 )
 
 // commonContentTypes are encoded as their index plus one. The list is part of the stored format:
@@ -50,8 +51,10 @@ type Descriptor struct {
 	// IsText is fixed when the body is written, and selects it for the full-text index.
 	IsText   bool
 	Metadata map[string]string
-	Inline   []byte
-	Chunks   []ChunkRef
+	// WriteTimeMs is the Unix time of the put, by its gateway's clock. No decision depends on it.
+	WriteTimeMs uint64
+	Inline      []byte
+	Chunks      []ChunkRef
 }
 
 // Append appends the encoding of d to buffer.
@@ -66,12 +69,18 @@ func (d *Descriptor) Append(buffer []byte) []byte {
 	if len(d.Metadata) > 0 {
 		flags |= flagMetadata
 	}
+	if d.WriteTimeMs != 0 {
+		flags |= flagWriteTime
+	}
 	buffer = binary.AppendUvarint(append(buffer, descriptorFormatVersion, flags), d.Size)
 	buffer = append(buffer, d.SHA256[:]...)
 	typeCode := slices.Index(commonContentTypes, d.ContentType) + 1
 	buffer = append(buffer, byte(typeCode))
 	if typeCode == 0 {
 		buffer = codec.AppendBytes(buffer, d.ContentType)
+	}
+	if flags&flagWriteTime != 0 {
+		buffer = binary.AppendUvarint(buffer, d.WriteTimeMs)
 	}
 	if flags&flagMetadata != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(len(d.Metadata)))
@@ -131,6 +140,9 @@ func (d *Descriptor) readHeader(reader *codec.Reader) (flags byte, err error) {
 		d.ContentType = commonContentTypes[typeCode-1]
 	default:
 		reader.Fail()
+	}
+	if flags&flagWriteTime != 0 {
+		d.WriteTimeMs = reader.ReadUvarint()
 	}
 	if flags&flagMetadata != 0 {
 		d.Metadata = map[string]string{}

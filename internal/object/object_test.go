@@ -15,6 +15,7 @@ func drawDescriptor(t *rapid.T) Descriptor {
 		SHA256:      HashBundle([]byte(rapid.String().Draw(t, "content"))),
 		ContentType: rapid.OneOf(rapid.SampledFrom(commonContentTypes), rapid.String()).Draw(t, "type"),
 		IsText:      rapid.Bool().Draw(t, "isText"),
+		WriteTimeMs: rapid.Uint64().Draw(t, "writeTimeMs"),
 	}
 	if metadata := rapid.MapOf(rapid.String(), rapid.String()).Draw(t, "metadata"); len(metadata) > 0 {
 		descriptor.Metadata = metadata

@@ -147,9 +147,12 @@ type ObjectInfo struct {
 	Size   uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Sha256 []byte                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// The commit that last wrote the key.
-	Version       uint64            `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	ContentType   string            `protobuf:"bytes,5,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
-	Metadata      map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Version     uint64            `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	ContentType string            `protobuf:"bytes,5,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
+	Metadata    map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Unix time at which a gateway received the put, by that node's clock. Moves and copies keep it.
+	// It is informational: only version orders writes.
+	WriteTimeMs   uint64 `protobuf:"varint,7,opt,name=write_time_ms,json=writeTimeMs,proto3" json:"write_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +227,13 @@ func (x *ObjectInfo) GetMetadata() map[string]string {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *ObjectInfo) GetWriteTimeMs() uint64 {
+	if x != nil {
+		return x.WriteTimeMs
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -1574,7 +1584,10 @@ type Transfer struct {
 	// Otherwise an occupied destination is refused with already_exists.
 	Overwrite bool `protobuf:"varint,3,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
 	// Transfer every key that starts with `from`, replacing that prefix with `to`.
-	Recursive     bool `protobuf:"varint,4,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	Recursive bool `protobuf:"varint,4,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	// Replaces the attributes of the destination, which still shares the source's body. It excludes
+	// recursive, and allows `to` to equal `from`.
+	Attributes    *Attributes `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1637,6 +1650,66 @@ func (x *Transfer) GetRecursive() bool {
 	return false
 }
 
+func (x *Transfer) GetAttributes() *Attributes {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+type Attributes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty keeps the source's.
+	ContentType   string            `protobuf:"bytes,1,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
+	Metadata      map[string]string `protobuf:"bytes,2,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attributes) Reset() {
+	*x = Attributes{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attributes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attributes) ProtoMessage() {}
+
+func (x *Attributes) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
+func (*Attributes) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Attributes) GetContentType() string {
+	if x != nil {
+		return x.ContentType
+	}
+	return ""
+}
+
+func (x *Attributes) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 // Outcome is the logged decision of a transaction id.
 type Outcome struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1652,7 +1725,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[24]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1737,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[24]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1750,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{24}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetId() string {
@@ -1728,7 +1801,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1813,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1826,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{25}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -1817,7 +1890,7 @@ type Contention struct {
 
 func (x *Contention) Reset() {
 	*x = Contention{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1902,7 @@ func (x *Contention) String() string {
 func (*Contention) ProtoMessage() {}
 
 func (x *Contention) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1915,7 @@ func (x *Contention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contention.ProtoReflect.Descriptor instead.
 func (*Contention) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{26}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Contention) GetName() string {
@@ -1870,7 +1943,7 @@ type TakeTurnRequest struct {
 
 func (x *TakeTurnRequest) Reset() {
 	*x = TakeTurnRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1955,7 @@ func (x *TakeTurnRequest) String() string {
 func (*TakeTurnRequest) ProtoMessage() {}
 
 func (x *TakeTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1968,7 @@ func (x *TakeTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeTurnRequest.ProtoReflect.Descriptor instead.
 func (*TakeTurnRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{27}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TakeTurnRequest) GetName() string {
@@ -1923,7 +1996,7 @@ type TakeTurnResponse struct {
 
 func (x *TakeTurnResponse) Reset() {
 	*x = TakeTurnResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2008,7 @@ func (x *TakeTurnResponse) String() string {
 func (*TakeTurnResponse) ProtoMessage() {}
 
 func (x *TakeTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2021,7 @@ func (x *TakeTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeTurnResponse.ProtoReflect.Descriptor instead.
 func (*TakeTurnResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{28}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TakeTurnResponse) GetTicket() uint64 {
@@ -1974,7 +2047,7 @@ type EndTurnRequest struct {
 
 func (x *EndTurnRequest) Reset() {
 	*x = EndTurnRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2059,7 @@ func (x *EndTurnRequest) String() string {
 func (*EndTurnRequest) ProtoMessage() {}
 
 func (x *EndTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2072,7 @@ func (x *EndTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTurnRequest.ProtoReflect.Descriptor instead.
 func (*EndTurnRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{29}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EndTurnRequest) GetTicket() uint64 {
@@ -2017,7 +2090,7 @@ type EndTurnResponse struct {
 
 func (x *EndTurnResponse) Reset() {
 	*x = EndTurnResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2102,7 @@ func (x *EndTurnResponse) String() string {
 func (*EndTurnResponse) ProtoMessage() {}
 
 func (x *EndTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2115,7 @@ func (x *EndTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTurnResponse.ProtoReflect.Descriptor instead.
 func (*EndTurnResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{30}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{31}
 }
 
 type GetOutcomeRequest struct {
@@ -2054,7 +2127,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2139,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2152,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{31}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetOutcomeRequest) GetId() string {
@@ -2098,7 +2171,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2183,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2196,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{32}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() *Outcome {
@@ -2144,7 +2217,7 @@ type ResolveOutcomeRequest struct {
 
 func (x *ResolveOutcomeRequest) Reset() {
 	*x = ResolveOutcomeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2229,7 @@ func (x *ResolveOutcomeRequest) String() string {
 func (*ResolveOutcomeRequest) ProtoMessage() {}
 
 func (x *ResolveOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2242,7 @@ func (x *ResolveOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*ResolveOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{33}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResolveOutcomeRequest) GetId() string {
@@ -2195,7 +2268,7 @@ type ResolveOutcomeResponse struct {
 
 func (x *ResolveOutcomeResponse) Reset() {
 	*x = ResolveOutcomeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2280,7 @@ func (x *ResolveOutcomeResponse) String() string {
 func (*ResolveOutcomeResponse) ProtoMessage() {}
 
 func (x *ResolveOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2293,7 @@ func (x *ResolveOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*ResolveOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{34}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ResolveOutcomeResponse) GetOutcome() *Outcome {
@@ -2243,7 +2316,7 @@ type PinSnapshotRequest struct {
 
 func (x *PinSnapshotRequest) Reset() {
 	*x = PinSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2328,7 @@ func (x *PinSnapshotRequest) String() string {
 func (*PinSnapshotRequest) ProtoMessage() {}
 
 func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2341,7 @@ func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*PinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{35}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PinSnapshotRequest) GetPinId() string {
@@ -2302,7 +2375,7 @@ type PinSnapshotResponse struct {
 
 func (x *PinSnapshotResponse) Reset() {
 	*x = PinSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2387,7 @@ func (x *PinSnapshotResponse) String() string {
 func (*PinSnapshotResponse) ProtoMessage() {}
 
 func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2400,7 @@ func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*PinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{36}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PinSnapshotResponse) GetLeaseMs() uint64 {
@@ -2346,7 +2419,7 @@ type UnpinSnapshotRequest struct {
 
 func (x *UnpinSnapshotRequest) Reset() {
 	*x = UnpinSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2431,7 @@ func (x *UnpinSnapshotRequest) String() string {
 func (*UnpinSnapshotRequest) ProtoMessage() {}
 
 func (x *UnpinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2444,7 @@ func (x *UnpinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UnpinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{37}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UnpinSnapshotRequest) GetPinId() string {
@@ -2389,7 +2462,7 @@ type UnpinSnapshotResponse struct {
 
 func (x *UnpinSnapshotResponse) Reset() {
 	*x = UnpinSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2474,7 @@ func (x *UnpinSnapshotResponse) String() string {
 func (*UnpinSnapshotResponse) ProtoMessage() {}
 
 func (x *UnpinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2487,7 @@ func (x *UnpinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*UnpinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{38}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{39}
 }
 
 type InitClusterRequest struct {
@@ -2431,7 +2504,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2516,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2529,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{39}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InitClusterRequest) GetEndpoints() []string {
@@ -2493,7 +2566,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2578,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2591,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{40}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ClusterSettings) GetConflictWindowMs() uint64 {
@@ -2566,7 +2639,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2651,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2664,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{41}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -2616,7 +2689,7 @@ type GetEndpointsRequest struct {
 
 func (x *GetEndpointsRequest) Reset() {
 	*x = GetEndpointsRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2701,7 @@ func (x *GetEndpointsRequest) String() string {
 func (*GetEndpointsRequest) ProtoMessage() {}
 
 func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2714,7 @@ func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{42}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{43}
 }
 
 type GetEndpointsResponse struct {
@@ -2654,7 +2727,7 @@ type GetEndpointsResponse struct {
 
 func (x *GetEndpointsResponse) Reset() {
 	*x = GetEndpointsResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2739,7 @@ func (x *GetEndpointsResponse) String() string {
 func (*GetEndpointsResponse) ProtoMessage() {}
 
 func (x *GetEndpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2752,7 @@ func (x *GetEndpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetEndpointsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{43}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetEndpointsResponse) GetClusterId() string {
@@ -2713,7 +2786,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2798,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2811,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{44}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Endpoint) GetNodeId() uint64 {
@@ -2784,7 +2857,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2869,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2882,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{45}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{46}
 }
 
 type GetClusterStatusResponse struct {
@@ -2834,7 +2907,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2919,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2932,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{46}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetClusterStatusResponse) GetClusterId() string {
@@ -2955,7 +3028,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3040,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3053,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{47}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -3071,7 +3144,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0eoldest_version\x18\x03 \x01(\x04R\roldestVersion\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x84\x02\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xa8\x02\n" +
 	"\n" +
 	"ObjectInfo\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
@@ -3079,7 +3152,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12!\n" +
 	"\fcontent_type\x18\x05 \x01(\tR\vcontentType\x12>\n" +
-	"\bmetadata\x18\x06 \x03(\v2\".quire.v1.ObjectInfo.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\x06 \x03(\v2\".quire.v1.ObjectInfo.MetadataEntryR\bmetadata\x12\"\n" +
+	"\rwrite_time_ms\x18\a \x01(\x04R\vwriteTimeMs\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +
@@ -3172,12 +3246,22 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"8\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
-	"\trecursive\x18\x02 \x01(\bR\trecursive\"j\n" +
+	"\trecursive\x18\x02 \x01(\bR\trecursive\"\xa0\x01\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1c\n" +
 	"\toverwrite\x18\x03 \x01(\bR\toverwrite\x12\x1c\n" +
-	"\trecursive\x18\x04 \x01(\bR\trecursive\"i\n" +
+	"\trecursive\x18\x04 \x01(\bR\trecursive\x124\n" +
+	"\n" +
+	"attributes\x18\x05 \x01(\v2\x14.quire.v1.AttributesR\n" +
+	"attributes\"\xac\x01\n" +
+	"\n" +
+	"Attributes\x12!\n" +
+	"\fcontent_type\x18\x01 \x01(\tR\vcontentType\x12>\n" +
+	"\bmetadata\x18\x02 \x03(\v2\".quire.v1.Attributes.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12\x18\n" +
@@ -3312,7 +3396,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),              // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                 // 1: quire.v1.KeyRange
@@ -3338,35 +3422,37 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*Put)(nil),                      // 21: quire.v1.Put
 	(*Delete)(nil),                   // 22: quire.v1.Delete
 	(*Transfer)(nil),                 // 23: quire.v1.Transfer
-	(*Outcome)(nil),                  // 24: quire.v1.Outcome
-	(*CommitResponse)(nil),           // 25: quire.v1.CommitResponse
-	(*Contention)(nil),               // 26: quire.v1.Contention
-	(*TakeTurnRequest)(nil),          // 27: quire.v1.TakeTurnRequest
-	(*TakeTurnResponse)(nil),         // 28: quire.v1.TakeTurnResponse
-	(*EndTurnRequest)(nil),           // 29: quire.v1.EndTurnRequest
-	(*EndTurnResponse)(nil),          // 30: quire.v1.EndTurnResponse
-	(*GetOutcomeRequest)(nil),        // 31: quire.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),       // 32: quire.v1.GetOutcomeResponse
-	(*ResolveOutcomeRequest)(nil),    // 33: quire.v1.ResolveOutcomeRequest
-	(*ResolveOutcomeResponse)(nil),   // 34: quire.v1.ResolveOutcomeResponse
-	(*PinSnapshotRequest)(nil),       // 35: quire.v1.PinSnapshotRequest
-	(*PinSnapshotResponse)(nil),      // 36: quire.v1.PinSnapshotResponse
-	(*UnpinSnapshotRequest)(nil),     // 37: quire.v1.UnpinSnapshotRequest
-	(*UnpinSnapshotResponse)(nil),    // 38: quire.v1.UnpinSnapshotResponse
-	(*InitClusterRequest)(nil),       // 39: quire.v1.InitClusterRequest
-	(*ClusterSettings)(nil),          // 40: quire.v1.ClusterSettings
-	(*InitClusterResponse)(nil),      // 41: quire.v1.InitClusterResponse
-	(*GetEndpointsRequest)(nil),      // 42: quire.v1.GetEndpointsRequest
-	(*GetEndpointsResponse)(nil),     // 43: quire.v1.GetEndpointsResponse
-	(*Endpoint)(nil),                 // 44: quire.v1.Endpoint
-	(*GetClusterStatusRequest)(nil),  // 45: quire.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 46: quire.v1.GetClusterStatusResponse
-	(*NodeStatus)(nil),               // 47: quire.v1.NodeStatus
-	nil,                              // 48: quire.v1.ObjectInfo.MetadataEntry
-	nil,                              // 49: quire.v1.Put.MetadataEntry
+	(*Attributes)(nil),               // 24: quire.v1.Attributes
+	(*Outcome)(nil),                  // 25: quire.v1.Outcome
+	(*CommitResponse)(nil),           // 26: quire.v1.CommitResponse
+	(*Contention)(nil),               // 27: quire.v1.Contention
+	(*TakeTurnRequest)(nil),          // 28: quire.v1.TakeTurnRequest
+	(*TakeTurnResponse)(nil),         // 29: quire.v1.TakeTurnResponse
+	(*EndTurnRequest)(nil),           // 30: quire.v1.EndTurnRequest
+	(*EndTurnResponse)(nil),          // 31: quire.v1.EndTurnResponse
+	(*GetOutcomeRequest)(nil),        // 32: quire.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),       // 33: quire.v1.GetOutcomeResponse
+	(*ResolveOutcomeRequest)(nil),    // 34: quire.v1.ResolveOutcomeRequest
+	(*ResolveOutcomeResponse)(nil),   // 35: quire.v1.ResolveOutcomeResponse
+	(*PinSnapshotRequest)(nil),       // 36: quire.v1.PinSnapshotRequest
+	(*PinSnapshotResponse)(nil),      // 37: quire.v1.PinSnapshotResponse
+	(*UnpinSnapshotRequest)(nil),     // 38: quire.v1.UnpinSnapshotRequest
+	(*UnpinSnapshotResponse)(nil),    // 39: quire.v1.UnpinSnapshotResponse
+	(*InitClusterRequest)(nil),       // 40: quire.v1.InitClusterRequest
+	(*ClusterSettings)(nil),          // 41: quire.v1.ClusterSettings
+	(*InitClusterResponse)(nil),      // 42: quire.v1.InitClusterResponse
+	(*GetEndpointsRequest)(nil),      // 43: quire.v1.GetEndpointsRequest
+	(*GetEndpointsResponse)(nil),     // 44: quire.v1.GetEndpointsResponse
+	(*Endpoint)(nil),                 // 45: quire.v1.Endpoint
+	(*GetClusterStatusRequest)(nil),  // 46: quire.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil), // 47: quire.v1.GetClusterStatusResponse
+	(*NodeStatus)(nil),               // 48: quire.v1.NodeStatus
+	nil,                              // 49: quire.v1.ObjectInfo.MetadataEntry
+	nil,                              // 50: quire.v1.Put.MetadataEntry
+	nil,                              // 51: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	48, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	49, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -3382,50 +3468,52 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	22, // 13: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	23, // 14: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	23, // 15: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	49, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
-	24, // 17: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
-	1,  // 18: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
-	26, // 19: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
-	24, // 20: quire.v1.GetOutcomeResponse.outcome:type_name -> quire.v1.Outcome
-	24, // 21: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
-	40, // 22: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	44, // 23: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
-	47, // 24: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
-	3,  // 25: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 26: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 27: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 28: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 29: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 30: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	27, // 31: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	29, // 32: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	31, // 33: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	33, // 34: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	35, // 35: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	37, // 36: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	39, // 37: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	42, // 38: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	45, // 39: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	6,  // 40: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 41: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 42: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 43: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 44: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	25, // 45: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	28, // 46: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	30, // 47: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	32, // 48: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	34, // 49: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	36, // 50: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	38, // 51: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	41, // 52: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	43, // 53: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	46, // 54: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	40, // [40:55] is the sub-list for method output_type
-	25, // [25:40] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	50, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	24, // 17: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
+	51, // 18: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	25, // 19: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
+	1,  // 20: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
+	27, // 21: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
+	25, // 22: quire.v1.GetOutcomeResponse.outcome:type_name -> quire.v1.Outcome
+	25, // 23: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
+	41, // 24: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	45, // 25: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
+	48, // 26: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
+	3,  // 27: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 28: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 29: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 30: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 31: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 32: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	28, // 33: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	30, // 34: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	32, // 35: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	34, // 36: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	36, // 37: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	38, // 38: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	40, // 39: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	43, // 40: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	46, // 41: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	6,  // 42: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 43: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 44: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 45: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 46: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	26, // 47: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	29, // 48: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	31, // 49: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	33, // 50: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	35, // 51: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	37, // 52: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	39, // 53: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	42, // 54: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	44, // 55: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	47, // 56: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	42, // [42:57] is the sub-list for method output_type
+	27, // [27:42] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }
@@ -3446,14 +3534,14 @@ func file_proto_quire_v1_quire_proto_init() {
 		(*Write_Move)(nil),
 		(*Write_Copy)(nil),
 	}
-	file_proto_quire_v1_quire_proto_msgTypes[39].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
