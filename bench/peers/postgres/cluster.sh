@@ -1,0 +1,76 @@
+# shellcheck shell=bash disable=SC2154
+# Sourced by benchmark.sh: a PostgreSQL primary with two streaming standbys.
+
+postgres_version=18
+
+# Sets postgres_bin to the programs of at least postgres_version, from PATH or .tools.
+find_postgres() {
+  local program
+  for program in "$(command -v postgres)" "$root/.tools/postgresql/bin/postgres"; do
+    if [[ -x $program && $("$program" --version) =~ \)\ ([0-9]+) ]] && ((BASH_REMATCH[1] >= postgres_version)); then
+      postgres_bin=$(dirname "$(readlink -f "$program")")
+      return
+    fi
+  done
+  return 1
+}
+
+install_postgres() {
+  if ! command -v micromamba >/dev/null; then
+    echo "put PostgreSQL $postgres_version on PATH, or micromamba to install it"
+    exit 1
+  fi
+  micromamba create --quiet --yes --prefix "$root/.tools/postgresql" --channel conda-forge "postgresql=$postgres_version"
+}
+
+run_sql() {
+  "$postgres_bin/psql" --no-psqlrc --quiet --tuples-only --no-align --set ON_ERROR_STOP=1 --dbname "$postgres_url" "$@"
+}
+
+is_sql_true() { [ "$(run_sql --command "$1")" = t ]; }
+
+# Starts the server in the data directory $1 on port $2.
+start_postmaster() {
+  "${as_owner[@]}" "$postgres_bin/postgres" -D "$directory/$1" -p "$2" \
+    -c cluster_name="$1" -c shared_buffers="${SHARED_BUFFERS:-4GB}" >"$directory/$1.log" 2>&1 &
+  server_pids+=($!)
+  wait_until grep -qs '^ready' "$directory/$1/postmaster.pid"
+}
+
+start_postgres() {
+  local number
+  postgres_url="postgres://bench@127.0.0.1:$port/postgres?sslmode=disable"
+  driver_flags+=(--url "$postgres_url")
+  PGPASSWORD=$(od -An -N16 -tx8 /dev/urandom | tr -d ' ')
+  export PGPASSWORD
+  echo "$PGPASSWORD" >"$directory/password"
+  as_owner=(env --chdir "$directory")
+  if [ "$(id -u)" = 0 ]; then
+    # PostgreSQL refuses to run as root.
+    chown -R nobody "$directory"
+    as_owner+=(setpriv --reuid nobody --regid "$(id -g nobody)" --clear-groups)
+  fi
+
+  "${as_owner[@]}" "$postgres_bin/initdb" --pgdata primary --username bench --auth scram-sha-256 --pwfile password \
+    --encoding UTF8 --locale C --no-data-checksums --no-sync >/dev/null
+  cat postgres/postgresql.conf >>"$directory/primary/postgresql.conf"
+  start_postmaster primary "$port"
+  for number in 1 2; do
+    "${as_owner[@]}" "$postgres_bin/pg_basebackup" --dbname "$postgres_url" --pgdata "standby$number" \
+      --checkpoint fast --write-recovery-conf --create-slot --slot "standby$number" --no-sync
+    start_postmaster "standby$number" $((port + number))
+  done
+  wait_until is_sql_true "SELECT count(*) = 2 FROM pg_stat_replication WHERE sync_state = 'quorum'"
+  run_sql --file postgres/schema.sql
+}
+
+# Does the maintenance that follows a bulk load, so that none of it is charged to a run.
+vacuum_postgres() {
+  run_sql --command 'VACUUM ANALYZE' --command CHECKPOINT
+  local position number
+  position=$(run_sql --command 'SELECT pg_current_wal_flush_lsn()')
+  wait_until is_sql_true "SELECT min(replay_lsn) >= '$position' FROM pg_stat_replication"
+  for number in 1 2; do
+    postgres_url=${postgres_url/:$port/:$((port + number))} run_sql --command CHECKPOINT
+  done
+}
