@@ -38,6 +38,8 @@ type BodyReader struct {
 	cancel  context.CancelFunc
 	// storedKey has the body at Version. It differs from Info.Key after a transaction's transfer.
 	storedKey string
+	// uploadHandle has the body instead if storedKey is empty.
+	uploadHandle []byte
 	// [nextOffset, endOffset) is the range that is not requested yet.
 	nextOffset, endOffset int64
 	pieces                []*bodyPiece
@@ -71,12 +73,12 @@ func (s *session) openBody(ctx context.Context, found *value, offset, length int
 		reader.err = io.EOF
 	case found.hasWholeBody():
 		reader.unread, reader.err = found.body[offset:offset+length], io.EOF
-	case found.storedKey == "":
-		return nil, newError(CodeInvalidArgument, "key %q has an uploaded body of %d bytes; above %d bytes it is readable only after the commit",
-			found.info.Key, size, maxEmbeddedBodyBytes)
 	default:
 		reader.ctx, reader.cancel = context.WithCancel(ctx)
-		reader.pin, reader.progress = s.acquirePin(found.storedKey), new(atomic.Uint64)
+		reader.uploadHandle, reader.progress = found.uploadHandle, new(atomic.Uint64)
+		if found.storedKey != "" {
+			reader.pin = s.acquirePin(found.storedKey)
+		}
 		if length == size {
 			reader.digest = sha256.New()
 		}
@@ -175,6 +177,9 @@ func (r *BodyReader) prefetchPieces() {
 	for len(r.pieces) < prefetchPieceCount && r.nextOffset < r.endOffset {
 		length := min(pieceBytes-r.nextOffset%pieceBytes, r.endOffset-r.nextOffset)
 		request := &quirev1.ReadBodyRequest{Snapshot: r.Version, Key: r.storedKey, Offset: uint64(r.nextOffset), Length: uint64(length)}
+		if r.storedKey == "" {
+			request.Snapshot, request.UploadHandle = 0, r.uploadHandle
+		}
 		options := &callOptions{gateway: r.session.gateway, hedgeDelay: transferHedgeDelay, progress: r.progress}
 		piece := &bodyPiece{done: make(chan struct{})}
 		r.pieces, r.nextOffset = append(r.pieces, piece), r.nextOffset+length

@@ -80,7 +80,8 @@ func (r *leaseRenewer) runRenewal(ctx context.Context) {
 	delay := getRenewalDelay(duration)
 	if err != nil {
 		// After a final refusal, the read or the commit that needs the lease reports the loss.
-		if errors.Is(err, ErrUploadExpired) || errors.Is(err, ErrSnapshotTooOld) || errors.Is(err, ErrInvalidArgument) || errors.Is(err, ErrPermissionDenied) {
+		if errors.Is(err, ErrUploadExpired) || errors.Is(err, ErrSnapshotTooOld) || errors.Is(err, ErrInvalidArgument) ||
+			errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrUnauthenticated) {
 			return
 		}
 		delay = leaseRetryDelay

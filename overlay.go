@@ -151,6 +151,7 @@ func (p *putWrite) buildValue() value {
 	var own value
 	if upload := p.upload; upload != nil {
 		own = value{info: ObjectInfo{Size: upload.Size, SHA256: upload.SHA256, ContentType: upload.detectedType}, body: upload.body}
+		own.uploadHandle = upload.handle
 	} else {
 		own = value{info: ObjectInfo{Size: int64(len(p.body)), SHA256: sha256.Sum256(p.body), ContentType: http.DetectContentType(p.body)}, body: p.body}
 	}

@@ -99,6 +99,8 @@ type value struct {
 	body []byte
 	// storedKey is the key that has this body at the snapshot. It is empty for a transaction's put.
 	storedKey string
+	// uploadHandle has the body of a transaction's PutUpload.
+	uploadHandle []byte
 }
 
 func (v *value) isPresent() bool { return v.info.Key != "" }

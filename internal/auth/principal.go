@@ -9,11 +9,32 @@ import (
 	"github.com/palisade-docs/quire/internal/errcode"
 )
 
-// Principal is an authenticated caller. Transaction ids are scoped to its Name.
-type Principal struct{ Name string }
+// Principal is an authenticated caller. The zero value has no rights.
+type Principal struct {
+	// Name is "root" or an access key id. Transaction ids, pin ids and uploads are scoped to it.
+	Name string
+	// Prefix starts every key that the caller may reach.
+	Prefix string
+	Rights Rights
+}
 
-// Root is the holder of the root token, and every caller of a cluster that has no key.
-var Root = Principal{Name: "root"}
+// Root is the holder of the root token, and a caller without a credential on a cluster without a key.
+var Root = Principal{Name: "root", Rights: ^Rights(0)}
+
+// IsRoot reports whether p is Root.
+func (p Principal) IsRoot() bool { return p.Rights.Has(RightRoot) }
+
+// CheckRights returns PermissionDenied unless p has all of required.
+func (p Principal) CheckRights(required Rights) error {
+	switch {
+	case p.Rights.Has(required):
+		return nil
+	case required.Has(RightRoot):
+		return errcode.New(errcode.PermissionDenied, "this call requires the root credential, and the caller has token %s", p.Name)
+	default:
+		return errcode.New(errcode.PermissionDenied, "this call requires the rights %v, and token %s has %v", required.GetNames(), p.Name, p.Rights.GetNames())
+	}
+}
 
 type principalKey struct{}
 
@@ -28,14 +49,28 @@ func GetPrincipal(ctx context.Context) (Principal, bool) {
 	return principal, ok
 }
 
-// Authenticate returns the principal of the bearer token in header, or errcode.Unauthenticated.
-func (k *ClusterKey) Authenticate(header http.Header) (Principal, error) {
-	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
+// GetBearerCredential returns the credential in header, or "" if it has none in the Bearer scheme.
+func GetBearerCredential(header http.Header) string {
+	scheme, credential, _ := strings.Cut(header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(credential)
+}
+
+// Authenticate returns Root if header has the root token, and otherwise errcode.Unauthenticated.
+func (k *ClusterKey) Authenticate(header http.Header) (Principal, error) {
+	credential := GetBearerCredential(header)
+	if credential == "" {
 		return Principal{}, errcode.New(errcode.Unauthenticated, "this cluster requires a token in the header \"Authorization: Bearer TOKEN\"")
 	}
-	if subtle.ConstantTimeCompare([]byte(strings.TrimSpace(token)), []byte(k.rootToken)) != 1 {
-		return Principal{}, errcode.New(errcode.Unauthenticated, "the bearer token is not valid for this cluster")
+	if subtle.ConstantTimeCompare([]byte(credential), []byte(k.rootToken)) != 1 {
+		return Principal{}, NewInvalidCredentialError()
 	}
 	return Root, nil
+}
+
+// NewInvalidCredentialError returns the error for a credential that this cluster did not issue.
+func NewInvalidCredentialError() error {
+	return errcode.New(errcode.Unauthenticated, `the bearer token is not valid for this cluster; use the root token or a secret from "quire token create"`)
 }

@@ -85,7 +85,7 @@ Exit codes: 0 success; 1 any other error; 2 usage; 3 aborted; 4 refused, with no
 		inv.newImportCommand(), inv.newExportCommand(), inv.newTransactionCommand(), inv.newOutcomeCommand())
 	addCommandGroup(root, "Search and changes", inv.newSearchCommand(), inv.newWatchCommand(), inv.newIndexCommand())
 	addCommandGroup(root, "Clusters",
-		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newClusterCommand())
+		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newClusterCommand(), inv.newTokenCommand())
 	inv.trackStart(root)
 	return root
 }

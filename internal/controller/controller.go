@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/placement"
 	"github.com/palisade-docs/quire/internal/sequencer"
+	"github.com/palisade-docs/quire/internal/tokenregistry"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
@@ -45,6 +46,7 @@ func Start(config Config) *Controller {
 	c := &Controller{config: config, tasks: lifetime.NewGroup(), mapSlot: make(chan struct{}, 1)}
 	admitMethod.Handle(config.Server, c.admitNode)
 	getStatusMethod.Handle(config.Server, c.getStatus)
+	tokenregistry.Leader{ReadIndex: config.Log.ReadIndex, GetMap: config.Machine.GetMap, ChangeMap: c.changeMap}.Serve(config.Server)
 	c.tasks.StartPeriodic(passInterval, func(ctx context.Context) {
 		if !config.Log.GetStatus().IsLeader {
 			return

@@ -29,6 +29,9 @@ const (
 	Unauthenticated  Code = "unauthenticated"
 	PermissionDenied Code = "permission_denied"
 	UnknownEndpoint  Code = "unknown_endpoint"
+	// PreconditionFailed and RangeNotSatisfiable answer only the plain HTTP object calls.
+	PreconditionFailed  Code = "precondition_failed"
+	RangeNotSatisfiable Code = "range_not_satisfiable"
 	// NotLeader stays between nodes: a gateway retries and reports Unavailable.
 	NotLeader Code = "not_leader"
 )

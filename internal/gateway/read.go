@@ -211,9 +211,10 @@ func (g *Gateway) getObjects(ctx context.Context, snapshot keyspace.Version, get
 	})
 }
 
-// ReadBody returns a part of one object's body.
+// ReadBody returns a part of the body of one object or upload.
 func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest) (*quirev1.ReadBodyResponse, error) {
-	if err := keyspace.ValidateKey(request.Key); err != nil {
+	isUpload := len(request.UploadHandle) > 0
+	if err := keyspace.ValidateKey(request.Key); err != nil && !isUpload {
 		return nil, err
 	}
 	length := request.Length
@@ -226,6 +227,9 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 		return nil, err
 	}
 	defer g.admission.releaseRequest(int(length))
+	if isUpload {
+		return g.readUpload(ctx, request, length)
+	}
 	snapshot, err := g.ChooseSnapshot(ctx, request.Snapshot)
 	if err != nil {
 		return nil, err

@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/sequencer"
 	"github.com/palisade-docs/quire/internal/shard"
 	"github.com/palisade-docs/quire/internal/throttle"
+	"github.com/palisade-docs/quire/internal/tokenregistry"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
@@ -133,18 +134,20 @@ func (n *Node) startComponents(env environment.Environment) error {
 
 	controllerClient := controller.NewClient(leader)
 	n.member.ServeJoins(controllerClient.AdmitNode)
-	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, Garbage: garbage, TokenSecret: n.getTokenSecret(env)})
+	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
+	tokens := tokenregistry.Start(env.View, leader, n.deriveSecret(env, "access tokens"))
+	n.deferClose(tokens.Close)
 	n.public.SetBackend(&publicapi.Backend{
-		Gateway: commitGateway, Client: controllerClient, NodeID: env.NodeID, View: env.View,
+		Gateway: commitGateway, Client: controllerClient, Registry: tokens, NodeID: env.NodeID, View: env.View,
 		Searcher: query.NewCoordinator(env, shards, blobs, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})
 	return nil
 }
 
-// getTokenSecret returns the key of upload tokens. Without a cluster key every local caller is
-// trusted, and the signature only catches damaged tokens and those of another cluster.
-func (n *Node) getTokenSecret(env environment.Environment) []byte {
-	purpose := "upload tokens of " + env.View.GetState().Map.ClusterId
+// deriveSecret returns this cluster's key for signing one kind of token. Without a cluster key every
+// local caller is trusted, and the signature only catches damaged tokens and those of another cluster.
+func (n *Node) deriveSecret(env environment.Environment, tokenKind string) []byte {
+	purpose := tokenKind + " of " + env.View.GetState().Map.ClusterId
 	if n.config.ClusterKey == nil {
 		return []byte(purpose)
 	}

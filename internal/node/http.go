@@ -3,9 +3,11 @@ package node
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,10 +29,10 @@ const (
 func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	mux := http.NewServeMux()
 	mux.Handle("/", n.public)
-	mux.Handle("/metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.Handle("/metrics", requireRights(auth.RightMetrics, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP))
+	mux.Handle("/debug/pprof/", requireRights(auth.RightPprof, pprof.Index))
+	mux.Handle("/debug/pprof/profile", requireRights(auth.RightPprof, pprof.Profile))
+	mux.Handle("/debug/pprof/trace", requireRights(auth.RightPprof, pprof.Trace))
 
 	// Each request holds a read lock, so that stop can wait for all of them.
 	var requests sync.RWMutex
@@ -71,24 +73,60 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 }
 
 func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, clientHandler http.Handler) {
-	key := n.config.ClusterKey
-	principal := auth.Root
-	var err error
+	setBrowserHeaders(writer.Header())
+	key, path := n.config.ClusterKey, request.URL.Path
+	err := checkBrowserRequest(request)
 	switch {
+	case err != nil:
 	case key == nil && !isLoopback(request.Host):
 		// A web page can point its own host name at 127.0.0.1, but cannot forge the Host header.
 		err = errcode.New(errcode.PermissionDenied, "a node without a cluster key serves only loopback host names, not %q", request.Host)
-	case request.URL.Path == transport.PeerPath && (key == nil || auth.IsPeer(request.TLS)):
+	case path == "/healthz":
+		writeHealth(writer, true)
+	case path == "/readyz":
+		writeHealth(writer, n.public.CheckReadiness(request.Context()) == nil)
+	case path == transport.PeerPath && (key == nil || auth.IsPeer(request.TLS)):
 		n.peerServer.ServeHTTP(writer, request)
-		return
-	case request.URL.Path == transport.PeerPath:
+	case path == transport.PeerPath:
 		err = errcode.New(errcode.Unauthenticated, "peers must present a certificate issued from this node's cluster key")
-	case key != nil:
-		principal, err = key.Authenticate(request.Header)
+	case strings.HasPrefix(path, publicapi.PlainPathPrefix):
+		err = n.serveClient(writer, request, n.public)
+	default:
+		err = n.serveClient(writer, request, clientHandler)
 	}
 	if err != nil {
 		publicapi.WriteError(writer, request, err)
+	}
+}
+
+// serveClient passes request to handler with its principal, or returns why it has none.
+func (n *Node) serveClient(writer http.ResponseWriter, request *http.Request, handler http.Handler) error {
+	principal, err := n.public.Authenticate(request, n.config.ClusterKey)
+	if err == nil {
+		handler.ServeHTTP(writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)))
+	}
+	return err
+}
+
+func requireRights(required auth.Rights, handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		principal, _ := auth.GetPrincipal(request.Context())
+		if err := principal.CheckRights(required); err != nil {
+			publicapi.WriteError(writer, request, err)
+			return
+		}
+		handler(writer, request)
+	}
+}
+
+// writeHealth gives no cause, because the caller is not authenticated.
+func writeHealth(writer http.ResponseWriter, isHealthy bool) {
+	writer.Header().Set("Cache-Control", "no-store")
+	if !isHealthy {
+		http.Error(writer, "unavailable", http.StatusServiceUnavailable)
 		return
 	}
-	clientHandler.ServeHTTP(writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)))
+	writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	// A failed write means that the caller has gone.
+	_, _ = io.WriteString(writer, "ok\n")
 }

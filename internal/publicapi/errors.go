@@ -2,6 +2,7 @@ package publicapi
 
 import (
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -50,10 +51,15 @@ func convertError(err error) *connect.Error {
 
 // WriteError answers request with err, in the protocol that the request uses.
 func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
-	if request.Method == http.MethodPost {
+	code := errcode.From(err).Code
+	if code == errcode.Unauthenticated {
+		writer.Header().Set("Www-Authenticate", "Bearer")
+	}
+	if request.Method == http.MethodPost && !strings.HasPrefix(request.URL.Path, PlainPathPrefix) {
 		// A failed write means that the caller has gone.
 		_ = connect.NewErrorWriter().Write(writer, request, convertError(err))
 		return
 	}
+	writer.Header().Set(errorCodeHeader, string(code))
 	transport.WriteRefusal(writer, err)
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire/internal/api"
 	"github.com/palisade-docs/quire/internal/controller"
@@ -22,6 +24,7 @@ import (
 type Backend struct {
 	*gateway.Gateway
 	*controller.Client
+	*tokenregistry.Registry
 	Searcher
 	IndexAdmin
 	NodeID topology.NodeID
@@ -44,12 +47,14 @@ type IndexAdmin interface {
 type Server struct {
 	framed  *transport.Server
 	mux     *http.ServeMux
+	objects objectServer
 	backend atomic.Pointer[Backend]
 }
 
 // NewServer returns a Server that serves only InitCluster until SetBackend is called.
 func NewServer(logger *slog.Logger, initCluster func(context.Context, *quirev1.InitClusterRequest) (*quirev1.InitClusterResponse, error)) *Server {
 	s := &Server{framed: transport.NewServer(logger), mux: http.NewServeMux()}
+	s.objects = objectServer{getBackend: s.getBackend, bufferBudget: semaphore.NewWeighted(maxBufferedBytes)}
 	s.mux.Handle(transport.ClientPath, s.framed)
 	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		WriteError(writer, request, errcode.New(errcode.UnknownEndpoint, "there is no endpoint %q", request.URL.Path))
@@ -57,23 +62,27 @@ func NewServer(logger *slog.Logger, initCluster func(context.Context, *quirev1.I
 	handleMethod(s, api.InitCluster, initCluster)
 	routeMethod(s, api.GetEndpoints, (*Backend).getEndpoints)
 	routeMethod(s, api.GetClusterStatus, (*Backend).GetClusterStatus)
-	routeMethod(s, api.Read, (*Backend).Read)
-	routeMethod(s, api.ReadBody, (*Backend).ReadBody)
-	routeMethod(s, api.UploadPart, (*Backend).UploadPart)
-	routeMethod(s, api.FinishUpload, (*Backend).FinishUpload)
-	routeMethod(s, api.RenewUpload, (*Backend).RenewUpload)
-	routeMethod(s, api.Commit, (*Backend).Commit)
+	s.objects.read = routeMethod(s, api.Read, (*Backend).Read)
+	s.objects.readBody = routeMethod(s, api.ReadBody, (*Backend).ReadBody)
+	s.objects.uploadPart = routeMethod(s, api.UploadPart, (*Backend).UploadPart)
+	s.objects.finishUpload = routeMethod(s, api.FinishUpload, (*Backend).FinishUpload)
+	s.objects.renewUpload = routeMethod(s, api.RenewUpload, (*Backend).RenewUpload)
+	s.objects.commit = routeMethod(s, api.Commit, (*Backend).Commit)
 	routeMethod(s, api.TakeTurn, (*Backend).TakeTurn)
 	routeMethod(s, api.EndTurn, (*Backend).EndTurn)
 	routeMethod(s, api.GetOutcome, (*Backend).GetOutcome)
 	routeMethod(s, api.ResolveOutcome, (*Backend).ResolveOutcome)
-	routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)
-	routeMethod(s, api.UnpinSnapshot, (*Backend).UnpinSnapshot)
+	s.objects.pinSnapshot = routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)
+	s.objects.unpinSnapshot = routeMethod(s, api.UnpinSnapshot, (*Backend).UnpinSnapshot)
 	routeMethod(s, api.Search, (*Backend).Search)
 	routeMethod(s, api.Watch, (*Backend).Watch)
 	routeMethod(s, api.GetIndexStatus, (*Backend).GetIndexStatus)
 	routeMethod(s, api.DropIndexes, (*Backend).DropIndexes)
 	routeMethod(s, api.RebuildIndexes, (*Backend).RebuildIndexes)
+	routeMethod(s, api.CreateToken, (*Backend).CreateToken)
+	routeMethod(s, api.ListTokens, (*Backend).ListTokens)
+	routeMethod(s, api.LookupToken, (*Backend).LookupToken)
+	routeMethod(s, api.RevokeToken, (*Backend).RevokeToken)
 	return s
 }
 
@@ -84,16 +93,22 @@ func (s *Server) SetBackend(backend *Backend) {
 }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if strings.HasPrefix(request.URL.Path, PlainPathPrefix) {
+		s.objects.ServeHTTP(writer, request)
+		return
+	}
 	s.mux.ServeHTTP(writer, request)
 }
 
 // Close closes the framed connections and waits for their calls.
 func (s *Server) Close() { s.framed.Close() }
 
+// handleMethod serves handler on every protocol, and returns it behind the method's rule.
 func handleMethod[Request, Response any, RequestPointer transport.MessagePointer[Request], ResponsePointer transport.MessagePointer[Response]](
 	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
 	handler func(context.Context, *Request) (*Response, error),
-) {
+) handlerFunc[Request, Response] {
+	handler = guardHandler(s, method.GetName(), handler)
 	method.Handle(s.framed, handler)
 	procedure := "/" + method.GetName()
 	s.mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, request *Request) (*Response, error) {
@@ -103,16 +118,17 @@ func handleMethod[Request, Response any, RequestPointer transport.MessagePointer
 		}
 		return response, nil
 	}, getHandlerOptions()...))
+	return handler
 }
 
 func routeMethod[Request, Response any, RequestPointer transport.MessagePointer[Request], ResponsePointer transport.MessagePointer[Response]](
 	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
 	handler func(*Backend, context.Context, *Request) (*Response, error),
-) {
-	handleMethod(s, method, func(ctx context.Context, request *Request) (*Response, error) {
-		backend := s.backend.Load()
-		if backend == nil {
-			return nil, errcode.New(errcode.Unavailable, `the node is starting, or is waiting for "quire cluster init"`)
+) handlerFunc[Request, Response] {
+	return handleMethod(s, method, func(ctx context.Context, request *Request) (*Response, error) {
+		backend, err := s.getBackend()
+		if err != nil {
+			return nil, err
 		}
 		return handler(backend, ctx, request)
 	})

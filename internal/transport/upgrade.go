@@ -79,6 +79,20 @@ func getHTTPStatus(code errcode.Code) int {
 		return http.StatusTooManyRequests
 	case errcode.Unavailable:
 		return http.StatusServiceUnavailable
+	case errcode.Aborted:
+		return http.StatusConflict
+	case errcode.SnapshotTooOld, errcode.UploadExpired:
+		return http.StatusGone
+	case errcode.PreconditionFailed:
+		return http.StatusPreconditionFailed
+	case errcode.TooLarge:
+		return http.StatusRequestEntityTooLarge
+	case errcode.RangeNotSatisfiable:
+		return http.StatusRequestedRangeNotSatisfiable
+	case errcode.NoSpace:
+		return http.StatusInsufficientStorage
+	case errcode.OutcomeUnknown:
+		return http.StatusGatewayTimeout
 	case errcode.Internal:
 		return http.StatusInternalServerError
 	default:

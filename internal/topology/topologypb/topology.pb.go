@@ -99,8 +99,10 @@ type ClusterMap struct {
 	// the last drop, and replaces those from before the last rebuild.
 	IndexDropCount    uint64 `protobuf:"varint,20,opt,name=index_drop_count,json=indexDropCount,proto3" json:"index_drop_count,omitempty"`
 	IndexRebuildCount uint64 `protobuf:"varint,21,opt,name=index_rebuild_count,json=indexRebuildCount,proto3" json:"index_rebuild_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In order of creation.
+	AccessTokens  []*AccessToken `protobuf:"bytes,40,rep,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -231,6 +233,92 @@ func (x *ClusterMap) GetIndexRebuildCount() uint64 {
 	return 0
 }
 
+func (x *ClusterMap) GetAccessTokens() []*AccessToken {
+	if x != nil {
+		return x.AccessTokens
+	}
+	return nil
+}
+
+// AccessToken is immutable. Its secret is derived from the cluster key and is not stored.
+type AccessToken struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	AccessKeyId string                 `protobuf:"bytes,1,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
+	Prefix      string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The bits of auth.Rights.
+	Rights      uint32 `protobuf:"varint,3,opt,name=rights,proto3" json:"rights,omitempty"`
+	Description string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	// Identifies resends of the request that created the token.
+	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessToken) Reset() {
+	*x = AccessToken{}
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessToken) ProtoMessage() {}
+
+func (x *AccessToken) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessToken.ProtoReflect.Descriptor instead.
+func (*AccessToken) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AccessToken) GetAccessKeyId() string {
+	if x != nil {
+		return x.AccessKeyId
+	}
+	return ""
+}
+
+func (x *AccessToken) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *AccessToken) GetRights() uint32 {
+	if x != nil {
+		return x.Rights
+	}
+	return 0
+}
+
+func (x *AccessToken) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *AccessToken) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 // Settings are the cluster-wide windows, in log time.
 type Settings struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -246,7 +334,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +346,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +359,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{2}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Settings) GetConflictWindowMs() uint64 {
@@ -341,7 +429,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +441,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +454,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{3}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Node) GetId() uint64 {
@@ -453,7 +541,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +553,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +566,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{4}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -526,7 +614,7 @@ type BlobGroup struct {
 
 func (x *BlobGroup) Reset() {
 	*x = BlobGroup{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +626,7 @@ func (x *BlobGroup) String() string {
 func (*BlobGroup) ProtoMessage() {}
 
 func (x *BlobGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +639,7 @@ func (x *BlobGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobGroup.ProtoReflect.Descriptor instead.
 func (*BlobGroup) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BlobGroup) GetId() uint64 {
@@ -603,7 +691,7 @@ type IndexPartition struct {
 
 func (x *IndexPartition) Reset() {
 	*x = IndexPartition{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +703,7 @@ func (x *IndexPartition) String() string {
 func (*IndexPartition) ProtoMessage() {}
 
 func (x *IndexPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +716,7 @@ func (x *IndexPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartition.ProtoReflect.Descriptor instead.
 func (*IndexPartition) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{6}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexPartition) GetId() uint64 {
@@ -672,7 +760,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +772,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +785,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pin) GetId() string {
@@ -757,7 +845,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +857,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +870,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Watermarks) GetLogIndex() uint64 {
@@ -892,7 +980,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +992,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1005,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -1033,7 +1121,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1133,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1146,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -1099,7 +1187,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1199,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1212,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -1148,7 +1236,7 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"+internal/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xb3\x05\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xfe\x05\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -1168,7 +1256,15 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x12next_blob_group_id\x18\v \x01(\x04R\x0fnextBlobGroupId\x125\n" +
 	"\x17next_index_partition_id\x18\f \x01(\x04R\x14nextIndexPartitionId\x12(\n" +
 	"\x10index_drop_count\x18\x14 \x01(\x04R\x0eindexDropCount\x12.\n" +
-	"\x13index_rebuild_count\x18\x15 \x01(\x04R\x11indexRebuildCount\"\x98\x02\n" +
+	"\x13index_rebuild_count\x18\x15 \x01(\x04R\x11indexRebuildCount\x12I\n" +
+	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokens\"\xa2\x01\n" +
+	"\vAccessToken\x12\"\n" +
+	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06rights\x18\x03 \x01(\rR\x06rights\x12 \n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\"\x98\x02\n" +
 	"\bSettings\x12,\n" +
 	"\x12conflict_window_ms\x18\x01 \x01(\x04R\x10conflictWindowMs\x12,\n" +
 	"\x12conflict_key_limit\x18\x02 \x01(\x04R\x10conflictKeyLimit\x12$\n" +
@@ -1270,39 +1366,41 @@ func file_internal_topology_topologypb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
-	(*Settings)(nil),             // 2: quire.internal.topology.Settings
-	(*Node)(nil),                 // 3: quire.internal.topology.Node
-	(*Shard)(nil),                // 4: quire.internal.topology.Shard
-	(*BlobGroup)(nil),            // 5: quire.internal.topology.BlobGroup
-	(*IndexPartition)(nil),       // 6: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 7: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 8: quire.internal.topology.Watermarks
-	(*NodeReport)(nil),           // 9: quire.internal.topology.NodeReport
-	(*IndexPartitionReport)(nil), // 10: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 11: quire.internal.topology.GroupEpoch
+	(*AccessToken)(nil),          // 2: quire.internal.topology.AccessToken
+	(*Settings)(nil),             // 3: quire.internal.topology.Settings
+	(*Node)(nil),                 // 4: quire.internal.topology.Node
+	(*Shard)(nil),                // 5: quire.internal.topology.Shard
+	(*BlobGroup)(nil),            // 6: quire.internal.topology.BlobGroup
+	(*IndexPartition)(nil),       // 7: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 8: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 9: quire.internal.topology.Watermarks
+	(*NodeReport)(nil),           // 10: quire.internal.topology.NodeReport
+	(*IndexPartitionReport)(nil), // 11: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 12: quire.internal.topology.GroupEpoch
 }
 var file_internal_topology_topologypb_topology_proto_depIdxs = []int32{
-	2,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
-	3,  // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
-	4,  // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
-	5,  // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	6,  // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
-	0,  // 5: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
-	0,  // 6: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	0,  // 7: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	7,  // 8: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	0,  // 9: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	11, // 10: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	10, // 11: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
+	4,  // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
+	5,  // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
+	6,  // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
+	7,  // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	2,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
+	0,  // 6: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
+	0,  // 7: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
+	0,  // 8: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	8,  // 9: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	0,  // 10: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	12, // 11: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	11, // 12: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topologypb_topology_proto_init() }
@@ -1316,7 +1414,7 @@ func file_internal_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topologypb_topology_proto_rawDesc), len(file_internal_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -658,7 +658,9 @@ type ReadBodyRequest struct {
 	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Offset   uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// 0 means 4 MiB, which is also the maximum.
-	Length        uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	Length uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	// Read this finished upload instead of a key. The response then has no snapshot and no object.
+	UploadHandle  []byte `protobuf:"bytes,40,opt,name=upload_handle,json=uploadHandle,proto3" json:"upload_handle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +721,13 @@ func (x *ReadBodyRequest) GetLength() uint64 {
 		return x.Length
 	}
 	return 0
+}
+
+func (x *ReadBodyRequest) GetUploadHandle() []byte {
+	if x != nil {
+		return x.UploadHandle
+	}
+	return nil
 }
 
 type ReadBodyResponse struct {
@@ -3184,12 +3193,13 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\"?\n" +
 	"\vChildPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
-	"\awitness\x18\x02 \x01(\tR\awitness\"o\n" +
+	"\awitness\x18\x02 \x01(\tR\awitness\"\x94\x01\n" +
 	"\x0fReadBodyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\"\x88\x01\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\x12#\n" +
+	"\rupload_handle\x18( \x01(\fR\fuploadHandle\"\x88\x01\n" +
 	"\x10ReadBodyResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12,\n" +
 	"\x06object\x18\x02 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +

@@ -1,0 +1,54 @@
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+)
+
+// An access key id is "QK" and 18 base32 digits, which has the length that S3 tools expect. A
+// secret is the id, "_" and an HMAC of the id, so it is a complete bearer credential, and a node can
+// reject a forged one without asking the leader.
+const (
+	accessKeyIDPrefix  = "QK"
+	accessKeyIDLength  = 20
+	secretSeparator    = "_"
+	authenticatorBytes = 20
+)
+
+// GenerateAccessKeyID returns a new random access key id.
+func GenerateAccessKeyID() string { return (accessKeyIDPrefix + rand.Text())[:accessKeyIDLength] }
+
+// IsAccessKeyID reports whether text has the form of an access key id, and so is not a secret.
+func IsAccessKeyID(text string) bool {
+	return len(text) == accessKeyIDLength && strings.HasPrefix(text, accessKeyIDPrefix) && strings.Trim(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
+}
+
+// ExtractAccessKeyID returns the unverified access key id in secret, or "" if it has none.
+func ExtractAccessKeyID(secret string) string {
+	if id, _, hasSeparator := strings.Cut(secret, secretSeparator); hasSeparator && IsAccessKeyID(id) {
+		return id
+	}
+	return ""
+}
+
+// SigningKey derives the secrets of one cluster's access tokens.
+type SigningKey []byte
+
+// DeriveTokenSecret returns the secret of an access key id.
+func (k SigningKey) DeriveTokenSecret(accessKeyID string) string {
+	mac := hmac.New(sha256.New, k)
+	mac.Write([]byte(accessKeyID))
+	return accessKeyID + secretSeparator + hex.EncodeToString(mac.Sum(nil)[:authenticatorBytes])
+}
+
+// VerifyTokenSecret returns the access key id of secret, or Unauthenticated if k did not derive it.
+func (k SigningKey) VerifyTokenSecret(secret string) (accessKeyID string, err error) {
+	accessKeyID = ExtractAccessKeyID(secret)
+	if accessKeyID == "" || !hmac.Equal([]byte(secret), []byte(k.DeriveTokenSecret(accessKeyID))) {
+		return "", NewInvalidCredentialError()
+	}
+	return accessKeyID, nil
+}

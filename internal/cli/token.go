@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire"
+)
+
+func (inv *invocation) newTokenCommand() *cobra.Command {
+	return inv.newParentCommand("token", "Create, list or revoke access tokens",
+		inv.newTokenCreateCommand(), inv.newTokenListCommand(), inv.newTokenRevokeCommand())
+}
+
+func (inv *invocation) newTokenCreateCommand() *cobra.Command {
+	var options quire.TokenOptions
+	var rights []string
+	command := &cobra.Command{
+		Use: "create", Short: "Create a token and print its access key id and secret", Args: expectArguments(),
+		Long: `Create a token and print its access key id and secret.
+
+Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 tools need both values.`,
+		Example: `  quire token create --prefix acme/
+  quire token create --read-only --allow status,metrics --description console
+  quire token create --no-objects --allow metrics --description prometheus`,
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Prefix, "prefix", "", "limit the token to the keys that start with `PREFIX`")
+	flags.BoolVar(&options.ReadOnly, "read-only", false, "allow no writes")
+	flags.BoolVar(&options.NoObjects, "no-objects", false, "allow neither reads nor writes")
+	flags.StringSliceVar(&rights, "allow", nil, "grant cluster-wide `RIGHTS` too: status, metrics, pprof, admin")
+	flags.StringVar(&options.Description, "description", "", "`TEXT` that says what the token is for")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if flags.Changed("prefix") && options.Prefix == "" {
+			// An unset shell variable must not grant every key.
+			return newUsageError("--prefix is empty; omit it to create a token for every key")
+		}
+		for _, right := range rights {
+			options.Rights = append(options.Rights, quire.Right(right))
+		}
+		return nil
+	}
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
+		token, err := client.CreateToken(ctx, options)
+		if err != nil {
+			return err
+		}
+		if token.Prefix != "" && !strings.HasSuffix(token.Prefix, "/") && !inv.isJSON {
+			fmt.Fprintf(inv.stderr, "The prefix does not end with \"/\", so the token also reaches keys such as %q.\n", token.Prefix+"-other/a")
+		}
+		return inv.printResult(token, "access_key_id: %s\nsecret:        %s", token.AccessKeyID, token.Secret)
+	})
+	return command
+}
+
+func (inv *invocation) newTokenListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the tokens, without their secrets", Args: expectArguments()}
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
+		tokens, err := client.ListTokens(ctx)
+		if err != nil {
+			return err
+		}
+		if inv.isJSON {
+			return inv.printJSON(map[string][]quire.Token{"tokens": tokens})
+		}
+		table := tabwriter.NewWriter(inv.stdout, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "ACCESS KEY ID\tPREFIX\tRIGHTS\tDESCRIPTION")
+		for _, token := range tokens {
+			rights := make([]string, len(token.Rights))
+			for index, right := range token.Rights {
+				rights[index] = string(right)
+			}
+			fmt.Fprintf(table, "%s\t%q\t%s\t%s\n", token.AccessKeyID, token.Prefix, strings.Join(rights, ","), escapeText(token.Description))
+		}
+		return table.Flush()
+	})
+	return command
+}
+
+func (inv *invocation) newTokenRevokeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke ACCESS_KEY_ID", Short: "Revoke a token on every node", Args: expectArguments("ACCESS_KEY_ID")}
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
+		if err := client.RevokeToken(ctx, args[0]); err != nil {
+			return &annotatedError{error: err, hint: "`quire token list` shows the tokens that are valid."}
+		}
+		return inv.printResult(map[string]string{"access_key_id": args[0]}, "Revoked %s", args[0])
+	})
+	return command
+}
