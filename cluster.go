@@ -2,6 +2,7 @@ package quire
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/api"
@@ -15,16 +16,37 @@ type ClusterStatus struct {
 	// Leader is a node id.
 	Leader         uint64 `json:"leader"`
 	FaultTolerance int    `json:"fault_tolerance"`
-	// Healthy is true if every node is up and all data has full redundancy.
+	// TargetFaultTolerance is above FaultTolerance while the additional copies are made.
+	TargetFaultTolerance int `json:"target_fault_tolerance"`
+	// Healthy is true if all roles and data have full redundancy.
 	Healthy bool `json:"healthy"`
 	// ToleratedFailures is the number of nodes that can be destroyed now without the loss of data or
 	// service. It is negative if some data is unavailable.
 	ToleratedFailures int          `json:"tolerated_failures"`
 	Nodes             []NodeStatus `json:"nodes"`
 	// Problems holds one sentence for each reason that Healthy is false.
-	Problems       []string `json:"problems"`
-	ShardCount     uint64   `json:"shard_count"`
-	BlobGroupCount uint64   `json:"blob_group_count"`
+	Problems []string `json:"problems"`
+	// Notices holds one sentence for each condition that needs an operator and does not reduce redundancy.
+	Notices             []string        `json:"notices"`
+	ShardCount          uint64          `json:"shard_count"`
+	BlobGroupCount      uint64          `json:"blob_group_count"`
+	IndexPartitionCount uint64          `json:"index_partition_count"`
+	Repair              RepairStatus    `json:"repair"`
+	Settings            ClusterSettings `json:"settings"`
+	// MapEpoch rises with each change of membership, placement or settings.
+	MapEpoch uint64 `json:"map_epoch"`
+}
+
+// RepairStatus says how much data lacks copies.
+type RepairStatus struct {
+	// A degraded shard or blob group has fewer usable copies than the target fault tolerance needs.
+	DegradedShardCount     uint64 `json:"degraded_shard_count"`
+	DegradedBlobGroupCount uint64 `json:"degraded_blob_group_count"`
+	// An unavailable one is degraded, and has data that no running node can supply.
+	UnavailableShardCount     uint64 `json:"unavailable_shard_count"`
+	UnavailableBlobGroupCount uint64 `json:"unavailable_blob_group_count"`
+	// MoveCount counts the shards and blob groups that are being copied, for any reason.
+	MoveCount uint64 `json:"move_count"`
 }
 
 // NodeStatus describes one member. Its counters start with the node's process, and are at most one
@@ -32,7 +54,7 @@ type ClusterStatus struct {
 type NodeStatus struct {
 	ID       uint64 `json:"id"`
 	Endpoint string `json:"endpoint"`
-	// State is "up", "down" or "draining".
+	// State is "up", "down", "draining" or "drained".
 	State string `json:"state"`
 	// Roles holds any of "voter", "gateway", "shard", "blob" and "index".
 	Roles          []string `json:"roles"`
@@ -44,6 +66,10 @@ type NodeStatus struct {
 	// LogBytes counts the bytes of the Raft entries that the node has appended.
 	LogBytes      uint64 `json:"log_bytes"`
 	ResidentBytes uint64 `json:"resident_bytes"`
+	// These count what the node holds or is copying.
+	ShardCount          uint64 `json:"shard_count"`
+	BlobGroupCount      uint64 `json:"blob_group_count"`
+	IndexPartitionCount uint64 `json:"index_partition_count"`
 }
 
 // GetClusterStatus returns the leader's view of the cluster.
@@ -53,30 +79,45 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 		return nil, err
 	}
 	status := &ClusterStatus{
-		ClusterID:         response.ClusterId,
-		Version:           response.Version,
-		Leader:            response.Leader,
-		FaultTolerance:    int(response.FaultTolerance),
-		Healthy:           response.Healthy,
-		ToleratedFailures: int(response.ToleratedFailures),
-		Nodes:             make([]NodeStatus, len(response.Nodes)),
-		Problems:          append([]string{}, response.Problems...),
-		ShardCount:        response.ShardCount,
-		BlobGroupCount:    response.BlobGroupCount,
+		ClusterID:            response.ClusterId,
+		Version:              response.Version,
+		Leader:               response.Leader,
+		FaultTolerance:       int(response.FaultTolerance),
+		Healthy:              response.Healthy,
+		ToleratedFailures:    int(response.ToleratedFailures),
+		Nodes:                make([]NodeStatus, len(response.Nodes)),
+		Problems:             append([]string{}, response.Problems...),
+		ShardCount:           response.ShardCount,
+		BlobGroupCount:       response.BlobGroupCount,
+		IndexPartitionCount:  response.IndexPartitionCount,
+		TargetFaultTolerance: int(response.TargetFaultTolerance),
+		Notices:              append([]string{}, response.Notices...),
+		Settings:             convertSettings(response.Settings),
+		MapEpoch:             response.MapEpoch,
+		Repair: RepairStatus{
+			DegradedShardCount:        response.Repair.GetDegradedShardCount(),
+			DegradedBlobGroupCount:    response.Repair.GetDegradedBlobGroupCount(),
+			UnavailableShardCount:     response.Repair.GetUnavailableShardCount(),
+			UnavailableBlobGroupCount: response.Repair.GetUnavailableBlobGroupCount(),
+			MoveCount:                 response.Repair.GetMoveCount(),
+		},
 	}
 	for index, node := range response.Nodes {
 		status.Nodes[index] = NodeStatus{
-			ID:             node.Id,
-			Endpoint:       node.Endpoint,
-			State:          node.State,
-			Roles:          append([]string{}, node.Roles...),
-			Host:           node.Host,
-			Zone:           node.Zone,
-			AppliedVersion: node.AppliedVersion,
-			CPUSeconds:     node.CpuSeconds,
-			DiskWriteBytes: node.DiskWriteBytes,
-			LogBytes:       node.LogBytes,
-			ResidentBytes:  node.ResidentBytes,
+			ID:                  node.Id,
+			Endpoint:            node.Endpoint,
+			State:               node.State,
+			Roles:               append([]string{}, node.Roles...),
+			Host:                node.Host,
+			Zone:                node.Zone,
+			AppliedVersion:      node.AppliedVersion,
+			CPUSeconds:          node.CpuSeconds,
+			DiskWriteBytes:      node.DiskWriteBytes,
+			LogBytes:            node.LogBytes,
+			ResidentBytes:       node.ResidentBytes,
+			ShardCount:          node.ShardCount,
+			BlobGroupCount:      node.BlobGroupCount,
+			IndexPartitionCount: node.IndexPartitionCount,
 		}
 	}
 	return status, nil
@@ -93,6 +134,10 @@ type InitOptions struct {
 	OutcomeRetention time.Duration
 	JournalRetention time.Duration
 	UploadLease      time.Duration
+	// RepairDelay is how long a node may be down before its roles and data move to other nodes.
+	RepairDelay time.Duration
+	// A shard or an index partition above these sizes always splits.
+	MaxShardBytes, MaxIndexPartitionObjects uint64
 }
 
 // InitResult describes a new cluster.
@@ -123,11 +168,11 @@ func InitCluster(ctx context.Context, config Config, options InitOptions) (InitR
 }
 
 func buildInitRequest(endpoints []string, options InitOptions) (*quirev1.InitClusterRequest, error) {
-	settings := &quirev1.ClusterSettings{}
+	settings := &quirev1.ClusterSettings{MaxShardBytes: options.MaxShardBytes, MaxIndexPartitionObjects: options.MaxIndexPartitionObjects}
 	request := &quirev1.InitClusterRequest{Endpoints: endpoints, Settings: settings}
 	if faultTolerance := options.FaultTolerance; faultTolerance != nil {
-		if *faultTolerance < 0 || *faultTolerance > len(endpoints) {
-			return nil, newError(CodeInvalidArgument, "fault tolerance %d is impossible with %d nodes", *faultTolerance, len(endpoints))
+		if *faultTolerance < 0 || *faultTolerance > math.MaxUint16 {
+			return nil, newError(CodeInvalidArgument, "fault tolerance is %d; expected 0 to %d", *faultTolerance, math.MaxUint16)
 		}
 		request.FaultTolerance = new(uint32(*faultTolerance))
 	}
@@ -141,6 +186,7 @@ func buildInitRequest(endpoints []string, options InitOptions) (*quirev1.InitClu
 		{"outcome retention", options.OutcomeRetention, &settings.OutcomeRetentionMs},
 		{"journal retention", options.JournalRetention, &settings.JournalRetentionMs},
 		{"upload lease", options.UploadLease, &settings.UploadLeaseMs},
+		{"repair delay", options.RepairDelay, &settings.RepairDelayMs},
 	} {
 		if setting.duration != 0 && setting.duration < time.Millisecond {
 			return nil, newError(CodeInvalidArgument, "%s %v is below the minimum of 1ms", setting.name, setting.duration)

@@ -12,6 +12,7 @@ func TestEveryRPCHasAMethod(t *testing.T) {
 		Read.GetName(), ReadBody.GetName(), UploadPart.GetName(), FinishUpload.GetName(), RenewUpload.GetName(),
 		Commit.GetName(), GetOutcome.GetName(), ResolveOutcome.GetName(), PinSnapshot.GetName(), UnpinSnapshot.GetName(),
 		InitCluster.GetName(), GetEndpoints.GetName(), GetClusterStatus.GetName(),
+		ConfigureCluster.GetName(), DrainNode.GetName(), RemoveNode.GetName(), RecoverCluster.GetName(),
 	}
 	var expected []string
 	services := quirev1.File_proto_quire_v1_quire_proto.Services()

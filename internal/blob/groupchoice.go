@@ -25,8 +25,9 @@ const (
 // groupChoices lists the writable groups of one map.
 type groupChoices struct {
 	clusterMap *topology.Map
-	all        []*topologypb.BlobGroup
-	// local are those with this node as a member.
+	// A group is in one of these lists, by its kind.
+	regular, forBundles, spare []*topologypb.BlobGroup
+	// local are the regular and bundle groups with this node as a member.
 	local []*topologypb.BlobGroup
 }
 
@@ -88,11 +89,19 @@ func (c *Client) getGroupChoices() *groupChoices {
 	}
 	choices := &groupChoices{clusterMap: clusterMap}
 	for _, group := range clusterMap.BlobGroups {
-		if len(group.Joining) == 0 && group.WriteQuorum > 0 && len(group.Members) >= int(group.WriteQuorum) {
-			choices.all = append(choices.all, group)
-			if slices.Contains(group.Members, c.env.NodeID) {
-				choices.local = append(choices.local, group)
-			}
+		switch {
+		case topology.IsGroupFenced(group) || group.WriteQuorum == 0 || len(group.Members) < int(group.WriteQuorum):
+			continue
+		case group.AvoidedZone != "":
+			choices.spare = append(choices.spare, group)
+			continue
+		case group.IsForBundles:
+			choices.forBundles = append(choices.forBundles, group)
+		default:
+			choices.regular = append(choices.regular, group)
+		}
+		if slices.Contains(group.Members, c.env.NodeID) {
+			choices.local = append(choices.local, group)
 		}
 	}
 	c.groupChoices.Store(choices)
@@ -101,13 +110,16 @@ func (c *Client) getGroupChoices() *groupChoices {
 
 // chooseGroup returns a random writable group outside excludedIDs with as few unhealthy members as it
 // can find, and whether the healthy ones make a write quorum. It returns nil if there is no group.
-// A batch prefers local groups, and may use the reserved space.
+// A batch may use the reserved space, and a small one prefers local groups and bundle groups.
 func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64) (best *topologypb.BlobGroup, hasQuorum bool) {
 	choices, now := c.getGroupChoices(), time.Now()
-	candidateLists := [2][]*topologypb.BlobGroup{nil, choices.all}
+	candidateLists := [4][]*topologypb.BlobGroup{2: choices.regular, 3: choices.spare}
+	if isBatch && lane == &c.bundleLane {
+		candidateLists[0], candidateLists[1] = choices.local, choices.forBundles
+	}
 	refusingLevel := disk.SpaceReserved
 	if isBatch {
-		candidateLists[0], refusingLevel = choices.local, disk.SpaceExhausted
+		refusingLevel = disk.SpaceExhausted
 	}
 	bestSlack, fullNodes := 0, c.env.View.GetState().FullNodes
 	for _, groups := range candidateLists {

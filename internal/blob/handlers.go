@@ -86,7 +86,7 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 			h.cache.insertBatch(item.Sequence, item.Data)
 		}
 	}
-	if group := waitForGroup(ctx, h.env.View, request.GroupId, request.GroupEpoch); !h.isMemberAt(group, request.GroupEpoch) || len(group.Joining) > 0 {
+	if group := waitForGroup(ctx, h.env.View, request.GroupId, request.GroupEpoch); !h.isMemberAt(group, request.GroupEpoch) || topology.IsGroupFenced(group) {
 		return &blobpb.PutResponse{IsFenced: true}, nil
 	}
 	startTime := time.Now()

@@ -7,13 +7,14 @@ import (
 func (inv *invocation) newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cluster",
-		Short: "Create and inspect a cluster",
+		Short: "Create, inspect and change a cluster",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			return newUsageError("missing subcommand")
 		},
 	}
 	command.Flags().AddFlagSet(inv.clientFlagSet)
-	command.AddCommand(inv.newKeygenCommand(), inv.newInitCommand(), inv.newStatusCommand())
+	command.AddCommand(inv.newKeygenCommand(), inv.newInitCommand(), inv.newStatusCommand(),
+		inv.newConfigureCommand(), inv.newDrainCommand(), inv.newRemoveNodeCommand(), inv.newRecoverCommand())
 	return command
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,7 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/topology"
 )
 
-// initFlags holds the settings of a new cluster, for `cluster init` and `dev`.
+// initFlags holds the settings of a cluster, for `cluster init`, `cluster configure` and `dev`.
 type initFlags struct {
 	set            *pflag.FlagSet
 	faultTolerance int
@@ -36,7 +37,11 @@ func registerInitFlags(set *pflag.FlagSet) *initFlags {
 		{"outcome-retention", &options.OutcomeRetention, defaults.OutcomeRetentionMs, "`DURATION` for which transaction outcomes are kept"},
 		{"journal-retention", &options.JournalRetention, defaults.JournalRetentionMs, "`DURATION` for which change journals are kept"},
 		{"upload-lease", &options.UploadLease, defaults.UploadLeaseMs, "`DURATION` after which an upload that is not renewed expires"},
+		{"repair-delay", &options.RepairDelay, defaults.RepairDelayMs, "`DURATION` for which a node may be down before its data moves to other nodes"},
 	}
+	set.Uint64Var(&options.MaxShardBytes, "max-shard-bytes", 0, fmt.Sprintf("split every shard above this many `BYTES` (default %d)", defaults.MaxShardBytes))
+	set.Uint64Var(&options.MaxIndexPartitionObjects, "max-index-partition-objects", 0,
+		fmt.Sprintf("split every index partition above this `COUNT` of objects (default %d)", defaults.MaxIndexPartitionObjects))
 	for _, window := range flags.windows {
 		set.DurationVar(window.value, window.name, time.Duration(window.defaultMs)*time.Millisecond, window.usage)
 	}

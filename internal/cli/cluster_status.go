@@ -21,7 +21,7 @@ func (inv *invocation) newStatusCommand() *cobra.Command {
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
 		status, err := client.GetClusterStatus(ctx)
 		if err != nil {
-			return err
+			return explainMissingLeader(ctx, client, err)
 		}
 		if inv.isJSON {
 			return inv.printJSON(status)
@@ -38,7 +38,7 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus) error {
 	}
 	tolerance := "the loss of " + formatCount(status.ToleratedFailures, "node")
 	if status.ToleratedFailures < 0 {
-		tolerance = "nothing; some data is unavailable"
+		tolerance = "nothing; some data or commits are unavailable"
 	}
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Cluster:\t%s (%s)\n", status.ClusterID, health)
@@ -46,13 +46,20 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus) error {
 	fmt.Fprintf(table, "Leader:\tnode %d\n", status.Leader)
 	fmt.Fprintf(table, "Fault tolerance:\t%d\n", status.FaultTolerance)
 	fmt.Fprintf(table, "Tolerates now:\t%s\n", tolerance)
+	fmt.Fprintf(table, "Shards:\t%d (%d degraded)\n", status.ShardCount, status.Repair.DegradedShardCount)
+	fmt.Fprintf(table, "Blob groups:\t%d (%d degraded)\n", status.BlobGroupCount, status.Repair.DegradedBlobGroupCount)
+	fmt.Fprintf(table, "Index partitions:\t%d\n", status.IndexPartitionCount)
+	fmt.Fprintf(table, "Moves in progress:\t%d\n", status.Repair.MoveCount)
 	for _, problem := range status.Problems {
 		fmt.Fprintf(table, "Problem:\t%s\n", escapeText(problem))
 	}
-	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tROLES")
+	for _, notice := range status.Notices {
+		fmt.Fprintf(table, "Notice:\t%s\n", escapeText(notice))
+	}
+	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tSHARDS\tGROUPS\tROLES")
 	for _, node := range status.Nodes {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
-			escapeText(node.Host), escapeText(node.Zone), node.AppliedVersion, strings.Join(node.Roles, ","))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
+			escapeText(node.Host), escapeText(node.Zone), node.AppliedVersion, node.ShardCount, node.BlobGroupCount, strings.Join(node.Roles, ","))
 	}
 	return table.Flush()
 }

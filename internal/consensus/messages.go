@@ -204,6 +204,12 @@ func (n *Node) filterMessage(message *raftpb.Message) bool {
 		}
 		message.Commit = &commitIndex
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if message.GetType() == raftpb.MsgPreVote && message.GetTerm() <= n.recovery.closedTerm && n.log.State.Term > 1 {
+			// Raft rejects a pre-vote of a past term with the current one. Without that answer the only
+			// node that reaches the floor might never learn of a term in which this node may vote.
+			message.Term = new(n.log.State.Term - 1)
+			return true
+		}
 		return n.recovery.allowsVote(message.GetTerm(), LogPosition{message.GetLogTerm(), message.GetIndex()})
 	case raftpb.MsgPreVoteResp:
 		return message.GetReject() || n.canCampaign()

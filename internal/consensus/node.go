@@ -69,6 +69,8 @@ type Config struct {
 	InitialVoters []uint64
 	// IsFirstStart states that this process formatted the data directory, so it is not an old image.
 	IsFirstStart bool
+	// IsDiskLost, if set, reports whether a voter that does not answer has lost its disk for good.
+	IsDiskLost func(ctx context.Context, id uint64) bool
 	// SegmentBytes is the target size of a log segment; 0 selects the default.
 	SegmentBytes int
 }

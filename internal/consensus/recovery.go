@@ -155,6 +155,9 @@ func (n *Node) queryPeers(ctx context.Context, ids []uint64, shouldConfirm bool,
 		waitGroup.Go(func() {
 			request := &consensuspb.QueryRequest{ShouldConfirmLeadership: shouldConfirm}
 			answer, err := queryMethod.Call(ctx, n.config.Peers.GetPeer(id), request)
+			if err != nil && shouldConfirm && n.config.IsDiskLost != nil && n.config.IsDiskLost(ctx, id) {
+				answer, err = newLostDiskAnswer(), nil
+			}
 			if err != nil || len(answer.Configurations) == 0 {
 				return
 			}

@@ -33,6 +33,12 @@ func (p LogPosition) IsBefore(other LogPosition) bool {
 // answerSet holds query responses by node id.
 type answerSet map[uint64]*consensuspb.QueryResponse
 
+// newLostDiskAnswer stands in for a voter that has lost its disk. It is the answer of the oldest
+// possible image, so that voter counts toward the minority that may lack acknowledged state.
+func newLostDiskAnswer() *consensuspb.QueryResponse {
+	return &consensuspb.QueryResponse{Incarnation: 1, Configurations: []*consensuspb.Configuration{{}}}
+}
+
 func getLastPosition(answer *consensuspb.QueryResponse) LogPosition {
 	return LogPosition{answer.GetLastTerm(), answer.GetLastIndex()}
 }

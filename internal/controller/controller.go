@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/consensus"
-	"github.com/palisade-docs/quire/internal/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/heartbeat"
@@ -22,6 +21,11 @@ import (
 const (
 	passInterval = time.Second
 	passTimeout  = 5 * time.Second
+	// settleDelay is the wait after a voter has regained a majority of the members. The others may be
+	// about to report too, and their silence was no fault of theirs.
+	settleDelay = 3 * time.Second
+	// maxMapBytesPerSecond spaces the planner's changes, since every node fetches each whole map.
+	maxMapBytesPerSecond = 100 << 20
 )
 
 // Config holds the parts of the voter on which a Controller runs.
@@ -39,6 +43,8 @@ type Controller struct {
 	tasks  *lifetime.Group
 	// mapSlot serializes this leader's map changes, which would otherwise invalidate each other.
 	mapSlot chan struct{}
+	// nextPlanTime is the earliest time of the next call of the planner. It belongs to the passes.
+	nextPlanTime time.Time
 }
 
 // Start registers the controller's calls and starts its passes.
@@ -46,11 +52,12 @@ func Start(config Config) *Controller {
 	c := &Controller{config: config, tasks: lifetime.NewGroup(), mapSlot: make(chan struct{}, 1)}
 	admitMethod.Handle(config.Server, c.admitNode)
 	getStatusMethod.Handle(config.Server, c.getStatus)
-	tokenregistry.Leader{ReadIndex: config.Log.ReadIndex, GetMap: config.Machine.GetMap, ChangeMap: c.changeMap}.Serve(config.Server)
+	configureMethod.Handle(config.Server, c.configureCluster)
+	drainMethod.Handle(config.Server, c.drainNode)
+	removeMethod.Handle(config.Server, c.removeNode)
+	describeVoterMethod.Handle(config.Server, c.describeVoter)
+	tokenregistry.Leader{ReadIndex: config.Log.ReadIndex, GetMap: config.Machine.GetMap, ChangeMap: c.editMap}.Serve(config.Server)
 	c.tasks.StartPeriodic(passInterval, func(ctx context.Context) {
-		if !config.Log.GetStatus().IsLeader {
-			return
-		}
 		ctx, cancel := context.WithTimeout(ctx, passTimeout)
 		defer cancel()
 		if err := c.runPass(ctx); err != nil {
@@ -64,58 +71,103 @@ func Start(config Config) *Controller {
 func (c *Controller) Close() { c.tasks.Stop() }
 
 func (c *Controller) runPass(ctx context.Context) error {
-	// A new leader may still be applying old entries, and must not act on an old map.
-	if err := c.config.Log.ReadIndex(ctx); err != nil {
-		return err
+	if c.config.Heartbeats.CheckMajority() != nil {
+		c.nextPlanTime = time.Now().Add(settleDelay)
 	}
-	clusterMap, watermarks := c.config.Machine.GetMap(), c.config.Machine.GetWatermarks()
-	c.config.Log.SetDesiredVoters(topology.NewMap(clusterMap).GetVoterIDs())
-	floor := placement.ComputeFeedFloor(clusterMap, watermarks, c.observeHealth(clusterMap))
-	if floor == watermarks.FeedFloor {
+	if !c.config.Log.GetStatus().IsLeader {
+		// The list may be out of date by the time that this voter leads again.
+		c.config.Log.SetDesiredVoters(nil)
 		return nil
 	}
-	command := &certifierpb.Command_SetFeedFloor{SetFeedFloor: &certifierpb.SetFeedFloor{Version: floor}}
-	return c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: command})
+	var floorCommand *certifierpb.Command
+	_, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
+		next := input.Map
+		if !time.Now().Before(c.nextPlanTime) {
+			if next = placement.PlanNextMap(input); next != input.Map {
+				c.nextPlanTime = time.Now().Add(time.Duration(next.SizeVT()*len(next.Nodes)) * time.Second / maxMapBytesPerSecond)
+			}
+		}
+		// The floor must suit the replicas of the map that is in force when it applies.
+		if floor := placement.ComputeFeedFloor(next, input.Watermarks, input.Health); floor != input.Watermarks.FeedFloor {
+			floorCommand = &certifierpb.Command{Kind: &certifierpb.Command_SetFeedFloor{SetFeedFloor: &certifierpb.SetFeedFloor{Version: floor}}}
+		}
+		return next, nil
+	})
+	if err != nil || floorCommand == nil {
+		return err
+	}
+	return c.config.Sequencer.ApplyCommand(ctx, floorCommand)
 }
 
-func (c *Controller) observeHealth(clusterMap *topologypb.ClusterMap) placement.Health {
-	health := placement.Health{}
-	for id, observation := range c.config.Heartbeats.ObserveMembers(clusterMap) {
-		health[id] = placement.NodeHealth{
+// readInput returns the state after every entry that was committed before the call. A new leader may
+// still be applying old entries, and must not act on an old map.
+func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
+	if err := c.config.Log.ReadIndex(ctx); err != nil {
+		return placement.Input{}, err
+	}
+	status := c.config.Log.GetStatus()
+	input := placement.Input{
+		Map: c.config.Machine.GetMap(), Watermarks: c.config.Machine.GetWatermarks(), Health: placement.Health{},
+		RaftVoters: status.Voters, RaftLearners: status.Learners, LeaderID: c.config.NodeID,
+	}
+	for id, observation := range c.config.Heartbeats.ObserveMembers(input.Map) {
+		input.Health[id] = placement.NodeHealth{
 			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report,
 			HeldRanges: topology.DecodeRangeSet(observation.Report.GetHeldRanges()),
 		}
 	}
-	return health
+	return input, nil
 }
 
 // changeMap proposes the map that change derives from the current one, and returns the map that is
-// then in force. change returns its argument to leave the map as it is.
-func (c *Controller) changeMap(ctx context.Context, change func(*topologypb.ClusterMap) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
+// then in force. change returns input.Map to leave the map as it is.
+func (c *Controller) changeMap(ctx context.Context, change func(placement.Input) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
 	select {
 	case c.mapSlot <- struct{}{}:
 		defer func() { <-c.mapSlot }()
 	case <-ctx.Done():
 		return nil, errcode.New(errcode.Unavailable, "another map change is in progress")
 	}
-	if err := c.config.Log.ReadIndex(ctx); err != nil {
+	input, err := c.readInput(ctx)
+	if err != nil {
 		return nil, err
 	}
-	current := c.config.Machine.GetMap()
-	next, err := change(current)
-	if err != nil || next == current {
-		return next, err
+	next, err := change(input)
+	if err != nil {
+		return nil, err
 	}
-	command := &certifierpb.Command_SetMap{SetMap: &certifierpb.SetMap{Map: next}}
-	return next, c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: command})
+	if next != input.Map {
+		err = c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_SetMap{SetMap: &certifierpb.SetMap{Map: next}}})
+		if errcode.Has(err, errcode.InvalidArgument) {
+			return nil, errcode.New(errcode.Unavailable, "another map change came first: %s", errcode.From(err).Message)
+		} else if err != nil {
+			return nil, err
+		}
+		c.logChanges(input.Map, next)
+	}
+	c.config.Log.SetDesiredVoters(placement.GetDesiredVoters(next))
+	return next, nil
 }
 
-func (c *Controller) admitNode(ctx context.Context, request *controllerpb.AdmitRequest) (*controllerpb.AdmitResponse, error) {
-	clusterMap, err := c.changeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
-		if placement.FindNodeByDisk(current, request.Node.GetDiskId()) != nil {
-			return current, nil
+// editMap is changeMap for a change that depends on nothing but the map.
+func (c *Controller) editMap(ctx context.Context, change func(*topologypb.ClusterMap) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
+	return c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) { return change(input.Map) })
+}
+
+// logChanges logs the changes of membership and fault tolerance. Moves are routine.
+func (c *Controller) logChanges(previous, next *topologypb.ClusterMap) {
+	previousMap, nextMap := topology.NewMap(previous), topology.NewMap(next)
+	for _, node := range previous.Nodes {
+		if nextMap.FindNode(node.Id) == nil {
+			c.config.Logger.Info("retired a member", "id", node.Id, "address", node.Address)
 		}
-		return placement.AdmitNode(current, request.Node), nil
-	})
-	return &controllerpb.AdmitResponse{Map: clusterMap}, err
+	}
+	for _, node := range next.Nodes {
+		if previousMap.FindNode(node.Id) == nil {
+			c.config.Logger.Info("admitted a member", "id", node.Id, "address", node.Address)
+		}
+	}
+	if previous.FaultTolerance != next.FaultTolerance {
+		c.config.Logger.Info("the fault tolerance has changed", "from", previous.FaultTolerance, "to", next.FaultTolerance)
+	}
 }

@@ -5,72 +5,69 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/placement"
-	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusRequest) (*quirev1.GetClusterStatusResponse, error) {
-	if err := c.config.Log.ReadIndex(ctx); err != nil {
+	input, err := c.readInput(ctx)
+	if err != nil {
 		return nil, err
 	}
-	clusterMap := topology.NewMap(c.config.Machine.GetMap())
-	health := c.observeHealth(clusterMap.ClusterMap)
-	raftVoters := c.config.Log.GetStatus().Voters
-	assessment := placement.AssessRedundancy(clusterMap, health, raftVoters)
+	clusterMap, assessment := input.Map, placement.AssessRedundancy(input)
+	shards, groups := assessment.Shards, assessment.Groups
 	response := &quirev1.GetClusterStatusResponse{
-		ClusterId:         clusterMap.ClusterId,
-		Version:           c.config.Machine.GetVersion(),
-		Leader:            c.config.NodeID,
-		FaultTolerance:    clusterMap.FaultTolerance,
-		Healthy:           len(assessment.Problems) == 0,
-		ToleratedFailures: int32(assessment.ToleratedFailures),
-		Problems:          assessment.Problems,
-		ShardCount:        uint64(len(clusterMap.Shards)),
-		BlobGroupCount:    uint64(len(clusterMap.BlobGroups)),
+		ClusterId:            clusterMap.ClusterId,
+		Version:              input.Watermarks.Version,
+		Leader:               c.config.NodeID,
+		FaultTolerance:       clusterMap.FaultTolerance,
+		TargetFaultTolerance: assessment.TargetTolerance,
+		Healthy:              len(assessment.Problems) == 0,
+		ToleratedFailures:    int32(assessment.ToleratedFailures),
+		Problems:             assessment.Problems,
+		Notices:              assessment.Notices,
+		ShardCount:           uint64(len(clusterMap.Shards)),
+		BlobGroupCount:       uint64(len(clusterMap.BlobGroups)),
+		IndexPartitionCount:  uint64(len(clusterMap.IndexPartitions)),
+		Settings:             placement.DescribeSettings(clusterMap),
+		MapEpoch:             clusterMap.Epoch,
+		Repair: &quirev1.RepairStatus{
+			DegradedShardCount: uint64(shards.DegradedCount), DegradedBlobGroupCount: uint64(groups.DegradedCount),
+			UnavailableShardCount: uint64(shards.UnavailableCount), UnavailableBlobGroupCount: uint64(groups.UnavailableCount),
+			MoveCount: uint64(shards.MovingCount + groups.MovingCount),
+		},
 	}
-	roles := collectRoles(clusterMap.ClusterMap, raftVoters)
 	for _, node := range clusterMap.Nodes {
-		response.Nodes = append(response.Nodes, describeNode(node, health[node.Id], roles[node.Id]))
+		response.Nodes = append(response.Nodes, describeNode(node, input.Health[node.Id], assessment.Assignments[node.Id], slices.Contains(input.RaftVoters, node.Id)))
 	}
 	return response, nil
 }
 
-func collectRoles(clusterMap *topologypb.ClusterMap, raftVoters []topology.NodeID) map[topology.NodeID][]string {
-	roles := map[topology.NodeID][]string{}
-	addRole := func(role string, ids ...topology.NodeID) {
-		for _, id := range ids {
-			if !slices.Contains(roles[id], role) {
-				roles[id] = append(roles[id], role)
-			}
-		}
-	}
-	addRole("voter", raftVoters...)
-	for _, node := range clusterMap.Nodes {
-		if node.IsCommitGateway {
-			addRole("gateway", node.Id)
-		}
-	}
-	for _, shard := range clusterMap.Shards {
-		addRole("shard", shard.Replicas...)
-	}
-	for _, group := range clusterMap.BlobGroups {
-		addRole("blob", group.Members...)
-	}
-	return roles
-}
-
-func describeNode(node *topologypb.Node, health placement.NodeHealth, roles []string) *quirev1.NodeStatus {
-	state := "up"
-	if !health.IsUp {
-		state = "down"
-	} else if node.IsDraining {
-		state = "draining"
-	}
+func describeNode(node *topologypb.Node, health placement.NodeHealth, assignment *placement.Assignment, isRaftVoter bool) *quirev1.NodeStatus {
 	report := health.Report
-	return &quirev1.NodeStatus{
-		Id: node.Id, Endpoint: node.Address, State: state, Roles: roles, Host: node.Host, Zone: node.Zone,
+	status := &quirev1.NodeStatus{
+		Id: node.Id, Endpoint: node.Address, State: "up", Host: node.Host, Zone: node.Zone,
 		AppliedVersion: report.GetAppliedVersion(), CpuSeconds: report.GetCpuSeconds(), DiskWriteBytes: report.GetDiskWriteBytes(),
 		LogBytes: report.GetLogBytes(), ResidentBytes: report.GetResidentBytes(),
+		ShardCount: uint64(assignment.ShardCount), BlobGroupCount: uint64(assignment.GroupCount), IndexPartitionCount: uint64(assignment.IndexPartitionCount),
 	}
+	switch {
+	case node.IsDraining && assignment.IsEmpty:
+		status.State = "drained"
+	case !health.IsUp:
+		status.State = "down"
+	case node.IsDraining:
+		status.State = "draining"
+	}
+	addRole := func(role string, hasRole bool) {
+		if hasRole {
+			status.Roles = append(status.Roles, role)
+		}
+	}
+	addRole("voter", isRaftVoter)
+	addRole("gateway", node.IsCommitGateway)
+	addRole("shard", assignment.ShardCount > 0)
+	addRole("blob", assignment.GroupCount > 0)
+	addRole("index", assignment.IndexPartitionCount > 0)
+	return status
 }

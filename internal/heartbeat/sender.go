@@ -21,6 +21,8 @@ const (
 	maxInterval       = 500 * time.Millisecond
 	intervalPerMember = 2 * time.Millisecond
 	callTimeout       = 2 * time.Second
+	// shardReportInterval is the period of the heartbeats that carry NodeReport.Shards.
+	shardReportInterval = time.Second
 )
 
 type mapMethod = transport.Method[heartbeatpb.GetMapRequest, heartbeatpb.GetMapResponse, *heartbeatpb.GetMapRequest, *heartbeatpb.GetMapResponse]
@@ -42,6 +44,8 @@ type Sender struct {
 	tasks      *lifetime.Group
 	// mapFetchSlot admits one map fetch at a time.
 	mapFetchSlot chan struct{}
+	// shardsReportedAt belongs to the goroutine of sendRound.
+	shardsReportedAt time.Time
 
 	mutex sync.Mutex
 	// busyVoters have a heartbeat in flight, and get no second one.
@@ -74,6 +78,11 @@ func (s *Sender) sendRound() (memberCount int) {
 	state := s.env.View.GetState()
 	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: state.Map.Epoch}
 	s.fillReport(report)
+	if time.Since(s.shardsReportedAt) < shardReportInterval {
+		report.Shards = nil
+	} else {
+		s.shardsReportedAt = time.Now()
+	}
 	request := &heartbeatpb.BeatRequest{Report: report, LogIndex: state.Watermarks.LogIndex}
 
 	s.mutex.Lock()

@@ -1,7 +1,9 @@
 package heartbeat
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -78,9 +80,14 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	if watermarks := t.state.GetWatermarks(); watermarks.LogIndex > request.LogIndex {
 		response.Watermarks = watermarks
 	}
+	report := request.Report.CloneVT()
+	if report == nil {
+		return nil, errcode.New(errcode.InvalidArgument, "the heartbeat has no report")
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.beats[request.Report.GetNodeId()] = lastBeat{report: request.Report.CloneVT(), at: time.Now()}
+	report.Shards = cmp.Or(report.Shards, t.beats[report.NodeId].report.GetShards())
+	t.beats[report.NodeId] = lastBeat{report: report, at: time.Now()}
 	if response.IsLeader {
 		t.countLiveness()
 		response.DownNodes, response.FullNodes = t.downNodes, t.fullNodes
@@ -131,7 +138,7 @@ func (t *Tracker) CheckMajority() error {
 	return nil
 }
 
-// ObserveMembers returns an Observation for each member of clusterMap.
+// ObserveMembers returns an Observation for each member of clusterMap, and forgets retired ids.
 func (t *Tracker) ObserveMembers(clusterMap *topologypb.ClusterMap) map[topology.NodeID]Observation {
 	now := time.Now()
 	observations := make(map[topology.NodeID]Observation, len(clusterMap.Nodes))
@@ -140,5 +147,9 @@ func (t *Tracker) ObserveMembers(clusterMap *topologypb.ClusterMap) map[topology
 	for _, member := range clusterMap.Nodes {
 		observations[member.Id] = t.observeMember(member.Id, now)
 	}
+	maps.DeleteFunc(t.beats, func(id topology.NodeID, _ lastBeat) bool {
+		_, isMember := observations[id]
+		return !isMember && id < clusterMap.NextNodeId
+	})
 	return observations
 }

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"strings"
@@ -17,10 +16,7 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-const (
-	maxInitialNodeCount = 1000
-	minWindowMs         = 1000
-)
+const maxInitialNodeCount = 1000
 
 // InitCluster makes a new cluster from the nodes at request.Endpoints. It changes nothing unless
 // all of them answer and none has an identity.
@@ -31,8 +27,8 @@ func (m *Member) InitCluster(ctx context.Context, request *quirev1.InitClusterRe
 	if clusterID := m.getIdentity().GetMap().GetClusterId(); clusterID != "" {
 		return nil, newAlreadyMemberError(m.config.Node.Address, clusterID)
 	}
-	settings, err := buildSettings(request.Settings)
-	if err != nil {
+	settings := topology.NewDefaultSettings()
+	if err := placement.ApplySettings(settings, request.Settings); err != nil {
 		return nil, err
 	}
 	nodes, err := m.describeNodes(ctx, request.Endpoints)
@@ -92,21 +88,4 @@ func (m *Member) callEach(ctx context.Context, endpoints []string, call func(con
 		group.Go(func() error { return call(ctx, index, m.config.Pool.GetPeer(transport.Target{Address: endpoint})) })
 	}
 	return group.Wait()
-}
-
-func buildSettings(requested *quirev1.ClusterSettings) (*topologypb.Settings, error) {
-	settings := topology.NewDefaultSettings()
-	settings.ConflictWindowMs = cmp.Or(requested.GetConflictWindowMs(), settings.ConflictWindowMs)
-	settings.ReadWindowMs = cmp.Or(requested.GetReadWindowMs(), settings.ReadWindowMs)
-	settings.OutcomeRetentionMs = cmp.Or(requested.GetOutcomeRetentionMs(), settings.OutcomeRetentionMs)
-	settings.JournalRetentionMs = cmp.Or(requested.GetJournalRetentionMs(), settings.JournalRetentionMs)
-	settings.UploadLeaseMs = cmp.Or(requested.GetUploadLeaseMs(), settings.UploadLeaseMs)
-	if min(settings.ConflictWindowMs, settings.JournalRetentionMs, settings.UploadLeaseMs) < minWindowMs {
-		return nil, errcode.New(errcode.InvalidArgument, "every window must be at least %d ms", minWindowMs)
-	}
-	if min(settings.ReadWindowMs, settings.OutcomeRetentionMs) < settings.ConflictWindowMs {
-		return nil, errcode.New(errcode.InvalidArgument, "the read window (%d ms) and the outcome retention (%d ms) must be at least the conflict window (%d ms)",
-			settings.ReadWindowMs, settings.OutcomeRetentionMs, settings.ConflictWindowMs)
-	}
-	return settings, nil
 }

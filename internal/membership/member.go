@@ -78,7 +78,8 @@ func Open(config Config) (*Member, error) {
 		close(m.adopted)
 	}
 	describeMethod.Handle(config.Server, func(context.Context, *membershippb.DescribeRequest) (*membershippb.DescribeResponse, error) {
-		return &membershippb.DescribeResponse{Node: m.config.Node, ClusterId: m.getIdentity().GetMap().GetClusterId()}, nil
+		identity := m.getIdentity()
+		return &membershippb.DescribeResponse{Node: m.config.Node, ClusterId: identity.GetMap().GetClusterId(), NodeId: identity.GetNodeId()}, nil
 	})
 	adoptMethod.Handle(config.Server, func(_ context.Context, identity *membershippb.Identity) (*membershippb.Empty, error) {
 		return &membershippb.Empty{}, m.adoptIdentity(identity)
@@ -205,4 +206,16 @@ func (m *Member) SaveMap(clusterMap *topologypb.ClusterMap) error {
 	defer m.mutex.Unlock()
 	m.identity = next
 	return nil
+}
+
+// IsDiskLost reports whether the node with the given id will not run again: its id is retired, or the
+// process at its address has another data directory. A node that does not answer may still return.
+func (m *Member) IsDiskLost(ctx context.Context, id uint64) bool {
+	clusterMap := m.getIdentity().Map
+	node := findNode(&membershippb.Identity{NodeId: id, Map: clusterMap})
+	if node == nil {
+		return id < clusterMap.NextNodeId
+	}
+	response, err := describeMethod.Call(ctx, m.config.Pool.GetPeer(transport.Target{Address: node.Address}), &membershippb.DescribeRequest{})
+	return err == nil && (response.ClusterId != clusterMap.ClusterId || response.NodeId != id)
 }

@@ -132,7 +132,7 @@ func (n *Node) startComponents(env environment.Environment) error {
 	garbage := collector.Start(collector.Config{Environment: env, Replica: replica, Shards: shards, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader})
 	n.deferClose(garbage.Close)
 
-	controllerClient := controller.NewClient(leader)
+	controllerClient := controller.NewClient(env, leader)
 	n.member.ServeJoins(controllerClient.AdmitNode)
 	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
 	tokens := tokenregistry.Start(env.View, leader, n.deriveSecret(env, "access tokens"))

@@ -74,6 +74,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	log, err := consensus.Open(consensus.Config{
 		Environment: env, Directory: n.getPath(voterDirectory, "log"), Machine: machine,
 		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart && !n.hasStoppedVoter,
+		IsDiskLost: n.member.IsDiskLost,
 	})
 	if err != nil {
 		return fmt.Errorf("open the Raft log: %w", err)

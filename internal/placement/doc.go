@@ -4,4 +4,16 @@
 // With fault tolerance f there are 2f+1 voters, and each shard and blob group has max(3, f+1)
 // members, on distinct hosts and spread over zones where the nodes allow it. A write is
 // acknowledged at f+1 copies, and never at one unless the cluster has one storage node.
+//
+// PlanNextMap takes one step toward that state. All progress is in the map, so any leader continues
+// where another one stopped.
+//
+// Invariants:
+//   - Copy first, delete last. A move names its joining and leaving nodes, and the leaving ones stay
+//     members until the joining ones have reported their copies.
+//   - Each acknowledged write of a blob group is on write_quorum of its members.
+//   - The map's fault tolerance rises only after every shard, blob group and voter provides it.
+//   - No move starts on the last writable blob group.
+//   - A node that is down for less than the repair delay loses no data and no vote.
+//   - The planner changes nothing unless a majority of all members is up, and never removes a member.
 package placement

@@ -10,10 +10,10 @@ import (
 
 // placeInitialIndexPartitions gives each storage node an equal share of the two-letter prefixes.
 // Each partition goes to the free node that holds the most of its shards, whose journal is local.
-func placeInitialIndexPartitions(clusterMap *topologypb.ClusterMap, storageNodes []*topologypb.Node) {
+func (p *planner) placeInitialIndexPartitions() {
 	const letterCount = 26
-	partitionCount := min(len(storageNodes), letterCount*letterCount)
-	freeNodes, standbys := slices.Clone(storageNodes), newSpreader(storageNodes)
+	clusterMap, freeNodes := p.next, p.shardPool.candidates
+	partitionCount := min(len(freeNodes), letterCount*letterCount)
 	partitionRange := keyspace.Range{}
 	for number := 1; number <= partitionCount; number++ {
 		partitionRange = keyspace.Range{Start: partitionRange.End, End: keyspace.MaxBound}
@@ -22,15 +22,13 @@ func placeInitialIndexPartitions(clusterMap *topologypb.ClusterMap, storageNodes
 			partitionRange.End = string([]byte{'a' + byte(position/letterCount), 'a' + byte(position%letterCount)})
 		}
 		shardCounts := countHeldShards(clusterMap, partitionRange)
-		builder := slices.MaxFunc(freeNodes, func(a, b *topologypb.Node) int { return shardCounts[a.Id] - shardCounts[b.Id] })
-		freeNodes = filterNodes(freeNodes, func(node *topologypb.Node) bool { return node != builder })
+		builder := slices.MaxFunc(freeNodes, func(a, b *member) int { return shardCounts[a.Id] - shardCounts[b.Id] })
+		freeNodes = subtractItems(freeNodes, builder)
 		partition := &topologypb.IndexPartition{Id: clusterMap.NextIndexPartitionId, Range: topology.EncodeRange(partitionRange), Builder: builder.Id}
-		if pair := standbys.extendSet([]*topologypb.Node{builder}, 2, uint64(number)); len(pair) == 2 {
-			partition.Standby = pair[1].Id
-		}
 		clusterMap.IndexPartitions = append(clusterMap.IndexPartitions, partition)
 		clusterMap.NextIndexPartitionId++
 	}
+	p.planIndexPartitions() // This adds the standbys.
 }
 
 // countHeldShards returns, for each node, how many of the shards that overlap keyRange it replicates.

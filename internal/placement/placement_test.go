@@ -83,7 +83,9 @@ func TestLargeClusterSpreadsOverZonesAndSeparatesVoters(t *testing.T) {
 		end = shardRange.End
 	}
 	for _, group := range clusterMap.BlobGroups {
-		checkMembers(group.Members)
+		if group.AvoidedZone == "" && !group.IsForBundles {
+			checkMembers(group.Members)
+		}
 	}
 	if end != keyspace.MaxBound || len(clusterMap.GetVoterIDs()) != 5 {
 		t.Fatalf("the shards end at %q and the voters are %v", end, clusterMap.GetVoterIDs())

@@ -47,14 +47,18 @@ var rules = map[string]rule{
 	api.GetClusterStatus.GetName(): {rights: auth.RightStatus},
 	api.GetIndexStatus.GetName():   {rights: auth.RightStatus},
 
-	api.DropIndexes.GetName():    {rights: auth.RightAdmin},
-	api.RebuildIndexes.GetName(): {rights: auth.RightAdmin},
+	api.DropIndexes.GetName():      {rights: auth.RightAdmin},
+	api.RebuildIndexes.GetName():   {rights: auth.RightAdmin},
+	api.ConfigureCluster.GetName(): {rights: auth.RightAdmin},
+	api.DrainNode.GetName():        {rights: auth.RightAdmin},
 
-	api.InitCluster.GetName(): {rights: auth.RightRoot},
-	api.CreateToken.GetName(): {rights: auth.RightRoot},
-	api.ListTokens.GetName():  {rights: auth.RightRoot},
-	api.LookupToken.GetName(): {rights: auth.RightRoot},
-	api.RevokeToken.GetName(): {rights: auth.RightRoot},
+	api.InitCluster.GetName():    {rights: auth.RightRoot},
+	api.RemoveNode.GetName():     {rights: auth.RightRoot},
+	api.RecoverCluster.GetName(): {rights: auth.RightRoot},
+	api.CreateToken.GetName():    {rights: auth.RightRoot},
+	api.ListTokens.GetName():     {rights: auth.RightRoot},
+	api.LookupToken.GetName():    {rights: auth.RightRoot},
+	api.RevokeToken.GetName():    {rights: auth.RightRoot},
 }
 
 func getRule(methodName string) rule {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -183,6 +184,9 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 	byteCount := 0
 	for _, commit := range block.Commits {
 		byteCount += changejournal.GetCommitBytes(commit)
+		if isSampled() {
+			r.sampler.addKey(commit.Mutations[rand.IntN(len(commit.Mutations))].Key)
+		}
 	}
 	r.appendedBytes.Add(int64(byteCount))
 	r.commitSignal.send()

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sort"
 	"time"
 
@@ -116,6 +117,9 @@ func (r *Replica) convertStoreError(err error) error {
 
 // getEntries sets entries to the state of their keys. The replica must be complete through version.
 func (r *Replica) getEntries(version keyspace.Version, entries []object.Entry) error {
+	if isSampled() && len(entries) > 0 {
+		r.sampler.addKey(entries[rand.IntN(len(entries))].Key)
+	}
 	return r.readStore(
 		func(state *rangeState) error { return r.checkKeys(state, entries, version) },
 		func() error { return r.store.Get(version, entries) })
@@ -140,6 +144,9 @@ func (r *Replica) listEntries(version keyspace.Version, options ListOptions) (Pa
 	}
 	if err := r.checkReadFloor(scanned, version); err != nil {
 		return Page{}, err
+	}
+	if isSampled() {
+		r.sampler.addKey(scanned.Start)
 	}
 	var builder listingBuilder
 	err := r.readStore(

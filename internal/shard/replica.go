@@ -97,6 +97,9 @@ type Replica struct {
 	// isDamaged is set from the detection of corruption in the store until its reset.
 	isDamaged atomic.Bool
 
+	sampler      keySampler
+	shardReports atomic.Pointer[topologypb.ShardReports]
+
 	commitSignal, progressSignal, reconcileSignal signal
 }
 
@@ -130,6 +133,7 @@ func OpenReplicaWithOptions(env environment.Environment, directory string, feed 
 	r.startTask(r.runMaintenance)
 	r.startTask(r.runReclamation)
 	r.startTask(r.runReconciliation)
+	r.tasks.Start(r.measureShards)
 	return r, nil
 }
 
@@ -160,15 +164,15 @@ func (r *Replica) closeFiles() (err error) {
 	return err
 }
 
-// FillReport sets the applied version, the durable version and the held ranges. A replica whose
-// store is damaged reports no ranges.
+// FillReport sets the applied version, the durable version, the held ranges and the shards' sizes and
+// loads. A replica whose store is damaged reports no ranges.
 func (r *Replica) FillReport(report *topologypb.NodeReport) {
 	var held keyspace.RangeSet
 	held, report.AppliedVersion, report.DurableVersion = r.getDurableState()
 	if r.isDamaged.Load() {
 		held = nil
 	}
-	report.HeldRanges = topology.EncodeRangeSet(held)
+	report.HeldRanges, report.Shards = topology.EncodeRangeSet(held), r.shardReports.Load()
 }
 
 // getDurableState returns the held ranges that would survive a power loss, and their versions.

@@ -112,6 +112,136 @@ func (x *AdmitResponse) GetMap() *topologypb.ClusterMap {
 	return nil
 }
 
+type DescribeVoterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Forces the voter's recovery first.
+	ShouldForceRecovery bool `protobuf:"varint,1,opt,name=should_force_recovery,json=shouldForceRecovery,proto3" json:"should_force_recovery,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *DescribeVoterRequest) Reset() {
+	*x = DescribeVoterRequest{}
+	mi := &file_internal_controller_controllerpb_controller_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeVoterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeVoterRequest) ProtoMessage() {}
+
+func (x *DescribeVoterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controllerpb_controller_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeVoterRequest.ProtoReflect.Descriptor instead.
+func (*DescribeVoterRequest) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controllerpb_controller_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DescribeVoterRequest) GetShouldForceRecovery() bool {
+	if x != nil {
+		return x.ShouldForceRecovery
+	}
+	return false
+}
+
+type DescribeVoterResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LeaderId uint64                 `protobuf:"varint,1,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	// The newest committed Raft configuration that the voter knows.
+	Voters           []uint64 `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	WaitReason       string   `protobuf:"bytes,3,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	MissingVoters    []uint64 `protobuf:"varint,4,rep,packed,name=missing_voters,json=missingVoters,proto3" json:"missing_voters,omitempty"`
+	LastLogIndex     uint64   `protobuf:"varint,5,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	RetainedLogIndex uint64   `protobuf:"varint,6,opt,name=retained_log_index,json=retainedLogIndex,proto3" json:"retained_log_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DescribeVoterResponse) Reset() {
+	*x = DescribeVoterResponse{}
+	mi := &file_internal_controller_controllerpb_controller_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeVoterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeVoterResponse) ProtoMessage() {}
+
+func (x *DescribeVoterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controllerpb_controller_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeVoterResponse.ProtoReflect.Descriptor instead.
+func (*DescribeVoterResponse) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controllerpb_controller_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DescribeVoterResponse) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *DescribeVoterResponse) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *DescribeVoterResponse) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
+func (x *DescribeVoterResponse) GetMissingVoters() []uint64 {
+	if x != nil {
+		return x.MissingVoters
+	}
+	return nil
+}
+
+func (x *DescribeVoterResponse) GetLastLogIndex() uint64 {
+	if x != nil {
+		return x.LastLogIndex
+	}
+	return 0
+}
+
+func (x *DescribeVoterResponse) GetRetainedLogIndex() uint64 {
+	if x != nil {
+		return x.RetainedLogIndex
+	}
+	return 0
+}
+
 var File_internal_controller_controllerpb_controller_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controllerpb_controller_proto_rawDesc = "" +
@@ -120,7 +250,17 @@ const file_internal_controller_controllerpb_controller_proto_rawDesc = "" +
 	"\fAdmitRequest\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"F\n" +
 	"\rAdmitResponse\x125\n" +
-	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03mapBAZ?github.com/palisade-docs/quire/internal/controller/controllerpbb\x06proto3"
+	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"J\n" +
+	"\x14DescribeVoterRequest\x122\n" +
+	"\x15should_force_recovery\x18\x01 \x01(\bR\x13shouldForceRecovery\"\xe8\x01\n" +
+	"\x15DescribeVoterResponse\x12\x1b\n" +
+	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
+	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
+	"\vwait_reason\x18\x03 \x01(\tR\n" +
+	"waitReason\x12%\n" +
+	"\x0emissing_voters\x18\x04 \x03(\x04R\rmissingVoters\x12$\n" +
+	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\x12,\n" +
+	"\x12retained_log_index\x18\x06 \x01(\x04R\x10retainedLogIndexBAZ?github.com/palisade-docs/quire/internal/controller/controllerpbb\x06proto3"
 
 var (
 	file_internal_controller_controllerpb_controller_proto_rawDescOnce sync.Once
@@ -134,16 +274,18 @@ func file_internal_controller_controllerpb_controller_proto_rawDescGZIP() []byte
 	return file_internal_controller_controllerpb_controller_proto_rawDescData
 }
 
-var file_internal_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_controller_controllerpb_controller_proto_goTypes = []any{
 	(*AdmitRequest)(nil),          // 0: quire.internal.controller.AdmitRequest
 	(*AdmitResponse)(nil),         // 1: quire.internal.controller.AdmitResponse
-	(*topologypb.Node)(nil),       // 2: quire.internal.topology.Node
-	(*topologypb.ClusterMap)(nil), // 3: quire.internal.topology.ClusterMap
+	(*DescribeVoterRequest)(nil),  // 2: quire.internal.controller.DescribeVoterRequest
+	(*DescribeVoterResponse)(nil), // 3: quire.internal.controller.DescribeVoterResponse
+	(*topologypb.Node)(nil),       // 4: quire.internal.topology.Node
+	(*topologypb.ClusterMap)(nil), // 5: quire.internal.topology.ClusterMap
 }
 var file_internal_controller_controllerpb_controller_proto_depIdxs = []int32{
-	2, // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
-	3, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
+	4, // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
+	5, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -162,7 +304,7 @@ func file_internal_controller_controllerpb_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controllerpb_controller_proto_rawDesc), len(file_internal_controller_controllerpb_controller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -126,6 +126,7 @@ type DescribeResponse struct {
 	Node  *topologypb.Node       `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Empty while the node belongs to no cluster.
 	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId        uint64 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +173,13 @@ func (x *DescribeResponse) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *DescribeResponse) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 type JoinRequest struct {
@@ -264,11 +272,12 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
 	"initialMap\x125\n" +
 	"\x03map\x18\x03 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"\x11\n" +
-	"\x0fDescribeRequest\"d\n" +
+	"\x0fDescribeRequest\"}\n" +
 	"\x10DescribeResponse\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"@\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"@\n" +
 	"\vJoinRequest\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\a\n" +
 	"\x05EmptyBAZ?github.com/palisade-docs/quire/internal/membership/membershippbb\x06proto3"

@@ -79,7 +79,8 @@ type ClusterMap struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Rises by one with each change.
-	Epoch          uint64    `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The fault tolerance that the placement of all roles and data provides.
 	FaultTolerance uint32    `protobuf:"varint,3,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"`
 	Settings       *Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Sorted by id.
@@ -95,6 +96,8 @@ type ClusterMap struct {
 	NextShardId          uint64 `protobuf:"varint,10,opt,name=next_shard_id,json=nextShardId,proto3" json:"next_shard_id,omitempty"`
 	NextBlobGroupId      uint64 `protobuf:"varint,11,opt,name=next_blob_group_id,json=nextBlobGroupId,proto3" json:"next_blob_group_id,omitempty"`
 	NextIndexPartitionId uint64 `protobuf:"varint,12,opt,name=next_index_partition_id,json=nextIndexPartitionId,proto3" json:"next_index_partition_id,omitempty"`
+	// The fault tolerance that the operator asked for. If absent, it follows the node count.
+	StatedFaultTolerance *uint32 `protobuf:"varint,13,opt,name=stated_fault_tolerance,json=statedFaultTolerance,proto3,oneof" json:"stated_fault_tolerance,omitempty"`
 	// Each rises by one with an operator's command. A node deletes the index generations from before
 	// the last drop, and replaces those from before the last rebuild.
 	IndexDropCount    uint64 `protobuf:"varint,20,opt,name=index_drop_count,json=indexDropCount,proto3" json:"index_drop_count,omitempty"`
@@ -219,6 +222,13 @@ func (x *ClusterMap) GetNextIndexPartitionId() uint64 {
 	return 0
 }
 
+func (x *ClusterMap) GetStatedFaultTolerance() uint32 {
+	if x != nil && x.StatedFaultTolerance != nil {
+		return *x.StatedFaultTolerance
+	}
+	return 0
+}
+
 func (x *ClusterMap) GetIndexDropCount() uint64 {
 	if x != nil {
 		return x.IndexDropCount
@@ -319,7 +329,7 @@ func (x *AccessToken) GetRequestId() string {
 	return ""
 }
 
-// Settings are the cluster-wide windows, in log time.
+// Settings are the cluster-wide windows, in log time, and the limits of placement.
 type Settings struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	ConflictWindowMs   uint64                 `protobuf:"varint,1,opt,name=conflict_window_ms,json=conflictWindowMs,proto3" json:"conflict_window_ms,omitempty"`
@@ -328,8 +338,13 @@ type Settings struct {
 	OutcomeRetentionMs uint64                 `protobuf:"varint,4,opt,name=outcome_retention_ms,json=outcomeRetentionMs,proto3" json:"outcome_retention_ms,omitempty"`
 	JournalRetentionMs uint64                 `protobuf:"varint,5,opt,name=journal_retention_ms,json=journalRetentionMs,proto3" json:"journal_retention_ms,omitempty"`
 	UploadLeaseMs      uint64                 `protobuf:"varint,6,opt,name=upload_lease_ms,json=uploadLeaseMs,proto3" json:"upload_lease_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How long a member may be silent before its roles and data move to other nodes.
+	RepairDelayMs uint64 `protobuf:"varint,7,opt,name=repair_delay_ms,json=repairDelayMs,proto3" json:"repair_delay_ms,omitempty"`
+	// The sizes above which a shard and an index partition always split.
+	MaxShardBytes            uint64 `protobuf:"varint,8,opt,name=max_shard_bytes,json=maxShardBytes,proto3" json:"max_shard_bytes,omitempty"`
+	MaxIndexPartitionObjects uint64 `protobuf:"varint,9,opt,name=max_index_partition_objects,json=maxIndexPartitionObjects,proto3" json:"max_index_partition_objects,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -404,6 +419,27 @@ func (x *Settings) GetUploadLeaseMs() uint64 {
 	return 0
 }
 
+func (x *Settings) GetRepairDelayMs() uint64 {
+	if x != nil {
+		return x.RepairDelayMs
+	}
+	return 0
+}
+
+func (x *Settings) GetMaxShardBytes() uint64 {
+	if x != nil {
+		return x.MaxShardBytes
+	}
+	return 0
+}
+
+func (x *Settings) GetMaxIndexPartitionObjects() uint64 {
+	if x != nil {
+		return x.MaxIndexPartitionObjects
+	}
+	return 0
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -413,7 +449,7 @@ type Node struct {
 	Zone    string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Random value that the node wrote into its empty data directory.
 	DiskId string `protobuf:"bytes,5,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	// The node should be a Raft voter. The leader moves the Raft configuration toward these flags.
+	// The node is, or is becoming, a Raft voter. Nodes send their heartbeats to it.
 	IsVoter bool `protobuf:"varint,6,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
 	// Clients should send commits to this node.
 	IsCommitGateway bool `protobuf:"varint,7,opt,name=is_commit_gateway,json=isCommitGateway,proto3" json:"is_commit_gateway,omitempty"`
@@ -422,9 +458,11 @@ type Node struct {
 	// The node's roles and data are moving to other nodes.
 	IsDraining bool `protobuf:"varint,9,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The one role that the operator gave the node: voter, gateway or storage. Empty for any.
-	DeclaredRole  string `protobuf:"bytes,10,opt,name=declared_role,json=declaredRole,proto3" json:"declared_role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeclaredRole string `protobuf:"bytes,10,opt,name=declared_role,json=declaredRole,proto3" json:"declared_role,omitempty"`
+	// The leader removes this voter from the Raft configuration, and then clears both flags.
+	IsLeavingVoter bool `protobuf:"varint,11,opt,name=is_leaving_voter,json=isLeavingVoter,proto3" json:"is_leaving_voter,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -527,6 +565,13 @@ func (x *Node) GetDeclaredRole() string {
 	return ""
 }
 
+func (x *Node) GetIsLeavingVoter() bool {
+	if x != nil {
+		return x.IsLeavingVoter
+	}
+	return false
+}
+
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -534,9 +579,19 @@ type Shard struct {
 	// Nodes that serve reads.
 	Replicas []uint64 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// Nodes that are copying the range.
-	Joining       []uint64 `protobuf:"varint,4,rep,packed,name=joining,proto3" json:"joining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Joining []uint64 `protobuf:"varint,4,rep,packed,name=joining,proto3" json:"joining,omitempty"`
+	// Replicas that are removed when the joining nodes are promoted.
+	Leaving []uint64 `protobuf:"varint,5,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	// The map epoch and the newest version at the start of the move in progress.
+	MoveEpoch   uint64 `protobuf:"varint,6,opt,name=move_epoch,json=moveEpoch,proto3" json:"move_epoch,omitempty"`
+	MoveVersion uint64 `protobuf:"varint,7,opt,name=move_version,json=moveVersion,proto3" json:"move_version,omitempty"`
+	// The log time of the split or merge that made the shard, and the estimates that apply until a
+	// replica reports on it.
+	CreatedAtMs    uint64 `protobuf:"varint,8,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	InheritedBytes uint64 `protobuf:"varint,9,opt,name=inherited_bytes,json=inheritedBytes,proto3" json:"inherited_bytes,omitempty"`
+	InheritedLoad  uint64 `protobuf:"varint,10,opt,name=inherited_load,json=inheritedLoad,proto3" json:"inherited_load,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -597,6 +652,48 @@ func (x *Shard) GetJoining() []uint64 {
 	return nil
 }
 
+func (x *Shard) GetLeaving() []uint64 {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
+func (x *Shard) GetMoveEpoch() uint64 {
+	if x != nil {
+		return x.MoveEpoch
+	}
+	return 0
+}
+
+func (x *Shard) GetMoveVersion() uint64 {
+	if x != nil {
+		return x.MoveVersion
+	}
+	return 0
+}
+
+func (x *Shard) GetCreatedAtMs() uint64 {
+	if x != nil {
+		return x.CreatedAtMs
+	}
+	return 0
+}
+
+func (x *Shard) GetInheritedBytes() uint64 {
+	if x != nil {
+		return x.InheritedBytes
+	}
+	return 0
+}
+
+func (x *Shard) GetInheritedLoad() uint64 {
+	if x != nil {
+		return x.InheritedLoad
+	}
+	return 0
+}
+
 type BlobGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -607,7 +704,17 @@ type BlobGroup struct {
 	// Nodes that are copying the group. A group with joining nodes accepts no writes.
 	Joining []uint64 `protobuf:"varint,4,rep,packed,name=joining,proto3" json:"joining,omitempty"`
 	// Synced copies that each acknowledged write has among members.
-	WriteQuorum   uint32 `protobuf:"varint,5,opt,name=write_quorum,json=writeQuorum,proto3" json:"write_quorum,omitempty"`
+	WriteQuorum uint32 `protobuf:"varint,5,opt,name=write_quorum,json=writeQuorum,proto3" json:"write_quorum,omitempty"`
+	// Members that are removed when the move in progress finishes.
+	Leaving []uint64 `protobuf:"varint,6,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	// The map epoch at the start of the move in progress, or 0. A group accepts no writes during a
+	// move, even one that has no joining node.
+	MoveEpoch uint64 `protobuf:"varint,7,opt,name=move_epoch,json=moveEpoch,proto3" json:"move_epoch,omitempty"`
+	// The group is on the commit gateways, and takes only small bundle batches.
+	IsForBundles bool `protobuf:"varint,8,opt,name=is_for_bundles,json=isForBundles,proto3" json:"is_for_bundles,omitempty"`
+	// If set, the group is a spare that stays writable while this zone is down. Writers use it only
+	// when no other group is healthy.
+	AvoidedZone   string `protobuf:"bytes,9,opt,name=avoided_zone,json=avoidedZone,proto3" json:"avoided_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +784,34 @@ func (x *BlobGroup) GetWriteQuorum() uint32 {
 	return 0
 }
 
+func (x *BlobGroup) GetLeaving() []uint64 {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
+func (x *BlobGroup) GetMoveEpoch() uint64 {
+	if x != nil {
+		return x.MoveEpoch
+	}
+	return 0
+}
+
+func (x *BlobGroup) GetIsForBundles() bool {
+	if x != nil {
+		return x.IsForBundles
+	}
+	return false
+}
+
+func (x *BlobGroup) GetAvoidedZone() string {
+	if x != nil {
+		return x.AvoidedZone
+	}
+	return ""
+}
+
 type IndexPartition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -684,9 +819,11 @@ type IndexPartition struct {
 	// The node that builds generations and answers queries.
 	Builder uint64 `protobuf:"varint,3,opt,name=builder,proto3" json:"builder,omitempty"`
 	// The node that keeps a copy of the last persisted generation, or 0.
-	Standby       uint64 `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Standby uint64 `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The estimate that applies until the builder has caught up after a split, a merge or a move.
+	InheritedObjectCount uint64 `protobuf:"varint,5,opt,name=inherited_object_count,json=inheritedObjectCount,proto3" json:"inherited_object_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *IndexPartition) Reset() {
@@ -743,6 +880,13 @@ func (x *IndexPartition) GetBuilder() uint64 {
 func (x *IndexPartition) GetStandby() uint64 {
 	if x != nil {
 		return x.Standby
+	}
+	return 0
+}
+
+func (x *IndexPartition) GetInheritedObjectCount() uint64 {
+	if x != nil {
+		return x.InheritedObjectCount
 	}
 	return 0
 }
@@ -972,6 +1116,8 @@ type NodeReport struct {
 	ResidentBytes  uint64  `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	DiskFreeBytes  uint64  `protobuf:"varint,12,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64  `protobuf:"varint,13,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
+	// Most heartbeats omit this, and a voter then keeps the previous value.
+	Shards *ShardReports `protobuf:"bytes,14,opt,name=shards,proto3" json:"shards,omitempty"`
 	// The index partitions that the node builds.
 	IndexPartitions []*IndexPartitionReport `protobuf:"bytes,20,rep,name=index_partitions,json=indexPartitions,proto3" json:"index_partitions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1097,6 +1243,13 @@ func (x *NodeReport) GetDiskTotalBytes() uint64 {
 		return x.DiskTotalBytes
 	}
 	return 0
+}
+
+func (x *NodeReport) GetShards() *ShardReports {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
 }
 
 func (x *NodeReport) GetIndexPartitions() []*IndexPartitionReport {
@@ -1229,6 +1382,130 @@ func (x *GroupEpoch) GetEpoch() uint64 {
 	return 0
 }
 
+type ShardReports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*ShardReport         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardReports) Reset() {
+	*x = ShardReports{}
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardReports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardReports) ProtoMessage() {}
+
+func (x *ShardReports) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
+func (*ShardReports) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ShardReports) GetReports() []*ShardReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+// ShardReport describes one shard that the node holds.
+type ShardReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Stored bytes, with retained versions.
+	ByteCount uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// Reads and applied commits per second on this node.
+	Load uint64 `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
+	// Keys that divide the bytes and the load about evenly. Each is empty if there is none.
+	SizeSplitKey  []byte `protobuf:"bytes,4,opt,name=size_split_key,json=sizeSplitKey,proto3" json:"size_split_key,omitempty"`
+	LoadSplitKey  []byte `protobuf:"bytes,5,opt,name=load_split_key,json=loadSplitKey,proto3" json:"load_split_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardReport) Reset() {
+	*x = ShardReport{}
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardReport) ProtoMessage() {}
+
+func (x *ShardReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
+func (*ShardReport) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ShardReport) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ShardReport) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *ShardReport) GetLoad() uint64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *ShardReport) GetSizeSplitKey() []byte {
+	if x != nil {
+		return x.SizeSplitKey
+	}
+	return nil
+}
+
+func (x *ShardReport) GetLoadSplitKey() []byte {
+	if x != nil {
+		return x.LoadSplitKey
+	}
+	return nil
+}
+
 var File_internal_topology_topologypb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
@@ -1236,7 +1513,7 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"+internal/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xfe\x05\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xd4\x06\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -1254,24 +1531,29 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rnext_shard_id\x18\n" +
 	" \x01(\x04R\vnextShardId\x12+\n" +
 	"\x12next_blob_group_id\x18\v \x01(\x04R\x0fnextBlobGroupId\x125\n" +
-	"\x17next_index_partition_id\x18\f \x01(\x04R\x14nextIndexPartitionId\x12(\n" +
+	"\x17next_index_partition_id\x18\f \x01(\x04R\x14nextIndexPartitionId\x129\n" +
+	"\x16stated_fault_tolerance\x18\r \x01(\rH\x00R\x14statedFaultTolerance\x88\x01\x01\x12(\n" +
 	"\x10index_drop_count\x18\x14 \x01(\x04R\x0eindexDropCount\x12.\n" +
 	"\x13index_rebuild_count\x18\x15 \x01(\x04R\x11indexRebuildCount\x12I\n" +
-	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokens\"\xa2\x01\n" +
+	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokensB\x19\n" +
+	"\x17_stated_fault_tolerance\"\xa2\x01\n" +
 	"\vAccessToken\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06rights\x18\x03 \x01(\rR\x06rights\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"\x98\x02\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\"\xa7\x03\n" +
 	"\bSettings\x12,\n" +
 	"\x12conflict_window_ms\x18\x01 \x01(\x04R\x10conflictWindowMs\x12,\n" +
 	"\x12conflict_key_limit\x18\x02 \x01(\x04R\x10conflictKeyLimit\x12$\n" +
 	"\x0eread_window_ms\x18\x03 \x01(\x04R\freadWindowMs\x120\n" +
 	"\x14outcome_retention_ms\x18\x04 \x01(\x04R\x12outcomeRetentionMs\x120\n" +
 	"\x14journal_retention_ms\x18\x05 \x01(\x04R\x12journalRetentionMs\x12&\n" +
-	"\x0fupload_lease_ms\x18\x06 \x01(\x04R\ruploadLeaseMs\"\x9d\x02\n" +
+	"\x0fupload_lease_ms\x18\x06 \x01(\x04R\ruploadLeaseMs\x12&\n" +
+	"\x0frepair_delay_ms\x18\a \x01(\x04R\rrepairDelayMs\x12&\n" +
+	"\x0fmax_shard_bytes\x18\b \x01(\x04R\rmaxShardBytes\x12=\n" +
+	"\x1bmax_index_partition_objects\x18\t \x01(\x04R\x18maxIndexPartitionObjects\"\xc7\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1285,23 +1567,38 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vis_draining\x18\t \x01(\bR\n" +
 	"isDraining\x12#\n" +
 	"\rdeclared_role\x18\n" +
-	" \x01(\tR\fdeclaredRole\"\x86\x01\n" +
+	" \x01(\tR\fdeclaredRole\x12(\n" +
+	"\x10is_leaving_voter\x18\v \x01(\bR\x0eisLeavingVoter\"\xd6\x02\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\x04R\breplicas\x12\x18\n" +
-	"\ajoining\x18\x04 \x03(\x04R\ajoining\"\x88\x01\n" +
+	"\ajoining\x18\x04 \x03(\x04R\ajoining\x12\x18\n" +
+	"\aleaving\x18\x05 \x03(\x04R\aleaving\x12\x1d\n" +
+	"\n" +
+	"move_epoch\x18\x06 \x01(\x04R\tmoveEpoch\x12!\n" +
+	"\fmove_version\x18\a \x01(\x04R\vmoveVersion\x12\"\n" +
+	"\rcreated_at_ms\x18\b \x01(\x04R\vcreatedAtMs\x12'\n" +
+	"\x0finherited_bytes\x18\t \x01(\x04R\x0einheritedBytes\x12%\n" +
+	"\x0einherited_load\x18\n" +
+	" \x01(\x04R\rinheritedLoad\"\x8a\x02\n" +
 	"\tBlobGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\x04R\amembers\x12\x18\n" +
 	"\ajoining\x18\x04 \x03(\x04R\ajoining\x12!\n" +
-	"\fwrite_quorum\x18\x05 \x01(\rR\vwriteQuorum\"\x8d\x01\n" +
+	"\fwrite_quorum\x18\x05 \x01(\rR\vwriteQuorum\x12\x18\n" +
+	"\aleaving\x18\x06 \x03(\x04R\aleaving\x12\x1d\n" +
+	"\n" +
+	"move_epoch\x18\a \x01(\x04R\tmoveEpoch\x12$\n" +
+	"\x0eis_for_bundles\x18\b \x01(\bR\fisForBundles\x12!\n" +
+	"\favoided_zone\x18\t \x01(\tR\vavoidedZone\"\xc3\x01\n" +
 	"\x0eIndexPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\abuilder\x18\x03 \x01(\x04R\abuilder\x12\x18\n" +
-	"\astandby\x18\x04 \x01(\x04R\astandby\"\x8c\x01\n" +
+	"\astandby\x18\x04 \x01(\x04R\astandby\x124\n" +
+	"\x16inherited_object_count\x18\x05 \x01(\x04R\x14inheritedObjectCount\"\x8c\x01\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
@@ -1323,7 +1620,7 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\routcome_floor\x18\t \x01(\x04R\foutcomeFloor\x12#\n" +
 	"\rjournal_floor\x18\n" +
 	" \x01(\x04R\fjournalFloor\x120\n" +
-	"\x04pins\x18\v \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\"\x8a\x05\n" +
+	"\x04pins\x18\v \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\"\xc9\x05\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -1341,7 +1638,8 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	" \x01(\x04R\blogBytes\x12%\n" +
 	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\f \x01(\x04R\rdiskFreeBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12X\n" +
+	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12=\n" +
+	"\x06shards\x18\x0e \x01(\v2%.quire.internal.topology.ShardReportsR\x06shards\x12X\n" +
 	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\"\x85\x01\n" +
 	"\x14IndexPartitionReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
@@ -1352,7 +1650,16 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\n" +
 	"GroupEpoch\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epochB=Z;github.com/palisade-docs/quire/internal/topology/topologypbb\x06proto3"
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"N\n" +
+	"\fShardReports\x12>\n" +
+	"\areports\x18\x01 \x03(\v2$.quire.internal.topology.ShardReportR\areports\"\x9c\x01\n" +
+	"\vShardReport\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x12\n" +
+	"\x04load\x18\x03 \x01(\x04R\x04load\x12$\n" +
+	"\x0esize_split_key\x18\x04 \x01(\fR\fsizeSplitKey\x12$\n" +
+	"\x0eload_split_key\x18\x05 \x01(\fR\floadSplitKeyB=Z;github.com/palisade-docs/quire/internal/topology/topologypbb\x06proto3"
 
 var (
 	file_internal_topology_topologypb_topology_proto_rawDescOnce sync.Once
@@ -1366,7 +1673,7 @@ func file_internal_topology_topologypb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
@@ -1381,6 +1688,8 @@ var file_internal_topology_topologypb_topology_proto_goTypes = []any{
 	(*NodeReport)(nil),           // 10: quire.internal.topology.NodeReport
 	(*IndexPartitionReport)(nil), // 11: quire.internal.topology.IndexPartitionReport
 	(*GroupEpoch)(nil),           // 12: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 13: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 14: quire.internal.topology.ShardReport
 }
 var file_internal_topology_topologypb_topology_proto_depIdxs = []int32{
 	3,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
@@ -1395,12 +1704,14 @@ var file_internal_topology_topologypb_topology_proto_depIdxs = []int32{
 	8,  // 9: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
 	0,  // 10: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
 	12, // 11: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	11, // 12: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 12: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	11, // 13: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	14, // 14: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topologypb_topology_proto_init() }
@@ -1408,13 +1719,14 @@ func file_internal_topology_topologypb_topology_proto_init() {
 	if File_internal_topology_topologypb_topology_proto != nil {
 		return
 	}
+	file_internal_topology_topologypb_topology_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topologypb_topology_proto_rawDesc), len(file_internal_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2569,8 +2569,13 @@ type ClusterSettings struct {
 	OutcomeRetentionMs uint64                 `protobuf:"varint,3,opt,name=outcome_retention_ms,json=outcomeRetentionMs,proto3" json:"outcome_retention_ms,omitempty"`
 	JournalRetentionMs uint64                 `protobuf:"varint,4,opt,name=journal_retention_ms,json=journalRetentionMs,proto3" json:"journal_retention_ms,omitempty"`
 	UploadLeaseMs      uint64                 `protobuf:"varint,5,opt,name=upload_lease_ms,json=uploadLeaseMs,proto3" json:"upload_lease_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How long a node may be down before its roles and data move to other nodes.
+	RepairDelayMs uint64 `protobuf:"varint,6,opt,name=repair_delay_ms,json=repairDelayMs,proto3" json:"repair_delay_ms,omitempty"`
+	// The sizes above which a shard and an index partition always split.
+	MaxShardBytes            uint64 `protobuf:"varint,7,opt,name=max_shard_bytes,json=maxShardBytes,proto3" json:"max_shard_bytes,omitempty"`
+	MaxIndexPartitionObjects uint64 `protobuf:"varint,8,opt,name=max_index_partition_objects,json=maxIndexPartitionObjects,proto3" json:"max_index_partition_objects,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -2634,6 +2639,27 @@ func (x *ClusterSettings) GetJournalRetentionMs() uint64 {
 func (x *ClusterSettings) GetUploadLeaseMs() uint64 {
 	if x != nil {
 		return x.UploadLeaseMs
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetRepairDelayMs() uint64 {
+	if x != nil {
+		return x.RepairDelayMs
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetMaxShardBytes() uint64 {
+	if x != nil {
+		return x.MaxShardBytes
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetMaxIndexPartitionObjects() uint64 {
+	if x != nil {
+		return x.MaxIndexPartitionObjects
 	}
 	return 0
 }
@@ -2900,18 +2926,27 @@ type GetClusterStatusResponse struct {
 	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Leader         uint64                 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	FaultTolerance uint32                 `protobuf:"varint,4,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"`
-	// Every node is up and all data has full redundancy.
+	// All roles and data have full redundancy.
 	Healthy bool `protobuf:"varint,5,opt,name=healthy,proto3" json:"healthy,omitempty"`
 	// How many more nodes can be destroyed now without losing data or service. Negative if some
 	// data is unavailable.
 	ToleratedFailures int32         `protobuf:"varint,6,opt,name=tolerated_failures,json=toleratedFailures,proto3" json:"tolerated_failures,omitempty"`
 	Nodes             []*NodeStatus `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// One sentence for each reason that healthy is false.
-	Problems       []string `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
-	ShardCount     uint64   `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	BlobGroupCount uint64   `protobuf:"varint,10,opt,name=blob_group_count,json=blobGroupCount,proto3" json:"blob_group_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Problems            []string `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	ShardCount          uint64   `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	BlobGroupCount      uint64   `protobuf:"varint,10,opt,name=blob_group_count,json=blobGroupCount,proto3" json:"blob_group_count,omitempty"`
+	IndexPartitionCount uint64   `protobuf:"varint,11,opt,name=index_partition_count,json=indexPartitionCount,proto3" json:"index_partition_count,omitempty"`
+	// Above fault_tolerance while the additional copies are made.
+	TargetFaultTolerance uint32 `protobuf:"varint,12,opt,name=target_fault_tolerance,json=targetFaultTolerance,proto3" json:"target_fault_tolerance,omitempty"`
+	// One sentence for each condition that needs an operator and does not reduce redundancy.
+	Notices  []string         `protobuf:"bytes,13,rep,name=notices,proto3" json:"notices,omitempty"`
+	Repair   *RepairStatus    `protobuf:"bytes,14,opt,name=repair,proto3" json:"repair,omitempty"`
+	Settings *ClusterSettings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Rises with each change of membership, placement or settings.
+	MapEpoch      uint64 `protobuf:"varint,16,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
@@ -3014,11 +3049,132 @@ func (x *GetClusterStatusResponse) GetBlobGroupCount() uint64 {
 	return 0
 }
 
+func (x *GetClusterStatusResponse) GetIndexPartitionCount() uint64 {
+	if x != nil {
+		return x.IndexPartitionCount
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetTargetFaultTolerance() uint32 {
+	if x != nil {
+		return x.TargetFaultTolerance
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetNotices() []string {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
+func (x *GetClusterStatusResponse) GetRepair() *RepairStatus {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+func (x *GetClusterStatusResponse) GetSettings() *ClusterSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *GetClusterStatusResponse) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
+}
+
+type RepairStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Shards and blob groups with fewer usable copies than the target fault tolerance needs.
+	DegradedShardCount     uint64 `protobuf:"varint,1,opt,name=degraded_shard_count,json=degradedShardCount,proto3" json:"degraded_shard_count,omitempty"`
+	DegradedBlobGroupCount uint64 `protobuf:"varint,2,opt,name=degraded_blob_group_count,json=degradedBlobGroupCount,proto3" json:"degraded_blob_group_count,omitempty"`
+	// Those of them with data that no running node can supply.
+	UnavailableShardCount     uint64 `protobuf:"varint,3,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
+	UnavailableBlobGroupCount uint64 `protobuf:"varint,4,opt,name=unavailable_blob_group_count,json=unavailableBlobGroupCount,proto3" json:"unavailable_blob_group_count,omitempty"`
+	// Shards and blob groups that are being copied, for repair, draining or balance.
+	MoveCount     uint64 `protobuf:"varint,5,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairStatus) Reset() {
+	*x = RepairStatus{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairStatus) ProtoMessage() {}
+
+func (x *RepairStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
+func (*RepairStatus) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *RepairStatus) GetDegradedShardCount() uint64 {
+	if x != nil {
+		return x.DegradedShardCount
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetDegradedBlobGroupCount() uint64 {
+	if x != nil {
+		return x.DegradedBlobGroupCount
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetUnavailableShardCount() uint64 {
+	if x != nil {
+		return x.UnavailableShardCount
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetUnavailableBlobGroupCount() uint64 {
+	if x != nil {
+		return x.UnavailableBlobGroupCount
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Endpoint string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	// up, down or draining.
+	// up, down, draining or drained.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Any of voter, gateway, shard, blob and index.
 	Roles          []string `protobuf:"bytes,4,rep,name=roles,proto3" json:"roles,omitempty"`
@@ -3029,15 +3185,18 @@ type NodeStatus struct {
 	CpuSeconds     float64 `protobuf:"fixed64,8,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	DiskWriteBytes uint64  `protobuf:"varint,9,opt,name=disk_write_bytes,json=diskWriteBytes,proto3" json:"disk_write_bytes,omitempty"`
 	// Bytes of Raft entries that the node has appended.
-	LogBytes      uint64 `protobuf:"varint,10,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	ResidentBytes uint64 `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogBytes            uint64 `protobuf:"varint,10,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	ResidentBytes       uint64 `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
+	ShardCount          uint64 `protobuf:"varint,12,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	BlobGroupCount      uint64 `protobuf:"varint,13,opt,name=blob_group_count,json=blobGroupCount,proto3" json:"blob_group_count,omitempty"`
+	IndexPartitionCount uint64 `protobuf:"varint,14,opt,name=index_partition_count,json=indexPartitionCount,proto3" json:"index_partition_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3208,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3221,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -3138,6 +3297,522 @@ func (x *NodeStatus) GetLogBytes() uint64 {
 func (x *NodeStatus) GetResidentBytes() uint64 {
 	if x != nil {
 		return x.ResidentBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetShardCount() uint64 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetBlobGroupCount() uint64 {
+	if x != nil {
+		return x.BlobGroupCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetIndexPartitionCount() uint64 {
+	if x != nil {
+		return x.IndexPartitionCount
+	}
+	return 0
+}
+
+type ConfigureClusterRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FaultTolerance *uint32                `protobuf:"varint,1,opt,name=fault_tolerance,json=faultTolerance,proto3,oneof" json:"fault_tolerance,omitempty"`
+	// Makes the fault tolerance follow the node count again. Excludes fault_tolerance.
+	UseDefaultFaultTolerance bool `protobuf:"varint,2,opt,name=use_default_fault_tolerance,json=useDefaultFaultTolerance,proto3" json:"use_default_fault_tolerance,omitempty"`
+	// Unset fields stay as they are.
+	Settings      *ClusterSettings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureClusterRequest) Reset() {
+	*x = ConfigureClusterRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureClusterRequest) ProtoMessage() {}
+
+func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureClusterRequest.ProtoReflect.Descriptor instead.
+func (*ConfigureClusterRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *ConfigureClusterRequest) GetFaultTolerance() uint32 {
+	if x != nil && x.FaultTolerance != nil {
+		return *x.FaultTolerance
+	}
+	return 0
+}
+
+func (x *ConfigureClusterRequest) GetUseDefaultFaultTolerance() bool {
+	if x != nil {
+		return x.UseDefaultFaultTolerance
+	}
+	return false
+}
+
+func (x *ConfigureClusterRequest) GetSettings() *ClusterSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+type ConfigureClusterResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster reports this fault tolerance once the copies for it are made.
+	TargetFaultTolerance uint32           `protobuf:"varint,1,opt,name=target_fault_tolerance,json=targetFaultTolerance,proto3" json:"target_fault_tolerance,omitempty"`
+	Settings             *ClusterSettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ConfigureClusterResponse) Reset() {
+	*x = ConfigureClusterResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureClusterResponse) ProtoMessage() {}
+
+func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureClusterResponse.ProtoReflect.Descriptor instead.
+func (*ConfigureClusterResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ConfigureClusterResponse) GetTargetFaultTolerance() uint32 {
+	if x != nil {
+		return x.TargetFaultTolerance
+	}
+	return 0
+}
+
+func (x *ConfigureClusterResponse) GetSettings() *ClusterSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+type DrainNodeRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Returns a draining or drained node to service.
+	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodeRequest) Reset() {
+	*x = DrainNodeRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodeRequest) ProtoMessage() {}
+
+func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
+func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *DrainNodeRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *DrainNodeRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type DrainNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodeResponse) Reset() {
+	*x = DrainNodeResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodeResponse) ProtoMessage() {}
+
+func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
+func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
+}
+
+type RemoveNodeRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Removes the node even if it may have the only copy of some data.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveNodeRequest) Reset() {
+	*x = RemoveNodeRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveNodeRequest) ProtoMessage() {}
+
+func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
+func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *RemoveNodeRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *RemoveNodeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type RemoveNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveNodeResponse) Reset() {
+	*x = RemoveNodeResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveNodeResponse) ProtoMessage() {}
+
+func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
+func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
+}
+
+type RecoverClusterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The voters to continue without. If empty, the call changes nothing.
+	AbandonedVoters []uint64 `protobuf:"varint,1,rep,packed,name=abandoned_voters,json=abandonedVoters,proto3" json:"abandoned_voters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecoverClusterRequest) Reset() {
+	*x = RecoverClusterRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverClusterRequest) ProtoMessage() {}
+
+func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
+func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
+	if x != nil {
+		return x.AbandonedVoters
+	}
+	return nil
+}
+
+type RecoverClusterResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader that a voter names, or 0.
+	Leader uint64         `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Voters []*VoterStatus `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	// The voters that the recovering ones wait for.
+	MissingVoters []uint64 `protobuf:"varint,3,rep,packed,name=missing_voters,json=missingVoters,proto3" json:"missing_voters,omitempty"`
+	// The end of the most recent reachable log. Entries after it are lost in a recovery.
+	RetainedLogIndex uint64 `protobuf:"varint,4,opt,name=retained_log_index,json=retainedLogIndex,proto3" json:"retained_log_index,omitempty"`
+	// Why a forced recovery is unnecessary or cannot work. Empty if it can.
+	Obstacle      string `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverClusterResponse) Reset() {
+	*x = RecoverClusterResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverClusterResponse) ProtoMessage() {}
+
+func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
+func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *RecoverClusterResponse) GetLeader() uint64 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *RecoverClusterResponse) GetVoters() []*VoterStatus {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *RecoverClusterResponse) GetMissingVoters() []uint64 {
+	if x != nil {
+		return x.MissingVoters
+	}
+	return nil
+}
+
+func (x *RecoverClusterResponse) GetRetainedLogIndex() uint64 {
+	if x != nil {
+		return x.RetainedLogIndex
+	}
+	return 0
+}
+
+func (x *RecoverClusterResponse) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+type VoterStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Endpoint    string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	IsReachable bool                   `protobuf:"varint,3,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
+	// What the voter waits for after a restart, if anything.
+	WaitReason    string `protobuf:"bytes,4,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	LastLogIndex  uint64 `protobuf:"varint,5,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterStatus) Reset() {
+	*x = VoterStatus{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterStatus) ProtoMessage() {}
+
+func (x *VoterStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
+func (*VoterStatus) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *VoterStatus) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *VoterStatus) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *VoterStatus) GetIsReachable() bool {
+	if x != nil {
+		return x.IsReachable
+	}
+	return false
+}
+
+func (x *VoterStatus) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
+func (x *VoterStatus) GetLastLogIndex() uint64 {
+	if x != nil {
+		return x.LastLogIndex
 	}
 	return 0
 }
@@ -3322,13 +3997,16 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12,\n" +
 	"\x0ffault_tolerance\x18\x02 \x01(\rH\x00R\x0efaultTolerance\x88\x01\x01\x125\n" +
 	"\bsettings\x18\x03 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettingsB\x12\n" +
-	"\x10_fault_tolerance\"\xf1\x01\n" +
+	"\x10_fault_tolerance\"\x80\x03\n" +
 	"\x0fClusterSettings\x12,\n" +
 	"\x12conflict_window_ms\x18\x01 \x01(\x04R\x10conflictWindowMs\x12$\n" +
 	"\x0eread_window_ms\x18\x02 \x01(\x04R\freadWindowMs\x120\n" +
 	"\x14outcome_retention_ms\x18\x03 \x01(\x04R\x12outcomeRetentionMs\x120\n" +
 	"\x14journal_retention_ms\x18\x04 \x01(\x04R\x12journalRetentionMs\x12&\n" +
-	"\x0fupload_lease_ms\x18\x05 \x01(\x04R\ruploadLeaseMs\"]\n" +
+	"\x0fupload_lease_ms\x18\x05 \x01(\x04R\ruploadLeaseMs\x12&\n" +
+	"\x0frepair_delay_ms\x18\x06 \x01(\x04R\rrepairDelayMs\x12&\n" +
+	"\x0fmax_shard_bytes\x18\a \x01(\x04R\rmaxShardBytes\x12=\n" +
+	"\x1bmax_index_partition_objects\x18\b \x01(\x04R\x18maxIndexPartitionObjects\"]\n" +
 	"\x13InitClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12'\n" +
@@ -3344,7 +4022,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x11is_commit_gateway\x18\x03 \x01(\bR\x0fisCommitGateway\x12\x17\n" +
 	"\ais_down\x18\x04 \x01(\bR\x06isDown\x124\n" +
 	"\x16is_transaction_gateway\x18\x05 \x01(\bR\x14isTransactionGateway\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xf0\x02\n" +
+	"\x17GetClusterStatusRequest\"\xf8\x04\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -3358,7 +4036,20 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\vshard_count\x18\t \x01(\x04R\n" +
 	"shardCount\x12(\n" +
 	"\x10blob_group_count\x18\n" +
-	" \x01(\x04R\x0eblobGroupCount\"\xc4\x02\n" +
+	" \x01(\x04R\x0eblobGroupCount\x122\n" +
+	"\x15index_partition_count\x18\v \x01(\x04R\x13indexPartitionCount\x124\n" +
+	"\x16target_fault_tolerance\x18\f \x01(\rR\x14targetFaultTolerance\x12\x18\n" +
+	"\anotices\x18\r \x03(\tR\anotices\x12.\n" +
+	"\x06repair\x18\x0e \x01(\v2\x16.quire.v1.RepairStatusR\x06repair\x125\n" +
+	"\bsettings\x18\x0f \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12\x1b\n" +
+	"\tmap_epoch\x18\x10 \x01(\x04R\bmapEpoch\"\x93\x02\n" +
+	"\fRepairStatus\x120\n" +
+	"\x14degraded_shard_count\x18\x01 \x01(\x04R\x12degradedShardCount\x129\n" +
+	"\x19degraded_blob_group_count\x18\x02 \x01(\x04R\x16degradedBlobGroupCount\x126\n" +
+	"\x17unavailable_shard_count\x18\x03 \x01(\x04R\x15unavailableShardCount\x12?\n" +
+	"\x1cunavailable_blob_group_count\x18\x04 \x01(\x04R\x19unavailableBlobGroupCount\x12\x1d\n" +
+	"\n" +
+	"move_count\x18\x05 \x01(\x04R\tmoveCount\"\xc3\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
@@ -3373,7 +4064,42 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x10disk_write_bytes\x18\t \x01(\x04R\x0ediskWriteBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\n" +
 	" \x01(\x04R\blogBytes\x12%\n" +
-	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes2\xe8\x06\n" +
+	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes\x12\x1f\n" +
+	"\vshard_count\x18\f \x01(\x04R\n" +
+	"shardCount\x12(\n" +
+	"\x10blob_group_count\x18\r \x01(\x04R\x0eblobGroupCount\x122\n" +
+	"\x15index_partition_count\x18\x0e \x01(\x04R\x13indexPartitionCount\"\xd1\x01\n" +
+	"\x17ConfigureClusterRequest\x12,\n" +
+	"\x0ffault_tolerance\x18\x01 \x01(\rH\x00R\x0efaultTolerance\x88\x01\x01\x12=\n" +
+	"\x1buse_default_fault_tolerance\x18\x02 \x01(\bR\x18useDefaultFaultTolerance\x125\n" +
+	"\bsettings\x18\x03 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettingsB\x12\n" +
+	"\x10_fault_tolerance\"\x87\x01\n" +
+	"\x18ConfigureClusterResponse\x124\n" +
+	"\x16target_fault_tolerance\x18\x01 \x01(\rR\x14targetFaultTolerance\x125\n" +
+	"\bsettings\x18\x02 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\"C\n" +
+	"\x10DrainNodeRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x13\n" +
+	"\x11DrainNodeResponse\"B\n" +
+	"\x11RemoveNodeRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x14\n" +
+	"\x12RemoveNodeResponse\"B\n" +
+	"\x15RecoverClusterRequest\x12)\n" +
+	"\x10abandoned_voters\x18\x01 \x03(\x04R\x0fabandonedVoters\"\xd0\x01\n" +
+	"\x16RecoverClusterResponse\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12-\n" +
+	"\x06voters\x18\x02 \x03(\v2\x15.quire.v1.VoterStatusR\x06voters\x12%\n" +
+	"\x0emissing_voters\x18\x03 \x03(\x04R\rmissingVoters\x12,\n" +
+	"\x12retained_log_index\x18\x04 \x01(\x04R\x10retainedLogIndex\x12\x1a\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\"\xa3\x01\n" +
+	"\vVoterStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
+	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12!\n" +
+	"\fis_reachable\x18\x03 \x01(\bR\visReachable\x12\x1f\n" +
+	"\vwait_reason\x18\x04 \x01(\tR\n" +
+	"waitReason\x12$\n" +
+	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex2\xe8\x06\n" +
 	"\fStoreService\x125\n" +
 	"\x04Read\x12\x15.quire.v1.ReadRequest\x1a\x16.quire.v1.ReadResponse\x12A\n" +
 	"\bReadBody\x12\x19.quire.v1.ReadBodyRequest\x1a\x1a.quire.v1.ReadBodyResponse\x12G\n" +
@@ -3388,11 +4114,16 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
 	"\vPinSnapshot\x12\x1c.quire.v1.PinSnapshotRequest\x1a\x1d.quire.v1.PinSnapshotResponse\x12P\n" +
-	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\x86\x02\n" +
+	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xc5\x04\n" +
 	"\x0eClusterService\x12J\n" +
 	"\vInitCluster\x12\x1c.quire.v1.InitClusterRequest\x1a\x1d.quire.v1.InitClusterResponse\x12M\n" +
 	"\fGetEndpoints\x12\x1d.quire.v1.GetEndpointsRequest\x1a\x1e.quire.v1.GetEndpointsResponse\x12Y\n" +
-	"\x10GetClusterStatus\x12!.quire.v1.GetClusterStatusRequest\x1a\".quire.v1.GetClusterStatusResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
+	"\x10GetClusterStatus\x12!.quire.v1.GetClusterStatusRequest\x1a\".quire.v1.GetClusterStatusResponse\x12Y\n" +
+	"\x10ConfigureCluster\x12!.quire.v1.ConfigureClusterRequest\x1a\".quire.v1.ConfigureClusterResponse\x12D\n" +
+	"\tDrainNode\x12\x1a.quire.v1.DrainNodeRequest\x1a\x1b.quire.v1.DrainNodeResponse\x12G\n" +
+	"\n" +
+	"RemoveNode\x12\x1b.quire.v1.RemoveNodeRequest\x1a\x1c.quire.v1.RemoveNodeResponse\x12S\n" +
+	"\x0eRecoverCluster\x12\x1f.quire.v1.RecoverClusterRequest\x1a .quire.v1.RecoverClusterResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
 var (
 	file_proto_quire_v1_quire_proto_rawDescOnce sync.Once
@@ -3406,7 +4137,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),              // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                 // 1: quire.v1.KeyRange
@@ -3456,13 +4187,23 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*Endpoint)(nil),                 // 45: quire.v1.Endpoint
 	(*GetClusterStatusRequest)(nil),  // 46: quire.v1.GetClusterStatusRequest
 	(*GetClusterStatusResponse)(nil), // 47: quire.v1.GetClusterStatusResponse
-	(*NodeStatus)(nil),               // 48: quire.v1.NodeStatus
-	nil,                              // 49: quire.v1.ObjectInfo.MetadataEntry
-	nil,                              // 50: quire.v1.Put.MetadataEntry
-	nil,                              // 51: quire.v1.Attributes.MetadataEntry
+	(*RepairStatus)(nil),             // 48: quire.v1.RepairStatus
+	(*NodeStatus)(nil),               // 49: quire.v1.NodeStatus
+	(*ConfigureClusterRequest)(nil),  // 50: quire.v1.ConfigureClusterRequest
+	(*ConfigureClusterResponse)(nil), // 51: quire.v1.ConfigureClusterResponse
+	(*DrainNodeRequest)(nil),         // 52: quire.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 53: quire.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 54: quire.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),       // 55: quire.v1.RemoveNodeResponse
+	(*RecoverClusterRequest)(nil),    // 56: quire.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),   // 57: quire.v1.RecoverClusterResponse
+	(*VoterStatus)(nil),              // 58: quire.v1.VoterStatus
+	nil,                              // 59: quire.v1.ObjectInfo.MetadataEntry
+	nil,                              // 60: quire.v1.Put.MetadataEntry
+	nil,                              // 61: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	49, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	59, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -3478,9 +4219,9 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	22, // 13: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	23, // 14: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	23, // 15: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	50, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	60, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	24, // 17: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
-	51, // 18: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	61, // 18: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	25, // 19: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 20: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	27, // 21: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -3488,42 +4229,55 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	25, // 23: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
 	41, // 24: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
 	45, // 25: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
-	48, // 26: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
-	3,  // 27: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 28: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 29: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 30: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 31: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 32: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	28, // 33: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	30, // 34: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	32, // 35: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	34, // 36: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	36, // 37: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	38, // 38: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	40, // 39: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	43, // 40: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	46, // 41: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	6,  // 42: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 43: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 44: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 45: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 46: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	26, // 47: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	29, // 48: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	31, // 49: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	33, // 50: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	35, // 51: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	37, // 52: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	39, // 53: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	42, // 54: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	44, // 55: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	47, // 56: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	42, // [42:57] is the sub-list for method output_type
-	27, // [27:42] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	49, // 26: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
+	48, // 27: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
+	41, // 28: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
+	41, // 29: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	41, // 30: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
+	58, // 31: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	3,  // 32: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 33: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 34: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 35: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 36: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 37: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	28, // 38: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	30, // 39: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	32, // 40: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	34, // 41: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	36, // 42: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	38, // 43: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	40, // 44: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	43, // 45: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	46, // 46: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	50, // 47: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
+	52, // 48: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	54, // 49: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	56, // 50: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	6,  // 51: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 52: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 53: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 54: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 55: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	26, // 56: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	29, // 57: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	31, // 58: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	33, // 59: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	35, // 60: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	37, // 61: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	39, // 62: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	42, // 63: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	44, // 64: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	47, // 65: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	51, // 66: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	53, // 67: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	55, // 68: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	57, // 69: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	51, // [51:70] is the sub-list for method output_type
+	32, // [32:51] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }
@@ -3545,13 +4299,14 @@ func file_proto_quire_v1_quire_proto_init() {
 		(*Write_Copy)(nil),
 	}
 	file_proto_quire_v1_quire_proto_msgTypes[40].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   52,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -76,6 +76,18 @@ const (
 	// ClusterServiceGetClusterStatusProcedure is the fully-qualified name of the ClusterService's
 	// GetClusterStatus RPC.
 	ClusterServiceGetClusterStatusProcedure = "/quire.v1.ClusterService/GetClusterStatus"
+	// ClusterServiceConfigureClusterProcedure is the fully-qualified name of the ClusterService's
+	// ConfigureCluster RPC.
+	ClusterServiceConfigureClusterProcedure = "/quire.v1.ClusterService/ConfigureCluster"
+	// ClusterServiceDrainNodeProcedure is the fully-qualified name of the ClusterService's DrainNode
+	// RPC.
+	ClusterServiceDrainNodeProcedure = "/quire.v1.ClusterService/DrainNode"
+	// ClusterServiceRemoveNodeProcedure is the fully-qualified name of the ClusterService's RemoveNode
+	// RPC.
+	ClusterServiceRemoveNodeProcedure = "/quire.v1.ClusterService/RemoveNode"
+	// ClusterServiceRecoverClusterProcedure is the fully-qualified name of the ClusterService's
+	// RecoverCluster RPC.
+	ClusterServiceRecoverClusterProcedure = "/quire.v1.ClusterService/RecoverCluster"
 )
 
 // StoreServiceClient is a client for the quire.v1.StoreService service.
@@ -516,6 +528,15 @@ type ClusterServiceClient interface {
 	GetEndpoints(context.Context, *v1.GetEndpointsRequest) (*v1.GetEndpointsResponse, error)
 	// GetClusterStatus returns the leader's view of the cluster.
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error)
+	// ConfigureCluster changes the fault tolerance and the settings that the request has.
+	ConfigureCluster(context.Context, *v1.ConfigureClusterRequest) (*v1.ConfigureClusterResponse, error)
+	// DrainNode starts moving every role and all data off a node. The node stays a member.
+	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
+	// RemoveNode ends a node's membership for good. It needs only a quorum of voters.
+	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
+	// RecoverCluster describes the voters and, if asked to, makes restarted voters stop waiting for
+	// absent ones. It needs no leader.
+	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
 }
 
 // NewClusterServiceClient constructs a client for the quire.v1.ClusterService service. By default,
@@ -547,6 +568,30 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("GetClusterStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		configureCluster: connect.NewClient[v1.ConfigureClusterRequest, v1.ConfigureClusterResponse](
+			httpClient,
+			baseURL+ClusterServiceConfigureClusterProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ConfigureCluster")),
+			connect.WithClientOptions(opts...),
+		),
+		drainNode: connect.NewClient[v1.DrainNodeRequest, v1.DrainNodeResponse](
+			httpClient,
+			baseURL+ClusterServiceDrainNodeProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("DrainNode")),
+			connect.WithClientOptions(opts...),
+		),
+		removeNode: connect.NewClient[v1.RemoveNodeRequest, v1.RemoveNodeResponse](
+			httpClient,
+			baseURL+ClusterServiceRemoveNodeProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("RemoveNode")),
+			connect.WithClientOptions(opts...),
+		),
+		recoverCluster: connect.NewClient[v1.RecoverClusterRequest, v1.RecoverClusterResponse](
+			httpClient,
+			baseURL+ClusterServiceRecoverClusterProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("RecoverCluster")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -555,6 +600,10 @@ type clusterServiceClient struct {
 	initCluster      *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
 	getEndpoints     *connect.Client[v1.GetEndpointsRequest, v1.GetEndpointsResponse]
 	getClusterStatus *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
+	configureCluster *connect.Client[v1.ConfigureClusterRequest, v1.ConfigureClusterResponse]
+	drainNode        *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
+	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
+	recoverCluster   *connect.Client[v1.RecoverClusterRequest, v1.RecoverClusterResponse]
 }
 
 // InitCluster calls quire.v1.ClusterService.InitCluster.
@@ -584,6 +633,42 @@ func (c *clusterServiceClient) GetClusterStatus(ctx context.Context, req *v1.Get
 	return nil, err
 }
 
+// ConfigureCluster calls quire.v1.ClusterService.ConfigureCluster.
+func (c *clusterServiceClient) ConfigureCluster(ctx context.Context, req *v1.ConfigureClusterRequest) (*v1.ConfigureClusterResponse, error) {
+	response, err := c.configureCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DrainNode calls quire.v1.ClusterService.DrainNode.
+func (c *clusterServiceClient) DrainNode(ctx context.Context, req *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error) {
+	response, err := c.drainNode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveNode calls quire.v1.ClusterService.RemoveNode.
+func (c *clusterServiceClient) RemoveNode(ctx context.Context, req *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error) {
+	response, err := c.removeNode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RecoverCluster calls quire.v1.ClusterService.RecoverCluster.
+func (c *clusterServiceClient) RecoverCluster(ctx context.Context, req *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error) {
+	response, err := c.recoverCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterServiceHandler is an implementation of the quire.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// InitCluster makes a cluster from running nodes whose data directories are empty.
@@ -592,6 +677,15 @@ type ClusterServiceHandler interface {
 	GetEndpoints(context.Context, *v1.GetEndpointsRequest) (*v1.GetEndpointsResponse, error)
 	// GetClusterStatus returns the leader's view of the cluster.
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error)
+	// ConfigureCluster changes the fault tolerance and the settings that the request has.
+	ConfigureCluster(context.Context, *v1.ConfigureClusterRequest) (*v1.ConfigureClusterResponse, error)
+	// DrainNode starts moving every role and all data off a node. The node stays a member.
+	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
+	// RemoveNode ends a node's membership for good. It needs only a quorum of voters.
+	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
+	// RecoverCluster describes the voters and, if asked to, makes restarted voters stop waiting for
+	// absent ones. It needs no leader.
+	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -619,6 +713,30 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("GetClusterStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceConfigureClusterHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceConfigureClusterProcedure,
+		svc.ConfigureCluster,
+		connect.WithSchema(clusterServiceMethods.ByName("ConfigureCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceDrainNodeHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceDrainNodeProcedure,
+		svc.DrainNode,
+		connect.WithSchema(clusterServiceMethods.ByName("DrainNode")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceRemoveNodeHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceRemoveNodeProcedure,
+		svc.RemoveNode,
+		connect.WithSchema(clusterServiceMethods.ByName("RemoveNode")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceRecoverClusterHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceRecoverClusterProcedure,
+		svc.RecoverCluster,
+		connect.WithSchema(clusterServiceMethods.ByName("RecoverCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quire.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceInitClusterProcedure:
@@ -627,6 +745,14 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceGetEndpointsHandler.ServeHTTP(w, r)
 		case ClusterServiceGetClusterStatusProcedure:
 			clusterServiceGetClusterStatusHandler.ServeHTTP(w, r)
+		case ClusterServiceConfigureClusterProcedure:
+			clusterServiceConfigureClusterHandler.ServeHTTP(w, r)
+		case ClusterServiceDrainNodeProcedure:
+			clusterServiceDrainNodeHandler.ServeHTTP(w, r)
+		case ClusterServiceRemoveNodeProcedure:
+			clusterServiceRemoveNodeHandler.ServeHTTP(w, r)
+		case ClusterServiceRecoverClusterProcedure:
+			clusterServiceRecoverClusterHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -646,4 +772,20 @@ func (UnimplementedClusterServiceHandler) GetEndpoints(context.Context, *v1.GetE
 
 func (UnimplementedClusterServiceHandler) GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.GetClusterStatus is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ConfigureCluster(context.Context, *v1.ConfigureClusterRequest) (*v1.ConfigureClusterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.ConfigureCluster is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.DrainNode is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.RemoveNode is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.RecoverCluster is not implemented"))
 }

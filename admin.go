@@ -1,0 +1,143 @@
+package quire
+
+import (
+	"context"
+
+	"github.com/palisade-docs/quire/internal/api"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// ClusterSettings holds the settings in force. See InitOptions.
+type ClusterSettings struct {
+	ConflictWindowMs         uint64 `json:"conflict_window_ms"`
+	ReadWindowMs             uint64 `json:"read_window_ms"`
+	OutcomeRetentionMs       uint64 `json:"outcome_retention_ms"`
+	JournalRetentionMs       uint64 `json:"journal_retention_ms"`
+	UploadLeaseMs            uint64 `json:"upload_lease_ms"`
+	RepairDelayMs            uint64 `json:"repair_delay_ms"`
+	MaxShardBytes            uint64 `json:"max_shard_bytes"`
+	MaxIndexPartitionObjects uint64 `json:"max_index_partition_objects"`
+}
+
+func convertSettings(settings *quirev1.ClusterSettings) ClusterSettings {
+	return ClusterSettings{
+		ConflictWindowMs: settings.GetConflictWindowMs(), ReadWindowMs: settings.GetReadWindowMs(),
+		OutcomeRetentionMs: settings.GetOutcomeRetentionMs(), JournalRetentionMs: settings.GetJournalRetentionMs(),
+		UploadLeaseMs: settings.GetUploadLeaseMs(), RepairDelayMs: settings.GetRepairDelayMs(),
+		MaxShardBytes: settings.GetMaxShardBytes(), MaxIndexPartitionObjects: settings.GetMaxIndexPartitionObjects(),
+	}
+}
+
+// ConfigureOptions holds changes to a running cluster.
+type ConfigureOptions struct {
+	// A zero field stays as it is. OutcomeRetention is at least 30 minutes.
+	InitOptions
+	// UseDefaultFaultTolerance makes the fault tolerance follow the node count again.
+	UseDefaultFaultTolerance bool
+}
+
+// ConfigureResult describes the configuration after a change.
+type ConfigureResult struct {
+	// TargetFaultTolerance becomes ClusterStatus.FaultTolerance once the copies for it are made.
+	TargetFaultTolerance int             `json:"target_fault_tolerance"`
+	Settings             ClusterSettings `json:"settings"`
+}
+
+// invokeChange resends an idempotent request until its outcome is known. If it gives up after an
+// attempt that may have taken effect, the error is ErrOutcomeUnknown.
+func invokeChange[Request, Response any](ctx context.Context, c *Client, send sendFunc[Request, Response], request *Request) (*Response, error) {
+	options := &callOptions{isDecision: true, hedgeDelay: bulkHedgeDelay}
+	response, err := invoke(ctx, c, options, send, request)
+	if err != nil && options.hasUnknownEffect && convertError(err).Code == CodeUnavailable {
+		return nil, newError(CodeOutcomeUnknown, "the change may have taken effect, and is safe to repeat: %s", convertError(err).Message)
+	}
+	return response, err
+}
+
+// ConfigureCluster changes the fault tolerance and the settings.
+func (c *Client) ConfigureCluster(ctx context.Context, options ConfigureOptions) (ConfigureResult, error) {
+	changes, err := buildInitRequest(nil, options.InitOptions)
+	if err != nil {
+		return ConfigureResult{}, err
+	}
+	response, err := invokeChange(ctx, c, api.ConfigureCluster.Call, &quirev1.ConfigureClusterRequest{
+		FaultTolerance: changes.FaultTolerance, Settings: changes.Settings, UseDefaultFaultTolerance: options.UseDefaultFaultTolerance,
+	})
+	return ConfigureResult{TargetFaultTolerance: int(response.GetTargetFaultTolerance()), Settings: convertSettings(response.GetSettings())}, err
+}
+
+// DrainNode starts moving every role and all data off a node. The node's state in the cluster status
+// is "drained" once that is done, and it stays a member until RemoveNode.
+func (c *Client) DrainNode(ctx context.Context, id uint64) error {
+	_, err := invokeChange(ctx, c, api.DrainNode.Call, &quirev1.DrainNodeRequest{NodeId: id})
+	return err
+}
+
+// CancelDrain returns a draining or drained node to service.
+func (c *Client) CancelDrain(ctx context.Context, id uint64) error {
+	_, err := invokeChange(ctx, c, api.DrainNode.Call, &quirev1.DrainNodeRequest{NodeId: id, Cancel: true})
+	return err
+}
+
+// RemoveOptions holds the options of RemoveNode.
+type RemoveOptions struct {
+	// Force removes the node even if it may have the only copy of some data.
+	Force bool
+}
+
+// RemoveNode ends a node's membership for good. Its process stops if it is running.
+func (c *Client) RemoveNode(ctx context.Context, id uint64, options RemoveOptions) error {
+	_, err := invokeChange(ctx, c, api.RemoveNode.Call, &quirev1.RemoveNodeRequest{NodeId: id, Force: options.Force})
+	return err
+}
+
+// RecoveryPlan says why a cluster has no leader, and what a forced recovery would do.
+type RecoveryPlan struct {
+	// Leader is a node id, or 0.
+	Leader uint64        `json:"leader"`
+	Voters []VoterStatus `json:"voters"`
+	// MissingVoters are those that restarted voters wait for.
+	MissingVoters []uint64 `json:"missing_voters"`
+	// RetainedLogIndex is the end of the most recent reachable log. Commits after it would be lost.
+	RetainedLogIndex uint64 `json:"retained_log_index"`
+	// Obstacle says why a forced recovery is unnecessary or cannot work. It is empty if it can.
+	Obstacle string `json:"obstacle"`
+}
+
+// VoterStatus describes one voter of a RecoveryPlan.
+type VoterStatus struct {
+	ID          uint64 `json:"id"`
+	Endpoint    string `json:"endpoint"`
+	IsReachable bool   `json:"reachable"`
+	// WaitReason says what the voter waits for after a restart, if anything.
+	WaitReason   string `json:"wait_reason"`
+	LastLogIndex uint64 `json:"last_log_index"`
+}
+
+// PlanRecovery asks the voters for their state. It needs no leader, and changes nothing.
+func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
+	response, err := invoke(ctx, c, &callOptions{hedgeDelay: bulkHedgeDelay}, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{})
+	if err != nil {
+		return nil, err
+	}
+	plan := &RecoveryPlan{
+		Leader: response.Leader, MissingVoters: append([]uint64{}, response.MissingVoters...),
+		RetainedLogIndex: response.RetainedLogIndex, Obstacle: response.Obstacle,
+	}
+	for _, voter := range response.Voters {
+		plan.Voters = append(plan.Voters, VoterStatus{
+			ID: voter.Id, Endpoint: voter.Endpoint, IsReachable: voter.IsReachable, WaitReason: voter.WaitReason, LastLogIndex: voter.LastLogIndex,
+		})
+	}
+	return plan, nil
+}
+
+// ForceRecovery makes the restarted voters continue without plan.MissingVoters. It loses acknowledged
+// commits that only those voters have, and refuses if another voter has gone missing since the plan.
+func (c *Client) ForceRecovery(ctx context.Context, plan *RecoveryPlan) error {
+	if plan.Obstacle != "" {
+		return newError(CodeInvalidArgument, "cannot force a recovery: %s", plan.Obstacle)
+	}
+	_, err := invokeChange(ctx, c, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{AbandonedVoters: plan.MissingVoters})
+	return err
+}

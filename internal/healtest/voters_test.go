@@ -1,0 +1,139 @@
+package healtest
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire"
+)
+
+// A minority is cut off while the rest commit. One of the rest stops, and the others return with empty
+// disks or with images from before the commit.
+func TestNoMajorityForgetsACommit(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name      string
+		nodeCount int
+		isEmptied bool
+	}{{"3_emptied", 3, true}, {"3_old_image", 3, false}, {"5_emptied", 5, true}, {"5_old_images", 5, false}} {
+		t.Run(test.name, func(t *testing.T) {
+			runScenario(t, scenarioOptions{nodeCount: test.nodeCount}, func(_ *testing.T, f *fixture) {
+				const keeper = 0
+				others := f.listNodesExcept(keeper)
+				forgetters, isolated := others[:len(others)/2], others[len(others)/2:]
+				images := map[int]*vfs.MemFS{}
+				for _, index := range forgetters {
+					if images[index] = vfs.NewCrashableMem(); !test.isEmptied {
+						images[index] = f.CopyDisk(index)
+					}
+				}
+				f.Partition(f.listNodesExcept(isolated...), isolated)
+				m := f.commitMarker(f.connectClient(keeper), failoverTimeout, noteSize)
+				f.CutPower(f.listNodesExcept(isolated...)...)
+				for index, image := range images {
+					f.ReplaceDisk(index, image)
+					f.Restart(index)
+				}
+				f.Heal()
+				f.requireRefusal(2*repairDelay, isolated...)
+
+				f.Restart(keeper)
+				f.requireMarker(2*failoverTimeout, m)
+				f.requireService(2 * failoverTimeout)
+				f.waitForRedundancy("restarting the node with the commit", func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 0 })
+			})
+		})
+	}
+}
+
+func TestForcedRecoveryEndsTheWaitForADeadVoter(t *testing.T) {
+	runScenario(t, scenarioOptions{nodeCount: 3}, func(t *testing.T, f *fixture) {
+		plan, err := f.admin.PlanRecovery(t.Context())
+		if f.requireNoError(err); plan.Leader == 0 || !errors.Is(f.admin.ForceRecovery(t.Context(), plan), quire.ErrInvalidArgument) {
+			t.Fatalf("a cluster with a leader accepted plan %+v", plan)
+		}
+		deadID := f.findMember(f.getStatus(), 2).ID
+		f.destroyNodes(2)
+		m := f.commitMarker(f.client, failoverTimeout, noteSize)
+		f.CutPower(1)
+		time.Sleep(failoverTimeout)
+		if plan, err = f.admin.PlanRecovery(t.Context()); err != nil || !strings.Contains(plan.Obstacle, "a leader needs 2") {
+			t.Fatalf("one voter of three gives plan %+v and error %v", plan, err)
+		}
+		f.Restart(1)
+		f.requireRefusal(failoverTimeout, 0, 1)
+		if _, err := f.admin.GetClusterStatus(t.Context()); err == nil || !strings.Contains(err.Error(), "quire cluster recover") {
+			t.Errorf("the status without a leader has error %v, expected the override's name", err)
+		}
+		if plan, err = f.admin.PlanRecovery(t.Context()); err != nil || plan.Obstacle != "" || !slices.Equal(plan.MissingVoters, []uint64{deadID}) {
+			t.Fatalf("got plan %+v and error %v, expected voter %d as missing", plan, err, deadID)
+		}
+		if err := f.admin.ForceRecovery(t.Context(), &quire.RecoveryPlan{MissingVoters: []uint64{99}}); !errors.Is(err, quire.ErrInvalidArgument) {
+			t.Errorf("a plan for other voters returned %v", err)
+		}
+		f.requireNoError(f.admin.ForceRecovery(t.Context(), plan))
+		f.requireMarker(failoverTimeout, m)
+		f.replaceNodes(2)
+	})
+}
+
+// A leader that has every voter but only a minority of the nodes refuses commits and moves nothing.
+// Replacing or removing dead members needs only the voters, and restores the majority.
+func TestNodeMajorityRule(t *testing.T) {
+	runScenario(t, scenarioOptions{nodeCount: 8, init: quire.InitOptions{FaultTolerance: new(1)}}, func(t *testing.T, f *fixture) {
+		status := f.waitUntilSettled()
+		isVoter := func(index int) bool { return slices.Contains(f.findMember(status, index).Roles, "voter") }
+		others := f.listNodes(func(index int) bool { return !isVoter(index) })[:4]
+		rest := f.listNodesExcept(others...)
+		f.Partition(rest, others)
+		time.Sleep(2500 * time.Millisecond)
+		epoch := f.getStatus().MapEpoch
+		f.requireRefusal(repairDelay, rest...)
+		f.requireRefusal(failoverTimeout, others...)
+		if status = f.getStatus(); status.MapEpoch != epoch || status.Healthy || !strings.Contains(status.Problems[0], "only 4 of 8 nodes are up") {
+			t.Fatalf("the map had epoch %d, and without a majority the status is %+v", epoch, status)
+		}
+
+		f.destroyNodes(others[0])
+		f.Partition(append(rest, others[0]), others[1:])
+		f.Restart(others[0])
+		// Some data may be only on the other side, but a commit of new data needs no more than its shard.
+		status = f.WaitForStatus(2*failoverTimeout, func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 3 })
+		f.WaitForStatus(2*failoverTimeout, func(next *quire.ClusterStatus) bool { return next.MapEpoch > status.MapEpoch })
+		f.commitMarker(f.connectClient(rest...), 2*failoverTimeout, noteSize)
+		f.Heal()
+		f.waitForRedundancy("healing the partition", func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 0 })
+	})
+}
+
+func TestRollingRestartCausesNoErrorAndNoRepair(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]scenarioOptions{"3": {nodeCount: 3}, "5": {nodeCount: 5}, "12": {nodeCount: 12, zoneCount: 3, isLong: true}} {
+		t.Run(name, func(t *testing.T) {
+			options.prefix = "recorded/"
+			runScenario(t, options, func(t *testing.T, f *fixture) {
+				before := f.waitUntilSettled()
+				stopClients := startPlainClients(t, f.Connect(), 3, 50*time.Millisecond, func(client, round int) string {
+					return string(rune('a'+round%26)) + "/" + string(rune('a'+client))
+				})
+				for index := range options.nodeCount {
+					f.Stop(index)
+					time.Sleep(3 * time.Second)
+					f.Restart(index)
+					f.WaitForStatus(failoverTimeout, func(status *quire.ClusterStatus) bool {
+						if status.Repair.MoveCount > 0 || status.BlobGroupCount != before.BlobGroupCount {
+							t.Fatalf("the restart of node %d started a repair: %+v", index, status)
+						}
+						return status.Healthy
+					})
+				}
+				t.Logf("the slowest request took %v", stopClients())
+			})
+		})
+	}
+}

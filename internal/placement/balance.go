@@ -1,0 +1,101 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// A set moves between two nodes only if their loads differ by minImbalance of the mean load, and
+	// by minGainFactor times its weight. Each move then lowers the variance by more than noise restores.
+	minImbalance  = 0.25
+	minGainFactor = 1.5
+	// The targets of one pass are the least loaded nodes, up to these counts.
+	maxTargetsPerZone = 4
+	maxTargetCount    = 32
+)
+
+// balanceSets improves the spread of the sets of pl, and then evens out the loads of its nodes. It
+// leaves half of each node's moves to repair.
+func (p *planner) balanceSets(pl *pool, sets []*replicaSet) {
+	setsByMember := make([][]*replicaSet, len(pl.loads))
+	for _, set := range sets {
+		if set.pool != pl || set.isReserved || set.isMoving() || !isEvery(set.members, set.isServedBy) || p.improveSpread(set) {
+			continue
+		}
+		for _, m := range set.members {
+			setsByMember[m.index] = append(setsByMember[m.index], set)
+		}
+	}
+	nodes, totalLoad := filterItems(pl.candidates, (*member).isUp), 0.0
+	for _, m := range nodes {
+		totalLoad += pl.loads[m.index]
+	}
+	slices.SortStableFunc(nodes, func(a, b *member) int { return cmp.Compare(pl.loads[a.index], pl.loads[b.index]) })
+	var targets []*member
+	for _, m := range nodes {
+		if len(targets) < maxTargetCount && pl.canTakeOptionalMove(m) && countIf(targets, func(other *member) bool { return other.zone == m.zone }) < maxTargetsPerZone {
+			targets = append(targets, m)
+		}
+	}
+	for _, source := range slices.Backward(nodes) {
+		for isStarted := true; isStarted && pl.sourceCounts[source.index] < sourceMoveFactor*pl.maxMoveCount/2; {
+			isStarted = p.offloadNode(pl, source, setsByMember[source.index], targets, minImbalance*totalLoad/float64(len(nodes)))
+		}
+	}
+}
+
+func (pl *pool) canTakeOptionalMove(m *member) bool {
+	return m.IsUp && !m.isFull && pl.targetCounts[m.index] < pl.maxMoveCount/2
+}
+
+// improveSpread starts a move that takes a member of set out of a shared failure domain.
+func (p *planner) improveSpread(set *replicaSet) (isStarted bool) {
+	totalConflicts := 0
+	for index, m := range set.members {
+		totalConflicts += set.countConflicts(m, set.members[:index])
+	}
+	// A pool of all combinations survives any minority of its nodes, whatever their failure domains.
+	if totalConflicts <= set.pool.minConflicts || set.pool.combinationCounts != nil {
+		return false
+	}
+	worst := set.findWorstMember(set.members)
+	kept := subtractItems(set.members, worst)
+	target, _ := set.chooseTarget(kept)
+	return target != nil && set.pool.canTakeOptionalMove(target) && set.countConflicts(target, kept) < set.countConflicts(worst, kept) &&
+		p.startMove(set, []*member{target}, []*member{worst})
+}
+
+// offloadNode starts the move of one of sets, from source to one of targets, that lowers the variance
+// of the loads most.
+func (p *planner) offloadNode(pl *pool, source *member, sets []*replicaSet, targets []*member, minGap float64) (isStarted bool) {
+	var bestSet *replicaSet
+	var bestTarget *member
+	bestGain := 0.0
+	for _, target := range targets {
+		gap := pl.loads[source.index] - pl.loads[target.index]
+		if gap <= minGap || !pl.canTakeOptionalMove(target) {
+			continue
+		}
+		for _, set := range sets {
+			if gain := set.weight * (gap - set.weight); gain > bestGain && gap > minGainFactor*set.weight && set.canReplaceMember(source, target) {
+				bestSet, bestTarget, bestGain = set, target, gain
+			}
+		}
+	}
+	return bestSet != nil && p.startMove(bestSet, []*member{bestTarget}, []*member{source})
+}
+
+// canReplaceMember reports whether target is as good a member of set as source, apart from its load.
+func (set *replicaSet) canReplaceMember(source, target *member) bool {
+	if set.isMoving() || slices.Contains(set.members, target) {
+		return false
+	}
+	if counts := set.pool.combinationCounts; counts != nil {
+		combination := getCombination(set.members)
+		return counts[combination] > 1 || counts[combination-hashNodeID(source.Id, 0)+hashNodeID(target.Id, 0)] == 0
+	}
+	// The cost that target has beside source is not one of the set after the move.
+	targetConflicts := set.countConflicts(target, set.members) - countConflicts(target, []*member{source})
+	return targetConflicts <= set.countConflicts(source, set.members)
+}

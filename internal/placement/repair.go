@@ -1,0 +1,83 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// repairSets starts moves for the sets with a wrong member, member count or write quorum, those with
+// the least redundancy first.
+func (p *planner) repairSets() {
+	type repair struct {
+		set    *replicaSet
+		margin int
+	}
+	var repairs []repair
+	for _, set := range slices.Concat(p.shards, p.groups) {
+		if !set.isMoving() && p.needsRepair(set) {
+			set.isReserved = true
+			repairs = append(repairs, repair{set, set.getMargin(set.members)})
+		}
+	}
+	slices.SortStableFunc(repairs, func(a, b repair) int { return a.margin - b.margin })
+	for _, repair := range repairs {
+		p.repairSet(repair.set)
+	}
+}
+
+func (p *planner) needsRepair(set *replicaSet) bool {
+	return len(set.members) != set.pool.copyCount || !isEvery(set.members, func(m *member) bool { return p.isFit(set, m) }) || p.hasWrongQuorum(set)
+}
+
+func (p *planner) hasWrongQuorum(set *replicaSet) bool {
+	return set.group != nil && int(set.group.WriteQuorum) != GetWriteQuorum(p.targetTolerance, len(set.members))
+}
+
+// isFit reports whether m should stay in set. A replica that lags far behind another one should not,
+// because it keeps the voters and the blob holders from reclaiming space.
+func (p *planner) isFit(set *replicaSet, m *member) bool {
+	getLag := func(m *member) uint64 {
+		return p.Watermarks.Version - min(p.Watermarks.Version, m.Report.GetDurableVersion())
+	}
+	if set.shard != nil && getLag(m) > 2*maxLagVersions && set.isServedBy(m) && m.Report.DurableVersion >= p.Watermarks.FeedFloor &&
+		slices.ContainsFunc(set.members, func(other *member) bool { return set.isServedBy(other) && getLag(other) < maxLagVersions }) {
+		return false
+	}
+	return set.pool.hasCandidate(m)
+}
+
+func (p *planner) repairSet(set *replicaSet) {
+	pl := set.pool
+	kept := filterItems(set.members, func(m *member) bool { return p.isFit(set, m) })
+	unfit := subtractItems(set.members, kept...)
+	for len(kept) > pl.copyCount {
+		kept = subtractItems(kept, set.findWorstMember(kept))
+	}
+	var joining []*member
+	for len(kept) < pl.copyCount {
+		target, isBusy := set.chooseTarget(kept)
+		if isBusy {
+			return
+		}
+		if target == nil {
+			break
+		}
+		joining, kept = append(joining, target), append(kept, target)
+	}
+	// An unfit member stays until it has a successor: a running one first, and a retired one last.
+	slices.SortStableFunc(unfit, func(a, b *member) int {
+		return cmp.Or(convertBool(b.IsUp)-convertBool(a.IsUp), convertBool(b.Address != "")-convertBool(a.Address != ""))
+	})
+	kept = append(kept, unfit[:min(len(unfit), pl.copyCount-len(kept))]...)
+	if leaving := subtractItems(set.members, kept...); len(joining) > 0 || len(leaving) > 0 || p.hasWrongQuorum(set) {
+		p.startMove(set, joining, leaving)
+	}
+}
+
+// findWorstMember returns the one of members that set needs least.
+func (set *replicaSet) findWorstMember(members []*member) *member {
+	return slices.MaxFunc(members, func(a, b *member) int {
+		return cmp.Or(convertBool(set.isServedBy(b))-convertBool(set.isServedBy(a)), set.countConflicts(a, members)-set.countConflicts(b, members),
+			cmp.Compare(set.pool.loads[a.index], set.pool.loads[b.index]))
+	})
+}
