@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/api"
+	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/turn"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -44,7 +45,7 @@ func (s *gatewaySet) pickForTransaction(request *quirev1.ReadRequest) *gateway {
 	case len(request.GetLists()) > 0:
 		folder = request.Lists[0].Prefix
 	case len(request.GetGets()) > 0:
-		folder = turn.GetFolder(request.Gets[0].Key)
+		folder = keyspace.GetFolder(request.Gets[0].Key)
 	default:
 		return nil
 	}

@@ -27,7 +27,7 @@ type readRound struct {
 type reads struct {
 	// running waits for a quorum, and next for the end of running.
 	running, next *readRound
-	// unapplied are the confirmed rounds that wait for the applier, in ascending order of index.
+	// unapplied are the rounds that have their index and wait for the applier, oldest first.
 	unapplied []*readRound
 }
 
@@ -39,9 +39,32 @@ func (n *Node) ReadIndex(ctx context.Context) error {
 	if n.runLocked(func() { round, err = n.joinReadRound(false) }); err != nil {
 		return err
 	}
+	return round.wait(ctx)
+}
+
+// ReadUnconfirmedIndex is ReadIndex without the quorum round, and returns the status at the call.
+// The result is linearizable only if a majority of its voters, none of them recovering, reports its
+// leader and term at some time after the read was requested.
+func (n *Node) ReadUnconfirmedIndex(ctx context.Context) (Status, error) {
+	round := &readRound{startTime: time.Now(), done: make(chan struct{})}
+	var status Status
+	n.runLocked(func() {
+		if status = n.GetStatus(); n.leadership != nil {
+			round.index = max(n.log.State.Commit, n.leadership.firstIndex)
+			n.leadership.reads.unapplied = append(n.leadership.reads.unapplied, round)
+			n.releaseReads()
+		}
+	})
+	if round.index == 0 {
+		return Status{}, errcode.New(errcode.NotLeader, "node %d is not the leader", n.config.NodeID)
+	}
+	return status, round.wait(ctx)
+}
+
+func (r *readRound) wait(ctx context.Context) error {
 	select {
-	case <-round.done:
-		return round.err
+	case <-r.done:
+		return r.err
 	case <-ctx.Done():
 		return errcode.New(errcode.Unavailable, "the read index was not confirmed and applied: %v", ctx.Err())
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/recency"
 )
 
 // decidedBatch is one log entry with at least one commit.
@@ -26,16 +27,18 @@ type parsedEntry struct {
 	// getSpans returns, for each committed record, ranges that cover its write keys. A voter
 	// computes them once and tests them against the ranges of every subscriber.
 	getSpans func() [][]keyspace.Range
+	// getSummary returns the entry's part of a summary of package recency.
+	getSummary func() []byte
 }
 
 func newDecidedBatch(decision certifier.Decision, entry []byte) *decidedBatch {
 	batch := &decidedBatch{Decision: decision, entryBytes: len(entry)}
-	batch.cached.Store(newParsedEntry(entry, decision.Committed))
+	batch.cached.Store(batch.parseEntry(entry))
 	return batch
 }
 
-func newParsedEntry(entry []byte, committed []uint32) *parsedEntry {
-	parsed := &parsedEntry{}
+func (b *decidedBatch) parseEntry(entry []byte) *parsedEntry {
+	parsed, committed := &parsedEntry{}, b.Committed
 	parsed.getBatch = sync.OnceValues(func() (certifier.Batch, error) { return certifier.DecodeEntry(entry) })
 	parsed.getSpans = sync.OnceValue(func() [][]keyspace.Range {
 		batch, _ := parsed.getBatch()
@@ -44,6 +47,15 @@ func newParsedEntry(entry []byte, committed []uint32) *parsedEntry {
 			spans[position] = computeSpans(batch.Records[recordIndex])
 		}
 		return spans
+	})
+	parsed.getSummary = sync.OnceValue(func() []byte {
+		keys := make([]string, 0, 2*len(committed))
+		for _, spans := range parsed.getSpans() {
+			for _, span := range spans {
+				keys = append(keys, span.Start)
+			}
+		}
+		return recency.SummarizeEntry(b.getLastVersion(), keys)
 	})
 	return parsed
 }
@@ -87,7 +99,7 @@ func (b *decidedBatch) appendMatches(buffer []byte, ranges keyspace.RangeSet, af
 		if err != nil {
 			return nil, fmt.Errorf("read log entry %d for the feed: %w", b.LogIndex, err)
 		}
-		parsed = newParsedEntry(entry, b.Committed)
+		parsed = b.parseEntry(entry)
 	}
 	batch, err := parsed.getBatch()
 	if err != nil {

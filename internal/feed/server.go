@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -16,9 +17,11 @@ import (
 
 const (
 	// maxCachedEntryBytes bounds the log entries kept in memory. Older ones are read from the log.
-	maxCachedEntryBytes = 32 << 20
-	maxPageBytes        = 2048 * minCommitBytes
-	maxPollDuration     = 10 * time.Second
+	maxCachedEntryBytes     = 32 << 20
+	maxPageBytes            = 2048 * minCommitBytes
+	maxSummarizedBatches    = 256
+	maxSummarizedEntryBytes = 1 << 20
+	maxPollDuration         = 10 * time.Second
 	// idleScanInterval keeps a poll that matches nothing from waking for every log entry. A read
 	// never waits for it, because a poll with a wanted version does not pause.
 	idleScanInterval = 2 * time.Millisecond
@@ -100,6 +103,27 @@ func (s *Server) advanceTo(version keyspace.Version) {
 
 func findFirstAbove(batches []*decidedBatch, version keyspace.Version) int {
 	return sort.Search(len(batches), func(index int) bool { return batches[index].getLastVersion() > version })
+}
+
+// SummarizeWrites returns a summary, for package recency, of the commits in (summarizedAfter,
+// through]. summarizedAfter is after, or higher if the earlier commits are too many or too large.
+func (s *Server) SummarizeWrites(after, through keyspace.Version) (summary []byte, summarizedAfter keyspace.Version) {
+	s.mutex.Lock()
+	batches, version := s.batches, s.version
+	s.mutex.Unlock()
+	end := findFirstAbove(batches, through)
+	if through > version || end == 0 || batches[end-1].getLastVersion() != through {
+		return nil, through
+	}
+	summarizedAfter = through
+	for _, batch := range slices.Backward(batches[max(0, end-maxSummarizedBatches):end]) {
+		parsed := batch.cached.Load()
+		if summarizedAfter <= after || parsed == nil || batch.entryBytes > maxSummarizedEntryBytes {
+			break
+		}
+		summary, summarizedAfter = append(summary, parsed.getSummary()...), batch.FirstVersion-1
+	}
+	return summary, summarizedAfter
 }
 
 // Serve answers polls on server, and reads entries that have left memory from log.

@@ -28,6 +28,7 @@ type Config struct {
 // Gateway implements the public StoreService.
 type Gateway struct {
 	config    Config
+	shards    shardReader
 	metrics   *metrics
 	batcher   *batcher
 	admission admission
@@ -40,7 +41,8 @@ type Gateway struct {
 // New returns a Gateway. It starts no goroutine that outlives a call.
 func New(config Config) *Gateway {
 	metrics := newMetrics(config.Metrics)
-	return &Gateway{config: config, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, config.Background, metrics)}
+	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites}
+	return &Gateway{config: config, shards: shards, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, config.Background, metrics)}
 }
 
 func getPrincipalName(ctx context.Context) string {

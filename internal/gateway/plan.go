@@ -30,7 +30,7 @@ type keyState struct {
 // planner applies a transaction's writes in order on top of its snapshot, and records each
 // dependency on that snapshot in reads.
 type planner struct {
-	shards     *shard.Router
+	shards     shardReader
 	snapshot   keyspace.Version
 	reads      *readSet
 	states     []keyState
@@ -42,7 +42,7 @@ type planner struct {
 func (g *Gateway) planCommit(ctx context.Context, record *certifier.Record, reads *readSet, writes []write) ([]object.Mutation, error) {
 	clientReadKeys := sortDistinct(slices.Clone(reads.keys))
 	p := &planner{
-		shards: g.config.Shards, snapshot: record.Snapshot, reads: reads,
+		shards: g.shards, snapshot: record.Snapshot, reads: reads,
 		states: make([]keyState, 0, 2*len(writes)), indexByKey: make(map[string]int, 2*len(writes)),
 	}
 	timer := startStage(g.metrics.resolveSeconds)
@@ -120,7 +120,7 @@ func (p *planner) applyWrites(ctx context.Context, writes []write) error {
 // loadKeys fetches keys from the snapshot, so that readKey can answer for them.
 func (p *planner) loadKeys(ctx context.Context, keys []string) error {
 	for group := range slices.Chunk(keys, maxListLimit) {
-		entries, err := p.shards.Get(ctx, p.snapshot, group)
+		entries, err := p.shards.getEntries(ctx, p.snapshot, group)
 		if err != nil {
 			return err
 		}

@@ -41,10 +41,45 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 		return nil, err
 	}
 	defer g.scheduler.endRequest(issued)
+	keys := make([]string, 0, len(request.Lists)+len(request.Gets))
+	for _, list := range request.Lists {
+		keys = append(keys, list.GetPrefix())
+	}
+	for _, get := range request.Gets {
+		keys = append(keys, get.Key)
+	}
+	isLocal := len(keys) == 0 || g.isLocalKey(keys[0])
+	if recent, isCurrent := g.shards.writes.GetThrough(); request.Snapshot == 0 && isCurrent && !isLocal {
+		return g.readSpeculatively(ctx, request, recent, keys)
+	}
 	snapshot, err := g.ChooseSnapshot(ctx, request.Snapshot)
 	if err != nil {
 		return nil, err
 	}
+	return g.readAtSnapshot(ctx, request, snapshot, isLocal)
+}
+
+// readSpeculatively reads at a recent version while the fresh snapshot is on its way, and reads again
+// only if a commit between the two may have written under keys.
+func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRequest, recent keyspace.Version, keys []string) (*quirev1.ReadResponse, error) {
+	round := g.config.Sequencer.BeginReadVersion()
+	response, readErr := g.readAtSnapshot(ctx, request, recent, false)
+	timer := startStage(g.metrics.snapshotSeconds)
+	snapshot, err := round.WaitForVersion(ctx)
+	timer.stop()
+	switch {
+	case err != nil:
+		return nil, err
+	case errcode.Has(readErr, errcode.Unavailable):
+		return nil, readErr
+	case readErr != nil || g.shards.writes.FindEquivalentVersion(snapshot, keys...) > recent:
+		return g.readAtSnapshot(ctx, request, snapshot, false)
+	}
+	response.Snapshot = snapshot
+	return response, nil
+}
+
+func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal bool) (*quirev1.ReadResponse, error) {
 	defer startStage(g.metrics.readSeconds).stop()
 	response := &quirev1.ReadResponse{Snapshot: snapshot, Lists: make([]*quirev1.ListResult, len(request.Lists))}
 	// Task i is listing i, and the last task is all the gets.
@@ -52,8 +87,7 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 	if taskCount == 0 {
 		return response, g.checkReadable(snapshot)
 	}
-	isLocal := len(request.Lists) == 1 && g.isLocalKey(request.Lists[0].GetPrefix())
-	return response, runTasks(ctx, taskCount, !isLocal, func(ctx context.Context, index int) (err error) {
+	return response, runTasks(ctx, taskCount, !isLocal || len(request.Lists) > 1, func(ctx context.Context, index int) (err error) {
 		if index < len(request.Lists) {
 			response.Lists[index], err = g.listPage(ctx, snapshot, request.Lists[index], maxListedBytes/len(request.Lists))
 		} else {
@@ -139,7 +173,7 @@ func (g *Gateway) listPage(ctx context.Context, snapshot keyspace.Version, list 
 	if options.Limit == 0 {
 		options.Limit = defaultListLimit
 	}
-	page, err := g.config.Shards.List(ctx, snapshot, options)
+	page, err := g.shards.listPage(ctx, snapshot, options)
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +212,7 @@ func (g *Gateway) getObjects(ctx context.Context, snapshot keyspace.Version, get
 	for index, get := range gets {
 		keys[index] = get.Key
 	}
-	entries, err := g.config.Shards.Get(ctx, snapshot, keys)
+	entries, err := g.shards.getEntries(ctx, snapshot, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -234,7 +268,7 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	if err != nil {
 		return nil, err
 	}
-	entries, err := g.config.Shards.Get(ctx, snapshot, []string{request.Key})
+	entries, err := g.shards.getEntries(ctx, snapshot, []string{request.Key})
 	if err != nil {
 		return nil, err
 	}

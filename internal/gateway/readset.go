@@ -56,7 +56,7 @@ func (r *readSet) addDependency(message *quirev1.ReadDependency) error {
 }
 
 // expandListings repeats each listing at the snapshot to learn its gaps and witnesses.
-func (r *readSet) expandListings(ctx context.Context, shards *shard.Router, snapshot keyspace.Version) error {
+func (r *readSet) expandListings(ctx context.Context, shards shardReader, snapshot keyspace.Version) error {
 	for _, prefix := range r.listedPrefixes {
 		var witnesses []string
 		options := shard.ListOptions{Range: keyspace.NewPrefixRange(prefix), Prefix: prefix, IsDelimited: true}
@@ -77,10 +77,10 @@ func (r *readSet) expandListings(ctx context.Context, shards *shard.Router, snap
 }
 
 // visitPages lists options.Range to its end.
-func visitPages(ctx context.Context, shards *shard.Router, snapshot keyspace.Version, options shard.ListOptions, visit func(shard.Page) error) error {
+func visitPages(ctx context.Context, shards shardReader, snapshot keyspace.Version, options shard.ListOptions, visit func(shard.Page) error) error {
 	options.Limit, options.MaxBytes = maxListLimit, maxListedBytes
 	for {
-		page, err := shards.List(ctx, snapshot, options)
+		page, err := shards.listPage(ctx, snapshot, options)
 		if err == nil {
 			err = visit(page)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/turn"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -41,9 +40,9 @@ func (g *Gateway) describeContention(record *certifier.Record, outcome *certifie
 	case name == "" && outcome.ConflictRange.IsEmpty():
 		return nil
 	case name == "":
-		name = turn.GetFolder(outcome.ConflictRange.Start)
+		name = keyspace.GetFolder(outcome.ConflictRange.Start)
 	case keyspace.RangeSet(record.ReadRanges).Contains(name):
-		name = turn.GetFolder(name)
+		name = keyspace.GetFolder(name)
 	}
 	if keyspace.ValidatePrefix(name) != nil {
 		// A range bound need not be UTF-8.

@@ -2,6 +2,9 @@ package keyspace
 
 import "strings"
 
+// GetFolder returns key up to and including its last Delimiter, or "" if it has none.
+func GetFolder(key string) string { return key[:strings.LastIndexByte(key, Delimiter)+1] }
+
 // GetChildPrefix returns the child prefix under which a delimited listing of prefix groups key:
 // key up to and including its first Delimiter after prefix. It returns false for a direct child.
 func GetChildPrefix(prefix, key string) (string, bool) {

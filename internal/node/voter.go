@@ -86,7 +86,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 
 	feedServer.Serve(env.Server, log)
 	heartbeats := heartbeat.NewTracker(env, machine, func() bool { return log.GetStatus().IsLeader })
-	sequencerServer := sequencer.NewServer(env, log, machine, heartbeats.CheckMajority)
+	sequencerServer := sequencer.NewServer(env, log, machine, feedServer, heartbeats.CheckMajority)
 	started.deferClose(sequencerServer.Close)
 	started.deferClose(controller.Start(controller.Config{
 		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Heartbeats: heartbeats,

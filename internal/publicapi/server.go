@@ -14,7 +14,6 @@ import (
 	"github.com/palisade-docs/quire/internal/controller"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/gateway"
-	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/tokenregistry"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/transport"
@@ -145,7 +144,7 @@ func (b *Backend) getEndpoints(context.Context, *quirev1.GetEndpointsRequest) (*
 	for _, node := range state.Map.Nodes {
 		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{
 			NodeId: node.Id, Address: node.Address, IsCommitGateway: node.IsCommitGateway, IsDown: state.IsDown(node.Id),
-			IsTransactionGateway: node.Id == state.LeaderID && node.IsCommitGateway && state.Map.GetAssignedRanges(node.Id).Covers(keyspace.FullRange),
+			IsTransactionGateway: node.Id == state.LeaderID && node.IsCommitGateway && state.Map.HoldsEveryShard(node.Id),
 		})
 	}
 	return response, nil

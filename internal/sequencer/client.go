@@ -8,24 +8,24 @@ import (
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/environment"
-	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/pacing"
+	"github.com/palisade-docs/quire/internal/recency"
 	"github.com/palisade-docs/quire/internal/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/transport"
 )
 
-const (
-	// maxLogTimeAge is how old the log time that GetLogTime returns may be.
-	maxLogTimeAge = time.Second
-	// roundInterval is the spacing of read rounds under load; see journal/batching.md.
-	roundInterval    = time.Millisecond
-	maxRunningRounds = 8
-)
+// maxLogTimeAge is how old the log time that GetLogTime returns may be.
+const maxLogTimeAge = time.Second
 
 // Client is any node's side of the sequencer.
 type Client struct {
+	// RecentWrites covers every version that this client has returned.
+	RecentWrites recency.Table
+
+	nodeID     topology.NodeID
 	leader     *leaderTracker
 	tasks      *lifetime.Group
 	roundSlots chan struct{}
@@ -36,22 +36,17 @@ type Client struct {
 	logTimeMs uint64
 	heardAt   time.Time
 	// nextRound is the read round that new callers join, and latestRound the last that began.
-	nextRound   *readRound
+	nextRound   *ReadRound
 	latestRound pacing.Batch
-}
-
-// readRound is one request for a fresh version, shared by the callers that arrived before it began.
-type readRound struct {
-	done        chan struct{}
-	callerCount int
-	version     keyspace.Version
-	err         error
 }
 
 // NewClient returns a Client for the node of env.
 func NewClient(env environment.Environment) *Client {
 	tasks := lifetime.NewGroup()
-	return &Client{leader: &leaderTracker{peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks, roundSlots: make(chan struct{}, maxRunningRounds)}
+	return &Client{
+		nodeID: env.NodeID, leader: &leaderTracker{peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks,
+		roundSlots: make(chan struct{}, maxRunningRounds),
+	}
 }
 
 // Close ends all calls.
@@ -61,7 +56,7 @@ func (c *Client) Close() { c.tasks.Stop() }
 // the version after the batch.
 func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome, keyspace.Version, error) {
 	response, err := CallLeader(ctx, c, true, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
-		return certifyMethod.Call(ctx, peer, &sequencerpb.ProposeRequest{Body: batch})
+		return certifyMethod.Call(ctx, peer, &sequencerpb.ProposeRequest{Body: batch, SummaryAfter: c.getSummaryAfter()})
 	})
 	if err != nil {
 		return nil, 0, err
@@ -116,51 +111,20 @@ func (c *Client) GetLogTime(ctx context.Context) (time.Duration, error) {
 	return time.Duration(c.logTimeMs) * time.Millisecond, nil
 }
 
+// getSummaryAfter returns 0 on a node that holds every shard: its replica receives every commit anyway.
+func (c *Client) getSummaryAfter() keyspace.Version {
+	if c.leader.view.GetState().Map.HoldsEveryShard(c.nodeID) {
+		return 0
+	}
+	through, _ := c.RecentWrites.GetThrough()
+	return through
+}
+
 func (c *Client) recordPosition(position *sequencerpb.Position) {
+	c.RecentWrites.ApplySummary(position.GetSummaryAfter(), position.GetVersion(), position.GetSummary())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.version = max(c.version, position.GetVersion())
 	c.logTimeMs = max(c.logTimeMs, position.GetLogTimeMs())
 	c.heardAt = time.Now()
-}
-
-// ReadVersion returns a version that includes every commit acknowledged before the call.
-//
-// The first caller of a round runs it, so that a lone caller pays for no goroutine handoff.
-func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
-	c.mutex.Lock()
-	round, previous := c.nextRound, c.latestRound
-	isOwner := round == nil
-	if isOwner {
-		round = &readRound{done: make(chan struct{})}
-		c.nextRound = round
-	}
-	round.callerCount++
-	c.mutex.Unlock()
-	if isOwner {
-		c.runRound(round, previous)
-	}
-	select {
-	case <-round.done:
-		return round.version, round.err
-	case <-ctx.Done():
-		return 0, errcode.New(errcode.Unavailable, "waiting for a fresh snapshot: %v", ctx.Err())
-	}
-}
-
-func (c *Client) runRound(round *readRound, previous pacing.Batch) {
-	defer close(round.done)
-	previous.WaitForNext(roundInterval)
-	c.roundSlots <- struct{}{}
-	defer func() { <-c.roundSlots }()
-	c.mutex.Lock()
-	c.nextRound, c.latestRound = nil, pacing.Batch{StartedAt: time.Now(), Size: round.callerCount, Done: round.done}
-	c.mutex.Unlock()
-	position, err := CallLeader(c.tasks.GetContext(), c, false, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.Position, error) {
-		return readPositionMethod.Call(ctx, peer, &sequencerpb.ReadPositionRequest{})
-	})
-	round.version, round.err = position.GetVersion(), err
-	if err == nil {
-		c.recordPosition(position)
-	}
 }

@@ -5,7 +5,7 @@
 // on every node, tracks the leader and retries across elections.
 //
 // Invariants:
-//   - A fresh version comes from a Raft read round that began after the caller asked for it.
+//   - A fresh version comes from a leader whose term a majority confirmed after the caller asked.
 //   - A proposal fails with OutcomeUnknown if any attempt may have reached the log, and with a
 //     refusal only if none did. Retrying is safe: records are deduplicated by transaction id, and
 //     commands are idempotent.

@@ -64,14 +64,20 @@ func (t *leaderTracker) probeVoters() {
 		return
 	}
 	for _, voter := range t.view.GetState().Map.GetVoterIDs() {
-		t.tasks.Start(func(ctx context.Context) {
-			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-			defer cancel()
-			if response, err := findLeaderMethod.Call(ctx, t.peers.GetPeer(voter), &sequencerpb.FindLeaderRequest{}); err == nil {
-				t.recordAnswer(response)
-			}
-		})
+		t.tasks.Start(func(ctx context.Context) { t.askVoter(ctx, voter) })
 	}
+}
+
+// askVoter records and returns what a voter knows of the leader, or returns nil.
+func (t *leaderTracker) askVoter(ctx context.Context, voter topology.NodeID) *sequencerpb.FindLeaderResponse {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	response, err := findLeaderMethod.Call(ctx, t.peers.GetPeer(voter), &sequencerpb.FindLeaderRequest{})
+	if err != nil {
+		return nil
+	}
+	t.recordAnswer(response)
+	return response
 }
 
 func (t *leaderTracker) recordAnswer(response *sequencerpb.FindLeaderResponse) {

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/consensus"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/feed"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/sequencer/sequencerpb"
 )
@@ -21,6 +22,7 @@ const tickInterval = time.Second
 type Server struct {
 	log             *consensus.Node
 	machine         *certifier.Machine
+	feed            *feed.Server
 	checkMembership func() error
 	tasks           *lifetime.Group
 
@@ -32,8 +34,8 @@ type Server struct {
 
 // NewServer registers the sequencer's calls. checkMembership returns an error while the voter has
 // not heard from a majority of all members.
-func NewServer(env environment.Environment, log *consensus.Node, machine *certifier.Machine, checkMembership func() error) *Server {
-	s := &Server{log: log, machine: machine, checkMembership: checkMembership, tasks: lifetime.NewGroup()}
+func NewServer(env environment.Environment, log *consensus.Node, machine *certifier.Machine, feedServer *feed.Server, checkMembership func() error) *Server {
+	s := &Server{log: log, machine: machine, feed: feedServer, checkMembership: checkMembership, tasks: lifetime.NewGroup()}
 	certifyMethod.Handle(env.Server, s.certify)
 	commandMethod.Handle(env.Server, s.propose)
 	readPositionMethod.Handle(env.Server, s.readPosition)
@@ -69,7 +71,7 @@ func (s *Server) propose(ctx context.Context, request *sequencerpb.ProposeReques
 		return nil, result.Err
 	}
 	response := &sequencerpb.ProposeResponse{
-		Position: &sequencerpb.Position{Version: result.Version, LogTimeMs: s.machine.GetWatermarks().LogTimeMs},
+		Position: s.buildPosition(result.Version, request.SummaryAfter),
 		Outcomes: make([]*sequencerpb.Outcome, len(result.Outcomes)),
 	}
 	messages := make([]sequencerpb.Outcome, len(result.Outcomes))
@@ -103,12 +105,28 @@ func (s *Server) tickIfIdle(ctx context.Context) {
 	}
 }
 
-func (s *Server) readPosition(ctx context.Context, _ *sequencerpb.ReadPositionRequest) (*sequencerpb.Position, error) {
-	if err := s.log.ReadIndex(ctx); err != nil {
+func (s *Server) readPosition(ctx context.Context, request *sequencerpb.ReadPositionRequest) (*sequencerpb.Position, error) {
+	var status consensus.Status
+	var err error
+	if request.IsUnconfirmed {
+		status, err = s.log.ReadUnconfirmedIndex(ctx)
+	} else {
+		err = s.log.ReadIndex(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
-	watermarks := s.machine.GetWatermarks()
-	return &sequencerpb.Position{Version: watermarks.Version, LogTimeMs: watermarks.LogTimeMs}, nil
+	position := s.buildPosition(s.machine.GetVersion(), request.SummaryAfter)
+	position.Term, position.Voters = status.Term, status.Voters
+	return position, nil
+}
+
+func (s *Server) buildPosition(version, summaryAfter uint64) *sequencerpb.Position {
+	position := &sequencerpb.Position{Version: version, LogTimeMs: s.machine.GetWatermarks().LogTimeMs, SummaryAfter: version}
+	if summaryAfter != 0 && summaryAfter < version {
+		position.Summary, position.SummaryAfter = s.feed.SummarizeWrites(summaryAfter, version)
+	}
+	return position
 }
 
 func (s *Server) lookupOutcome(ctx context.Context, request *sequencerpb.LookupRequest) (*sequencerpb.Outcome, error) {

@@ -53,9 +53,6 @@ type waiter struct {
 	granted chan Ticket
 }
 
-// GetFolder returns key up to and including its last delimiter.
-func GetFolder(key string) string { return key[:strings.LastIndexByte(key, keyspace.Delimiter)+1] }
-
 // TakeTurn waits for a turn on name, which is a folder or a key. The turn ends with EndTurn, or
 // after hold unless BeginCommit was called.
 func (t *Table) TakeTurn(ctx context.Context, name string, hold time.Duration) (Ticket, error) {
@@ -207,7 +204,7 @@ func (t *Table) findQueue(writeKeys []string) *queue {
 		if q := t.queues[key]; q != nil {
 			return q
 		}
-		if folder := GetFolder(key); index == 0 || folder != GetFolder(writeKeys[index-1]) {
+		if folder := keyspace.GetFolder(key); index == 0 || folder != keyspace.GetFolder(writeKeys[index-1]) {
 			if q := t.queues[folder]; q != nil {
 				return q
 			}

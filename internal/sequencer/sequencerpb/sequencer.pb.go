@@ -25,7 +25,9 @@ const (
 type ProposeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded record batch or command.
-	Body          []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	Body []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	// As in ReadPositionRequest.
+	SummaryAfter  uint64 `protobuf:"varint,2,opt,name=summary_after,json=summaryAfter,proto3" json:"summary_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,11 +69,24 @@ func (x *ProposeRequest) GetBody() []byte {
 	return nil
 }
 
+func (x *ProposeRequest) GetSummaryAfter() uint64 {
+	if x != nil {
+		return x.SummaryAfter
+	}
+	return 0
+}
+
 // Position is a point in the log that the leader has applied.
 type Position struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	LogTimeMs     uint64                 `protobuf:"varint,2,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	LogTimeMs uint64                 `protobuf:"varint,2,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	// The summary, in the format of package recency, of the commits in (summary_after, version].
+	SummaryAfter uint64 `protobuf:"varint,3,opt,name=summary_after,json=summaryAfter,proto3" json:"summary_after,omitempty"`
+	Summary      []byte `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	// For an unconfirmed read: the leader's term and configuration.
+	Term          uint64   `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Voters        []uint64 `protobuf:"varint,6,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +133,34 @@ func (x *Position) GetLogTimeMs() uint64 {
 		return x.LogTimeMs
 	}
 	return 0
+}
+
+func (x *Position) GetSummaryAfter() uint64 {
+	if x != nil {
+		return x.SummaryAfter
+	}
+	return 0
+}
+
+func (x *Position) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *Position) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Position) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
 }
 
 // Outcome mirrors certifier.Outcome.
@@ -266,7 +309,11 @@ func (x *ProposeResponse) GetOutcomes() []*Outcome {
 }
 
 type ReadPositionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for a summary of the writes after this version. 0 asks for none.
+	SummaryAfter uint64 `protobuf:"varint,1,opt,name=summary_after,json=summaryAfter,proto3" json:"summary_after,omitempty"`
+	// The caller confirms the leadership with the followers itself.
+	IsUnconfirmed bool `protobuf:"varint,2,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +346,20 @@ func (x *ReadPositionRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReadPositionRequest.ProtoReflect.Descriptor instead.
 func (*ReadPositionRequest) Descriptor() ([]byte, []int) {
 	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadPositionRequest) GetSummaryAfter() uint64 {
+	if x != nil {
+		return x.SummaryAfter
+	}
+	return 0
+}
+
+func (x *ReadPositionRequest) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 type LookupRequest struct {
@@ -455,12 +516,17 @@ var File_internal_sequencer_sequencerpb_sequencer_proto protoreflect.FileDescrip
 
 const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\n" +
-	".internal/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a+internal/topology/topologypb/topology.proto\"$\n" +
+	".internal/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a+internal/topology/topologypb/topology.proto\"I\n" +
 	"\x0eProposeRequest\x12\x12\n" +
-	"\x04body\x18\x01 \x01(\fR\x04body\"D\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body\x12#\n" +
+	"\rsummary_after\x18\x02 \x01(\x04R\fsummaryAfter\"\xaf\x01\n" +
 	"\bPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
-	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\"\x88\x02\n" +
+	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\x12#\n" +
+	"\rsummary_after\x18\x03 \x01(\x04R\fsummaryAfter\x12\x18\n" +
+	"\asummary\x18\x04 \x01(\fR\asummary\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06voters\x18\x06 \x03(\x04R\x06voters\"\x88\x02\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -471,8 +537,10 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x0econflict_range\x18\a \x01(\v2!.quire.internal.topology.KeyRangeR\rconflictRange\"\x90\x01\n" +
 	"\x0fProposeResponse\x12>\n" +
 	"\bposition\x18\x01 \x01(\v2\".quire.internal.sequencer.PositionR\bposition\x12=\n" +
-	"\boutcomes\x18\x02 \x03(\v2!.quire.internal.sequencer.OutcomeR\boutcomes\"\x15\n" +
-	"\x13ReadPositionRequest\"?\n" +
+	"\boutcomes\x18\x02 \x03(\v2!.quire.internal.sequencer.OutcomeR\boutcomes\"a\n" +
+	"\x13ReadPositionRequest\x12#\n" +
+	"\rsummary_after\x18\x01 \x01(\x04R\fsummaryAfter\x12%\n" +
+	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\"?\n" +
 	"\rLookupRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x13\n" +
