@@ -19,8 +19,8 @@ const indexDirectory = "index"
 // DiskCluster is a Cluster that supports FaultIndexFileLoss.
 type DiskCluster interface {
 	Cluster
-	// GetDisk returns the current file system and the data directory of a node.
-	GetDisk(index int) (disk vfs.FS, dataDirectory string)
+	// GetDataDirectory returns the current file system and the data directory of a node.
+	GetDataDirectory(index int) (disk vfs.FS, dataDirectory string)
 }
 
 // drawIndexFault returns a fault that the cluster must heal by itself.
@@ -52,7 +52,7 @@ func ignoreTransientError(err error) error {
 // DeleteIndexFiles deletes each index file of a node, which may be running, with a chance of percent.
 // At 100 percent it deletes the directories too.
 func DeleteIndexFiles(cluster DiskCluster, index, percent int, random *rand.Rand) error {
-	disk, dataDirectory := cluster.GetDisk(index)
+	disk, dataDirectory := cluster.GetDataDirectory(index)
 	return deleteFiles(disk, disk.PathJoin(dataDirectory, indexDirectory), percent, random)
 }
 

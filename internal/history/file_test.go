@@ -18,7 +18,7 @@ func TestMalformedFileIsRefused(t *testing.T) {
 		``:                           "line 1",
 		`{"quire_history_format":2}`: "is 2, expected 1",
 		header + `{"kind":"read"`:    "line 2",
-		header + `{"kind":"event"}` + "\n" + `{"kind":"unknown"}`:       `line 3: operation kind "unknown"`,
+		header + `{"kind":"event"}` + "\n" + `{"kind":"unknown"}`:      `line 3: operation kind "unknown"`,
 		header + `{"kind":"read","hits":[]}`:                           "unknown field",
 		header + `{"kind":"read"}{"kind":"read"}`:                      "data follows",
 		header + `{"kind":"read","start_ns":2,"end_ns":1}`:             "below start_ns",

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testcluster"
@@ -33,7 +35,11 @@ type Cluster struct {
 // StartCluster starts a Cluster. diskBytes is as in Options.
 func StartCluster(t *testing.T, diskBytes int64, options testcluster.Options) *Cluster {
 	c := &Cluster{isPaused: map[int]bool{}, isBlocked: map[[2]int]bool{}, diskBytes: diskBytes, seed: options.Seed, disks: map[int]*Disk{}, logs: map[int]*Log{}}
+	configureNode := options.ConfigureNode
 	options.ConfigureNode = func(index int, config *node.Config) {
+		if configureNode != nil {
+			configureNode(index, config)
+		}
 		config.FS = c.GetDisk(index).mount(config.FS)
 		config.Logger = slog.New(slog.NewMultiHandler(config.Logger.Handler(), slog.NewTextHandler(c.GetLog(index), &slog.HandlerOptions{Level: slog.LevelWarn})))
 	}
@@ -53,6 +59,11 @@ func (c *Cluster) GetDisk(index int) *Disk {
 		c.disks[index] = &Disk{totalBytes: c.diskBytes, random: rand.New(rand.NewPCG(c.seed, uint64(2+index)))}
 	}
 	return c.disks[index]
+}
+
+// GetDataDirectory implements chaos.DiskCluster.
+func (c *Cluster) GetDataDirectory(index int) (disk vfs.FS, path string) {
+	return c.GetFS(index), testcluster.DataDirectory
 }
 
 // GetLog returns the warnings and errors that a node has logged in all its runs.

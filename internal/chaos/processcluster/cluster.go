@@ -74,8 +74,8 @@ func (c *Cluster) SetBlocked(from, to int, isBlocked bool) {
 	c.network.setBlocked(link{from: c.addresses[from], to: c.addresses[to]}, isBlocked)
 }
 
-// GetDisk returns the real file system and the data directory of a node.
-func (c *Cluster) GetDisk(index int) (disk vfs.FS, dataDirectory string) {
+// GetDataDirectory returns the real file system and the data directory of a node.
+func (c *Cluster) GetDataDirectory(index int) (disk vfs.FS, dataDirectory string) {
 	return vfs.Default, c.processes.GetNodes()[index].DataDirectory
 }
 
