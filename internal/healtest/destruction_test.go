@@ -88,14 +88,26 @@ func TestZoneDestroyed(t *testing.T) {
 
 func TestLargeMinorityCrashesAndReturns(t *testing.T) {
 	runScenario(t, scenarioOptions{nodeCount: 30, zoneCount: 3, isLong: true}, func(_ *testing.T, f *fixture) {
-		// With this seed a quorum of voters stays up, so repairs are in progress when the nodes return.
-		crashed := rand.New(rand.NewPCG(3, 0)).Perm(30)[:14]
-		f.CutPowerPartially(crashed...)
-		f.load.RecordEvent(fmt.Sprintf("cut the power of nodes %v", crashed))
-		time.Sleep(repairDelay + 2*time.Second)
-		f.restartNodes(crashed...)
-		f.requireService(3 * failoverTimeout)
-		f.waitForRedundancy("restarting 14 nodes", func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 0 })
+		random := rand.New(rand.NewPCG(3, 0))
+		// With two voters among the crashed nodes, repairs run while they are away. With three, nothing does.
+		for _, voterCount := range []int{2, 3} {
+			status := f.waitUntilSettled()
+			var voters, others []int
+			for _, index := range random.Perm(30) {
+				if slices.Contains(f.findMember(status, index).Roles, "voter") {
+					voters = append(voters, index)
+				} else {
+					others = append(others, index)
+				}
+			}
+			crashed := slices.Concat(voters[:voterCount], others[:14-voterCount])
+			f.CutPowerPartially(crashed...)
+			f.load.RecordEvent(fmt.Sprintf("cut the power of nodes %v", crashed))
+			time.Sleep(repairDelay + 1500*time.Millisecond)
+			f.restartNodes(crashed...)
+			f.waitForRedundancy("restarting 14 nodes", func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 0 })
+			f.requireService(failoverTimeout)
+		}
 	})
 }
 
@@ -121,7 +133,7 @@ func TestEveryOriginalNodeDestroyedInTurn(t *testing.T) {
 				f.destroyNodes(index)
 				added := f.AddNode()
 				f.WaitForStatus(repairTimeout, func(status *quire.ClusterStatus) bool { return f.findMember(status, added).State == "up" })
-				f.requireNoError(f.removeNode(index, quire.RemoveOptions{}))
+				f.requireNoError(f.removeNode(index))
 				f.waitForRedundancy("adding a node and removing the dead one", func(status *quire.ClusterStatus) bool { return status.FaultTolerance == 2 })
 				f.requireMarker(failoverTimeout, m)
 				// An idle client learns new addresses every 30 s, from the nodes that it knows.

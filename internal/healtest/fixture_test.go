@@ -303,11 +303,11 @@ func (f *fixture) waitUntilSettled() *quire.ClusterStatus {
 }
 
 // removeNode removes the member at the address of a node, and expects its process to stop.
-func (f *fixture) removeNode(index int, options quire.RemoveOptions) error {
+func (f *fixture) removeNode(index int) error {
 	f.mutex.Lock()
 	f.removedIndexes = append(f.removedIndexes, index)
 	f.mutex.Unlock()
-	return f.admin.RemoveNode(f.t.Context(), f.findMember(f.getStatus(), index).ID, options)
+	return f.admin.RemoveNode(f.t.Context(), f.findMember(f.getStatus(), index).ID, quire.RemoveOptions{})
 }
 
 func countDownNodes(status *quire.ClusterStatus) (count int) {

@@ -44,12 +44,12 @@ func startPlainClients(t *testing.T, client *quire.Client, count int, interval t
 }
 
 // growCluster adds nodes until there are nodeCount, and waits for the given fault tolerance.
-func (f *fixture) growCluster(nodeCount, faultTolerance int) *quire.ClusterStatus {
+func (f *fixture) growCluster(nodeCount, faultTolerance int) {
 	f.t.Helper()
 	for f.GetNodeCount() < nodeCount {
 		f.AddNode()
 	}
-	return f.waitForRedundancy(fmt.Sprintf("growing to %d nodes", nodeCount), func(status *quire.ClusterStatus) bool {
+	f.waitForRedundancy(fmt.Sprintf("growing to %d nodes", nodeCount), func(status *quire.ClusterStatus) bool {
 		return len(status.Nodes) == nodeCount && status.FaultTolerance == faultTolerance
 	})
 }
@@ -92,7 +92,7 @@ func TestDrainAndRemove(t *testing.T) {
 			leader := f.FindLeader()
 			f.requireNoError(f.admin.DrainNode(t.Context(), f.findMember(f.getStatus(), leader).ID))
 			f.waitForRedundancy("draining the leader", func(status *quire.ClusterStatus) bool { return f.findMember(status, leader).State == "drained" })
-			f.requireNoError(f.removeNode(leader, quire.RemoveOptions{}))
+			f.requireNoError(f.removeNode(leader))
 			f.waitForRedundancy("removing it", func(status *quire.ClusterStatus) bool {
 				return len(status.Nodes) == nodeCount && status.FaultTolerance == (nodeCount-1)/2
 			})
@@ -112,12 +112,12 @@ func TestRemoveRefusesToLoseData(t *testing.T) {
 		// Nodes 0 to 2 are the voters.
 		f.CutPower(3, 4, 5)
 		f.WaitForStatus(failoverTimeout, func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 3 })
-		if err := f.removeNode(3, quire.RemoveOptions{}); !errors.Is(err, quire.ErrInvalidArgument) || !strings.Contains(err.Error(), "data would be lost") {
+		if err := f.removeNode(3); !errors.Is(err, quire.ErrInvalidArgument) || !strings.Contains(err.Error(), "data would be lost") {
 			t.Fatalf("the removal returned %v", err)
 		}
 		f.restartNodes(4, 5)
 		f.WaitForStatus(failoverTimeout, func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 1 })
-		f.requireNoError(f.removeNode(3, quire.RemoveOptions{}))
+		f.requireNoError(f.removeNode(3))
 		f.waitForRedundancy("removing a dead node", func(status *quire.ClusterStatus) bool { return len(status.Nodes) == 5 })
 		f.Restart(3) // It learns that it was removed, and stops.
 	})

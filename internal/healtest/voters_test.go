@@ -60,12 +60,17 @@ func TestForcedRecoveryEndsTheWaitForADeadVoter(t *testing.T) {
 		deadID := f.findMember(f.getStatus(), 2).ID
 		f.destroyNodes(2)
 		m := f.commitMarker(f.client, failoverTimeout, noteSize)
-		f.CutPower(1)
+		// The leader keeps running, and appends an entry that the other voter lacks. It is then the only
+		// possible leader, and has to learn the term of the forced recovery from the other's answers.
+		leader := f.FindLeader()
+		leaderClient := f.connectClient(leader)
+		f.CutPower(1 - leader)
+		leaderClient.ResolveOutcome(t.Context(), "unsent", m.version)
 		time.Sleep(failoverTimeout)
 		if plan, err = f.admin.PlanRecovery(t.Context()); err != nil || !strings.Contains(plan.Obstacle, "a leader needs 2") {
 			t.Fatalf("one voter of three gives plan %+v and error %v", plan, err)
 		}
-		f.Restart(1)
+		f.Restart(1 - leader)
 		f.requireRefusal(failoverTimeout, 0, 1)
 		if _, err := f.admin.GetClusterStatus(t.Context()); err == nil || !strings.Contains(err.Error(), "quire cluster recover") {
 			t.Errorf("the status without a leader has error %v, expected the override's name", err)
@@ -102,7 +107,7 @@ func TestNodeMajorityRule(t *testing.T) {
 		f.destroyNodes(others[0])
 		f.Partition(append(rest, others[0]), others[1:])
 		f.Restart(others[0])
-		// Some data may be only on the other side, but a commit of new data needs no more than its shard.
+		// The leader has a majority again, and resumes its own changes.
 		status = f.WaitForStatus(2*failoverTimeout, func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 3 })
 		f.WaitForStatus(2*failoverTimeout, func(next *quire.ClusterStatus) bool { return next.MapEpoch > status.MapEpoch })
 		f.commitMarker(f.connectClient(rest...), 2*failoverTimeout, noteSize)

@@ -40,7 +40,7 @@ type Assignment struct {
 func newObserver(input Input) *planner {
 	p := newPlanner(input, input.Map)
 	p.createPools()
-	p.collectSets(shardLimits{byteCount: 1, load: 1})
+	p.collectSets(shardLimits{})
 	return p
 }
 

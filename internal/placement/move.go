@@ -22,12 +22,15 @@ func (p *planner) canFinishMove(set *replicaSet, joining, leaving []*member, isA
 	return set.shard != nil || len(joining) > 0 && int(set.group.WriteQuorum)+len(joining)-len(leaving) >= p.getRequiredQuorum()
 }
 
+func (set *replicaSet) hasBusySource() bool {
+	pl := set.pool
+	return slices.ContainsFunc(set.members, func(m *member) bool { return m.IsUp && pl.sourceCounts[m.index] >= sourceMoveFactor*pl.maxMoveCount })
+}
+
 // startMove starts a move of a set that has none, unless it has to wait.
 func (p *planner) startMove(set *replicaSet, joining, leaving []*member) (isStarted bool) {
-	pl := set.pool
-	isSourceBusy := func(m *member) bool { return m.IsUp && pl.sourceCounts[m.index] >= sourceMoveFactor*pl.maxMoveCount }
 	if set.getMargin(set.members) < 0 || !p.canFinishMove(set, joining, leaving, (*member).isUp) ||
-		len(joining) > 0 && slices.ContainsFunc(set.members, isSourceBusy) || set.acceptsChunks() && !p.reserveWritableGroup() {
+		len(joining) > 0 && set.hasBusySource() || set.acceptsChunks() && !p.reserveWritableGroup() {
 		return false
 	}
 	p.accountSet(set, -1)
@@ -71,14 +74,13 @@ func (p *planner) finishMove(set *replicaSet) {
 
 // checkCopies reports whether the move of set can end now, and the write quorum of a group after it.
 func (p *planner) checkCopies(set *replicaSet) (writeQuorum int, isComplete bool) {
-	hasCopy := func(m *member) bool { return p.hasCopy(set, m) }
 	final := set.getFinalMembers()
-	if !isEvery(set.joining, hasCopy) || len(final) < min(len(set.members), set.pool.copyCount) {
+	if !isEvery(set.joining, set.hasCopy) || len(final) < min(len(set.members), set.pool.copyCount) {
 		return 0, false
 	}
-	copyCount := countIf(final, hasCopy)
+	copyCount := countIf(final, set.hasCopy)
 	if set.shard != nil {
-		return 0, copyCount >= max(1, min(len(final), countIf(set.members, hasCopy)))
+		return 0, copyCount >= max(1, min(len(final), countIf(set.members, set.hasCopy)))
 	}
 	// A joining node has every write, and so has a member that has compared its inventory since the
 	// move stopped the writes. Without that, each leaving member may take a copy of a write with it.

@@ -29,7 +29,8 @@ type pool struct {
 	copyCount int
 	// minConflicts is the cost of the best spread that the candidates allow.
 	minConflicts int
-	maxMoveCount int
+	// maxMoveCount applies to each node, and totalTargetCount is the sum of targetCounts.
+	maxMoveCount, totalTargetCount int
 	// These are by member index. loads is the weight that a node has once all moves have finished.
 	loads                      []float64
 	targetCounts, sourceCounts []int
@@ -71,6 +72,11 @@ func (p *planner) newPool(hasRole func(*member) bool, maxMoveCount int) *pool {
 }
 
 func (pl *pool) hasCandidate(m *member) bool { return pl.isCandidate[m.index] }
+
+// isSaturated reports whether every candidate is the target of as many moves as it may be.
+func (pl *pool) isSaturated() bool {
+	return pl.totalTargetCount >= max(1, pl.maxMoveCount*len(pl.candidates))
+}
 
 // countConflicts returns the cost of the failure domains that m shares with the others of members.
 func countConflicts(m *member, members []*member) (cost int) {

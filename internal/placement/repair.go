@@ -39,7 +39,7 @@ func (p *planner) isFit(set *replicaSet, m *member) bool {
 	getLag := func(m *member) uint64 {
 		return p.Watermarks.Version - min(p.Watermarks.Version, m.Report.GetDurableVersion())
 	}
-	if set.shard != nil && getLag(m) > 2*maxLagVersions && set.isServedBy(m) && m.Report.DurableVersion >= p.Watermarks.FeedFloor &&
+	if set.shard != nil && getLag(m) > 2*maxLagVersions && set.isServedBy(m) &&
 		slices.ContainsFunc(set.members, func(other *member) bool { return set.isServedBy(other) && getLag(other) < maxLagVersions }) {
 		return false
 	}
@@ -52,6 +52,9 @@ func (p *planner) repairSet(set *replicaSet) {
 	unfit := subtractItems(set.members, kept...)
 	for len(kept) > pl.copyCount {
 		kept = subtractItems(kept, set.findWorstMember(kept))
+	}
+	if len(kept) < pl.copyCount && (set.hasBusySource() || pl.isSaturated()) {
+		return
 	}
 	var joining []*member
 	for len(kept) < pl.copyCount {

@@ -12,7 +12,9 @@ import (
 type replicaSet struct {
 	shard    *topologypb.Shard
 	keyRange keyspace.Range
-	group    *topologypb.BlobGroup
+	// feedFloor is the version below which a replica cannot catch up by itself.
+	feedFloor keyspace.Version
+	group     *topologypb.BlobGroup
 
 	id                        uint64
 	pool                      *pool
@@ -26,7 +28,7 @@ type replicaSet struct {
 
 func (p *planner) newShardSet(shard *topologypb.Shard) *replicaSet {
 	return &replicaSet{
-		shard: shard, keyRange: topology.DecodeRange(shard.Range), id: shard.Id, pool: p.shardPool, weight: 1,
+		shard: shard, keyRange: topology.DecodeRange(shard.Range), feedFloor: p.Watermarks.GetFeedFloor(), id: shard.Id, pool: p.shardPool, weight: 1,
 		members: p.getMembers(shard.Replicas), joining: p.getMembers(shard.Joining), leaving: p.getMembers(shard.Leaving),
 	}
 }
@@ -71,6 +73,7 @@ func (p *planner) accountSet(set *replicaSet, sign int) {
 	}
 	for _, m := range set.joining {
 		pl.targetCounts[m.index] += sign
+		pl.totalTargetCount += sign
 	}
 	for _, m := range set.members {
 		pl.sourceCounts[m.index] += sign * len(set.joining)
@@ -104,9 +107,10 @@ func (set *replicaSet) countConflicts(m *member, members []*member) int {
 	return countConflicts(m, members) + set.avoidedZoneCost*convertBool(m.zone == set.avoidedZone)
 }
 
-// isServedBy reports whether m is up and has the shard's range, or is up for a group.
+// isServedBy reports whether m is up and, for a shard, has its data. The held ranges alone do not prove
+// that, because an empty replica at the initial version reports every assigned range as held.
 func (set *replicaSet) isServedBy(m *member) bool {
-	return m.IsUp && (set.shard == nil || m.HeldRanges.Covers(set.keyRange))
+	return m.IsUp && (set.shard == nil || m.Report.DurableVersion >= set.feedFloor && m.HeldRanges.Covers(set.keyRange))
 }
 
 // getMargin returns how many of members can fail before some data of set is unavailable. It is
@@ -121,15 +125,14 @@ func (set *replicaSet) getMargin(members []*member) int {
 }
 
 // hasCopy reports whether m has a current copy of set that survives a power loss.
-func (p *planner) hasCopy(set *replicaSet, m *member) bool {
+func (set *replicaSet) hasCopy(m *member) bool {
 	if !set.isServedBy(m) || m.Report.MapEpoch < max(set.shard.GetMoveEpoch(), set.group.GetMoveEpoch()) {
 		return false
 	}
 	isJoining := slices.Contains(set.joining, m)
 	switch {
 	case set.shard != nil:
-		// An empty replica at the initial version reports every assigned range as held.
-		return m.Report.DurableVersion >= p.Watermarks.FeedFloor && (!isJoining || m.Report.DurableVersion >= set.shard.MoveVersion)
+		return !isJoining || m.Report.DurableVersion >= set.shard.MoveVersion
 	case isJoining:
 		return slices.ContainsFunc(m.Report.CopiedGroups, func(copied *topologypb.GroupEpoch) bool {
 			return copied.GroupId == set.id && copied.Epoch == set.group.Epoch
@@ -142,9 +145,7 @@ func (p *planner) hasCopy(set *replicaSet, m *member) bool {
 func (p *planner) isAtTarget(set *replicaSet) bool {
 	copyCount := set.pool.copyCount
 	if set.shard != nil {
-		return countIf(set.members, func(m *member) bool {
-			return set.isServedBy(m) && m.Report.DurableVersion >= p.Watermarks.FeedFloor
-		}) >= copyCount
+		return countIf(set.members, set.isServedBy) >= copyCount
 	}
 	return len(set.members) >= copyCount && isEvery(set.members, (*member).isUp) && int(set.group.WriteQuorum) >= GetWriteQuorum(p.targetTolerance, copyCount)
 }

@@ -29,21 +29,25 @@ const (
 
 // shardEstimate combines the reports of a shard's replicas.
 type shardEstimate struct {
-	byteCount, load            uint64
-	sizeSplitKey, loadSplitKey []byte
-	// isReported is false if the numbers are those that the shard inherited.
-	isReported bool
+	// load is the mean of the replicas, and highestLoad that of the one that chose loadSplitKey.
+	byteCount, load, highestLoad uint64
+	sizeSplitKey, loadSplitKey   []byte
+	// reportCount is 0 if the numbers are those that the shard inherited.
+	reportCount uint64
 }
 
 // shardLimits holds the size and the load above which a shard splits, and the estimates by shard id.
 type shardLimits struct {
 	byteCount, load uint64
 	minShardCount   int
-	estimates       map[uint64]shardEstimate
+	estimates       map[uint64]*shardEstimate
 }
 
 func (l shardLimits) getWeight(shard *topologypb.Shard) float64 {
 	estimate := l.estimates[shard.Id]
+	if estimate == nil {
+		return emptyShardWeight
+	}
 	return emptyShardWeight + float64(estimate.byteCount)/float64(l.byteCount) + float64(estimate.load)/float64(l.load)
 }
 
@@ -51,39 +55,38 @@ func (p *planner) getShardCount(shardsPerNode int) int {
 	return max(1, shardsPerNode*p.storageCount/p.shardPool.copyCount)
 }
 
+func (e *shardEstimate) addReport(report *topologypb.ShardReport) {
+	e.reportCount, e.load = e.reportCount+1, e.load+report.Load
+	if report.ByteCount >= e.byteCount {
+		e.byteCount, e.sizeSplitKey = report.ByteCount, report.SizeSplitKey
+	}
+	if report.Load >= e.highestLoad {
+		e.highestLoad, e.loadSplitKey = report.Load, report.LoadSplitKey
+	}
+}
+
 func (p *planner) estimateShards() shardLimits {
-	type reportKey struct{ nodeID, shardID uint64 }
-	reports := make(map[reportKey]*topologypb.ShardReport, len(p.next.Shards)*p.shardPool.copyCount)
-	for _, m := range p.members {
+	limits := shardLimits{estimates: make(map[uint64]*shardEstimate, len(p.next.Shards)), minShardCount: p.getShardCount(minShardsPerNode)}
+	estimates := make([]shardEstimate, len(p.next.Shards))
+	for index, shard := range p.next.Shards {
+		limits.estimates[shard.Id] = &estimates[index]
+	}
+	for _, m := range filterItems(p.members, (*member).isUp) {
 		for _, report := range m.Report.GetShards().GetReports() {
-			reports[reportKey{m.Id, report.Id}] = report
+			if estimate := limits.estimates[report.Id]; estimate != nil {
+				estimate.addReport(report)
+			}
 		}
 	}
-	limits := shardLimits{estimates: make(map[uint64]shardEstimate, len(p.next.Shards)), minShardCount: p.getShardCount(minShardsPerNode)}
 	var totalBytes, totalLoad uint64
-	for _, shard := range p.next.Shards {
-		var estimate shardEstimate
-		var reportCount, highestLoad uint64
-		for _, id := range shard.Replicas {
-			report := reports[reportKey{id, shard.Id}]
-			if report == nil || !p.getMember(id).IsUp {
-				continue
-			}
-			reportCount, estimate.load, estimate.isReported = reportCount+1, estimate.load+report.Load, true
-			if report.ByteCount >= estimate.byteCount {
-				estimate.byteCount, estimate.sizeSplitKey = report.ByteCount, report.SizeSplitKey
-			}
-			if report.Load >= highestLoad {
-				highestLoad, estimate.loadSplitKey = report.Load, report.LoadSplitKey
-			}
-		}
-		if estimate.load /= max(1, reportCount); !estimate.isReported {
+	for index, shard := range p.next.Shards {
+		estimate := &estimates[index]
+		if estimate.load /= max(1, estimate.reportCount); estimate.reportCount == 0 {
 			estimate.byteCount, estimate.load = shard.InheritedBytes, shard.InheritedLoad
 		}
 		if p.storageCount <= p.shardPool.copyCount {
 			estimate.load = 0 // Every node has every shard, so no placement changes a node's load.
 		}
-		limits.estimates[shard.Id] = estimate
 		totalBytes, totalLoad = totalBytes+estimate.byteCount, totalLoad+estimate.load
 	}
 	// Shards are between half of a limit and all of it.
@@ -138,7 +141,7 @@ func (p *planner) deriveShard(limits shardLimits, parent *topologypb.Shard, star
 		CreatedAtMs: p.Watermarks.LogTimeMs, InheritedBytes: byteCount, InheritedLoad: load,
 	}
 	p.next.NextShardId++
-	limits.estimates[shard.Id] = shardEstimate{byteCount: byteCount, load: load}
+	limits.estimates[shard.Id] = &shardEstimate{byteCount: byteCount, load: load}
 	return shard
 }
 
@@ -149,7 +152,7 @@ func (p *planner) shouldMerge(limits shardLimits, lower, upper *topologypb.Shard
 	if a.byteCount == 0 || b.byteCount == 0 {
 		maxBytes = limits.byteCount - maxBytes
 	}
-	return a.isReported && b.isReported && a.byteCount+b.byteCount < maxBytes && a.load+b.load < limits.load/mergeRatio &&
+	return a.reportCount > 0 && b.reportCount > 0 && a.byteCount+b.byteCount < maxBytes && a.load+b.load < limits.load/mergeRatio &&
 		max(lower.CreatedAtMs, upper.CreatedAtMs)+uint64(minMergeAge.Milliseconds()) <= p.Watermarks.LogTimeMs
 }
 
