@@ -165,6 +165,9 @@ func (w *checkpointWriter) discardCaptures() {
 func (w *checkpointWriter) releasePages(pages []*page) {
 	for _, p := range pages {
 		p.mutex.Lock()
+		if p.captured != nil {
+			w.buffers.releaseBuffer(p.captured.data)
+		}
 		p.captured, p.epoch = nil, w.epoch
 		p.mutex.Unlock()
 	}

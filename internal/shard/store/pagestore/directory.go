@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unsafe"
 )
 
 // keyTable is an immutable sorted list of keys, packed so that a search touches few cache lines.
@@ -47,6 +48,15 @@ func (t *keyTable) findIndex(key string) int {
 	return low
 }
 
+// isBelowNext reports whether key, which is not below the key at index, is below the next one.
+func (t *keyTable) isBelowNext(key string, index int) bool {
+	if index+2 == len(t.offsets) {
+		return true
+	}
+	rest, hasPrefix := strings.CutPrefix(key, t.text[:t.offsets[0]])
+	return hasPrefix && rest < t.text[t.offsets[index+1]:t.offsets[index+2]]
+}
+
 // group is an immutable run of consecutive pages.
 type group struct {
 	starts keyTable
@@ -55,6 +65,12 @@ type group struct {
 
 func newGroup(pages []*page) *group {
 	return &group{pages: pages, starts: newKeyTable(len(pages), func(index int) string { return pages[index].keyRange.Start })}
+}
+
+func (g *group) prefetchTables() {
+	prefetchSlice(g.starts.offsets)
+	prefetchMemory(unsafe.Pointer(unsafe.StringData(g.starts.text)), len(g.starts.text))
+	prefetchSlice(g.pages)
 }
 
 // directoryRoot lists the groups. A group is replaced in place only by one with the same range.
@@ -69,9 +85,24 @@ type directory struct {
 	groupPageCount int
 }
 
-func (d *directory) setGroups(groups []*group) {
+// replaceGroups publishes a root that has added instead of the groups at [low, high) of the current one.
+func (d *directory) replaceGroups(low, high int, added []*group) {
+	var groups []*group
+	old := d.root.Load()
+	if old != nil {
+		groups = d.listGroups()
+	}
+	groups = slices.Replace(groups, low, high, added...)
 	root := &directoryRoot{groups: make([]atomic.Pointer[group], len(groups))}
-	root.starts = newKeyTable(len(groups), func(index int) string { return groups[index].pages[0].keyRange.Start })
+	// The old table is read sequentially, unlike the groups. It has no prefix, since its first key is "".
+	root.starts = newKeyTable(len(groups), func(index int) string {
+		if index >= low+len(added) {
+			index += high - low - len(added)
+		} else if index >= low {
+			return groups[index].pages[0].keyRange.Start
+		}
+		return old.starts.text[old.starts.offsets[index]:old.starts.offsets[index+1]]
+	})
 	for index, next := range groups {
 		root.groups[index].Store(next)
 	}
@@ -91,6 +122,7 @@ func (d *directory) listGroups() []*group {
 func (d *directory) findPages(key string) []*page {
 	root := d.root.Load()
 	found := root.groups[root.starts.findIndex(key)].Load()
+	found.prefetchTables()
 	return found.pages[found.starts.findIndex(key):]
 }
 
@@ -122,6 +154,6 @@ func (d *directory) replacePages(added []*page) (removed []*page) {
 	for index := range groups {
 		groups[index] = newGroup(slices.Clone(pages[index*len(pages)/groupCount : (index+1)*len(pages)/groupCount]))
 	}
-	d.setGroups(slices.Replace(d.listGroups(), first, last+1, groups...))
+	d.replaceGroups(first, last+1, groups)
 	return removed
 }

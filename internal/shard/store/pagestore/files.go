@@ -1,6 +1,7 @@
 package pagestore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -126,12 +127,14 @@ func (f *fileSet) dropReference(file *dataFile) {
 // read returns the verified bytes at source, in buffer if that is large enough.
 func (f *fileSet) read(source location, buffer []byte) ([]byte, error) {
 	f.mutex.Lock()
-	file := f.files[source.file]
+	file, failure := f.files[source.file], f.failure
 	if file != nil {
 		file.referenceCount++
 	}
 	f.mutex.Unlock()
-	if file == nil {
+	if file == nil && failure != nil {
+		return nil, failure
+	} else if file == nil {
 		return nil, fmt.Errorf("%w: data in %s is missing or was damaged", store.ErrCorrupt, f.directory)
 	}
 	defer f.dropReference(file)
@@ -261,10 +264,11 @@ func (f *fileSet) getSpareCount() int {
 	return len(f.spares)
 }
 
-// detachFiles empties the set and returns its files.
-func (f *fileSet) detachFiles() []*dataFile {
+// detachFiles empties the set and returns its files. If failure is not nil, later calls return it.
+func (f *fileSet) detachFiles(failure error) []*dataFile {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.failure = cmp.Or(failure, f.failure)
 	detached := slices.Collect(maps.Values(f.files))
 	f.files, f.active, f.spares = map[uint32]*dataFile{}, [streamCount]*dataFile{}, nil
 	return detached

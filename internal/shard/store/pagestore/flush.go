@@ -118,7 +118,7 @@ func (s *Store) evictPages() error {
 		case p.isDirty():
 			batch.addPage(p, p.revision, p.data, nil)
 		default:
-			s.setData(p, nil)
+			s.evictPage(p)
 		}
 		p.mutex.Unlock()
 		if s.evictionKey = p.keyRange.End; s.evictionKey == keyspace.MaxBound {
@@ -167,7 +167,7 @@ func (b *pageBatch) writePages() error {
 		p.mutex.Lock()
 		if p.revision == item.revision {
 			if p.location = stored; b.shouldEvict {
-				b.store.setData(p, nil)
+				b.store.evictPage(p)
 			}
 		}
 		p.mutex.Unlock()

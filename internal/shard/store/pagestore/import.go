@@ -39,21 +39,19 @@ func (s *Store) Import(through keyspace.Version, entries []object.Entry) error {
 // findIntervals returns entries, which lie in p, with the version of the next write of each. For
 // the newest entry of a key, that is the first commit above through that the store has applied.
 func (s *Store) findIntervals(p *page, through keyspace.Version, entries []object.Entry) ([]oldValue, error) {
-	data, err := s.getContent(p)
-	if err != nil {
-		return nil, err
-	}
-	values := make([]oldValue, len(entries))
-	position, previous, hasNewKey := cursor{data: data}, s.lastImported, false
-	for index, imported := range entries {
-		values[index] = oldValue{key: imported.Key, start: imported.Version, end: noEnd, descriptor: imported.Descriptor}
-		if imported.Key == previous.Key {
-			values[index].end = previous.Version
-		} else if hasNewKey = true; position.seek(imported.Key) {
-			values[index].end = position.getEntry().getVersion()
+	values, hasNewKey := make([]oldValue, len(entries)), false
+	err := s.useContent(p, func(data []byte) {
+		position, previous := cursor{data: data}, s.lastImported
+		for index, imported := range entries {
+			values[index] = oldValue{key: imported.Key, start: imported.Version, end: noEnd, descriptor: imported.Descriptor}
+			if imported.Key == previous.Key {
+				values[index].end = previous.Version
+			} else if hasNewKey = true; position.seek(imported.Key) {
+				values[index].end = position.getEntry().getVersion()
+			}
+			previous = store.Cursor{Key: imported.Key, Version: imported.Version}
 		}
-		previous = store.Cursor{Key: imported.Key, Version: imported.Version}
-	}
+	})
 	var chain chainReader
 	for current := p.head; hasNewKey && err == nil && current.version > through; {
 		current, err = chain.visitRecord(s, current, func(later oldValue) {
@@ -92,21 +90,22 @@ func (s *Store) importValues(values []oldValue) (rest []oldValue, err error) {
 		}
 	}
 	p := s.directory.findPage(values[0].key)
-	data, err := s.getContent(p)
+	s.records.beginRecord(p, maxEnd)
+	result, err := s.editPage(p, func(changes editor) editor {
+		for _, value := range values {
+			switch {
+			case len(value.descriptor) == 0:
+			case value.end == noEnd:
+				changes.removeKey(value.key)
+				changes.putEntry(value.start, value.descriptor)
+			default:
+				s.records.addValue(value)
+			}
+		}
+		return changes
+	})
 	if err != nil {
 		return rest, s.handleLoadError(p, err)
 	}
-	changes := s.beginEdit(data)
-	s.records.beginRecord(p, maxEnd)
-	for _, value := range values {
-		switch {
-		case len(value.descriptor) == 0:
-		case value.end == noEnd:
-			changes.removeKey(value.key)
-			changes.putEntry(value.start, value.descriptor)
-		default:
-			s.records.addValue(value)
-		}
-	}
-	return rest, s.finishEdit(p, &changes, maxEnd > 0)
+	return rest, s.publishEdit(p, result, maxEnd > 0)
 }

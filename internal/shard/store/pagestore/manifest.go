@@ -158,7 +158,7 @@ func (s *Store) loadCheckpoint() error {
 		segments[index] = &segment{number: next.number, maxVersion: next.maxVersion, stored: next.stored}
 		summary.addSegment(next.stored)
 	}
-	s.directory.setGroups(groups)
+	s.directory.replaceGroups(0, 0, groups)
 	s.history.segments.Store(&segments)
 	s.history.sealedNumber.Store(m.lastSegment)
 	s.history.writtenNumber, s.history.evictedNumber, s.appliedVersion = m.lastSegment, m.lastSegment, m.appliedVersion

@@ -29,7 +29,7 @@ func (o Options) applyDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, min(getMemoryLimit()/16, 8<<30))
 	o.HistoryBytes = cmp.Or(o.HistoryBytes, min(getMemoryLimit()/32, 1<<30))
 	o.PageBytes = cmp.Or(o.PageBytes, 8<<10)
-	o.GroupPageCount = cmp.Or(o.GroupPageCount, 128)
+	o.GroupPageCount = cmp.Or(o.GroupPageCount, 64)
 	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, 1<<20), 1<<segmentOffsetBits)
 	o.FileBytes = cmp.Or(o.FileBytes, 64<<20)
 	return o

@@ -13,8 +13,8 @@ var damagedLocation = location{length: 1}
 
 // pageImage is the state of a page at one time.
 type pageImage struct {
-	// data is nil if the page is empty or evicted. Others than the writer use it only under the
-	// page's mutex, because the writer reuses the buffer once it has replaced it.
+	// data is nil if the page is empty or evicted. It is used only under the page's mutex,
+	// because its buffer is recycled.
 	data []byte
 	size int
 	// head is the newest history record of the page.
@@ -55,59 +55,60 @@ func (s *Store) newPage(keyRange keyspace.Range, generation uint64, image pageIm
 	return &page{pageImage: image, epoch: s.epoch, isReferenced: true, envelope: newEnvelope(keyRange), keyRange: keyRange, generation: generation}
 }
 
-// setData replaces the buffer of p. The caller holds p.mutex.
-func (s *Store) setData(p *page, data []byte) {
+// setData replaces the buffer of p, and returns the old one. The caller holds p.mutex.
+func (s *Store) setData(p *page, data []byte) (old []byte) {
 	if difference := cap(data) - cap(p.data); difference != 0 {
 		s.cachedBytes.Add(int64(difference))
 	}
-	p.data = data
+	old, p.data = p.data, data
+	return old
 }
 
-// replaceImage changes the state of p, and reports whether a checkpoint took over the old buffer.
-// The caller is the writer.
-func (s *Store) replaceImage(p *page, image pageImage, isRetired bool) (isCaptured bool) {
+// evictPage frees the buffer of a clean page. The caller holds p.mutex.
+func (s *Store) evictPage(p *page) { s.buffers.releaseBuffer(s.setData(p, nil)) }
+
+// replaceImage changes the state of p. The caller is the writer.
+func (s *Store) replaceImage(p *page, image pageImage, isRetired bool) {
 	p.mutex.Lock()
-	if isCaptured = p.epoch < s.epoch; isCaptured {
+	if p.epoch < s.epoch {
 		captured := p.pageImage
 		p.captured, p.epoch = &captured, s.epoch
+		s.setData(p, image.data)
+	} else {
+		s.buffers.releaseBuffer(s.setData(p, image.data))
 	}
-	s.setData(p, image.data)
 	p.pageImage, p.isRetired, p.isReferenced = image, isRetired, true
 	p.revision++
 	p.mutex.Unlock()
-	return isCaptured
 }
 
-// loadPage returns the content of the evicted page p in a new buffer, which it also caches if
-// shouldCache is set. The caller holds p.mutex, which loadPage releases for the read. isCurrent is
-// false if p has changed or moved meanwhile.
-func (s *Store) loadPage(p *page, shouldCache bool) (data []byte, isCurrent bool, err error) {
-	source, revision := p.location, p.revision
-	p.mutex.Unlock()
-	if data, err = s.files.read(source, nil); err == nil && !isValidPage(data) {
-		err = fmt.Errorf("%w: page %v is malformed", store.ErrCorrupt, p.keyRange)
-	}
-	shouldCache = shouldCache && err == nil && !s.checkCacheOverflow()
-	p.mutex.Lock()
-	if p.revision != revision || p.location != source {
-		return nil, false, nil
-	}
-	if shouldCache && p.data == nil {
-		s.setData(p, data)
-	}
-	return data, true, err
-}
-
-// getContent returns the content of p without a copy. The caller is the writer.
-func (s *Store) getContent(p *page) ([]byte, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+// getContent returns the content of p, which it reads into buffer if p is evicted. The caller holds
+// p.mutex while it uses the result. getContent releases it during a read.
+func (s *Store) getContent(p *page, buffer *[]byte) ([]byte, error) {
 	for p.isEvicted() {
-		if data, isCurrent, err := s.loadPage(p, false); isCurrent {
+		source, revision := p.location, p.revision
+		p.mutex.Unlock()
+		data, err := s.files.read(source, *buffer)
+		if *buffer = data; err == nil && !isValidPage(data) {
+			err = fmt.Errorf("%w: page %v is malformed", store.ErrCorrupt, p.keyRange)
+		}
+		p.mutex.Lock()
+		if p.revision == revision && p.location == source {
 			return data, err
 		}
 	}
 	return p.data, nil
+}
+
+// useContent calls use with the content of p, under its mutex. The caller is the writer.
+func (s *Store) useContent(p *page, use func(data []byte)) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	data, err := s.getContent(p, &s.loadBuffer)
+	if err == nil {
+		use(data)
+	}
+	return err
 }
 
 // pageCopy is a reader's private copy of a page.
@@ -122,16 +123,18 @@ func (s *Store) copyPage(target *pageCopy, key string, shouldCache bool) error {
 	for {
 		p := s.directory.findPage(key)
 		p.mutex.Lock()
-		data, isCurrent, err := p.data, !p.isRetired, error(nil)
-		if p.isEvicted() {
-			data, isCurrent, err = s.loadPage(p, shouldCache)
-		}
-		if isCurrent && err == nil {
+		data, err := s.getContent(p, &target.data)
+		isRetired := p.isRetired
+		if !isRetired && err == nil {
+			if shouldCache && p.isEvicted() && !s.checkCacheOverflow() {
+				s.setData(p, append(s.buffers.acquireBuffer(len(data)), data...))
+			}
+			prefetchSlice(data[:min(len(data), maxPrefetchBytes)])
 			target.page, target.data, target.head = p, append(target.data[:0], data...), p.head
 			p.isReferenced = p.isReferenced || shouldCache
 		}
 		p.mutex.Unlock()
-		if isCurrent {
+		if !isRetired {
 			return err
 		}
 	}

@@ -149,17 +149,21 @@ func (s *Store) mergePages(key string) error {
 	}
 	var merged editor
 	for _, p := range pages {
-		data, err := s.getContent(p)
+		err := s.useContent(p, func(data []byte) {
+			visitEntries(data, func(_ int, key []byte, current entry) {
+				merged.removeKey(string(key))
+				merged.putEntry(current.getVersion(), current.getDescriptor())
+			})
+		})
 		if err != nil {
 			return err
 		}
-		visitEntries(data, func(_ int, key []byte, current entry) {
-			merged.removeKey(string(key))
-			merged.putEntry(current.getVersion(), current.getDescriptor())
-		})
+	}
+	image := pageImage{size: len(merged.output)}
+	if image.size > 0 {
+		image.data = append(s.buffers.acquireBuffer(image.size), merged.output...)
 	}
 	s.lastGeneration++
-	image := pageImage{data: merged.output, size: len(merged.output)}
 	s.replacePages(s.newPage(keyspace.Range{Start: pages[0].keyRange.Start, End: key}, s.lastGeneration, image))
 	s.hasGarbage.Store(true)
 	return nil

@@ -1,11 +1,9 @@
 package pagestore
 
 import (
-	"errors"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/shard/store"
 )
 
 // newEmptyPage returns a page without entries and history.
@@ -24,11 +22,13 @@ func (s *Store) replacePages(added ...*page) {
 
 // chooseBounds returns the keys at which to divide an oversized page. Among the entries near the
 // ideal position it prefers the one that shares the least with its predecessor, which keeps folders
-// together and bounds short. isAppend leaves the lower parts nearly full, for ascending loads.
-func (s *Store) chooseBounds(content []byte, isAppend bool) []string {
-	var bounds []string
+// together and bounds short. An append leaves the lower parts nearly full, for ascending loads.
+func (s *Store) chooseBounds(result editResult) (bounds []string) {
+	content, pageBytes := result.content, s.options.PageBytes
+	if len(content) <= pageBytes {
+		return nil
+	}
 	var candidate []byte
-	pageBytes := s.options.PageBytes
 	partOffset, candidateOffset, isCandidateInWindow := 0, 0, false
 	visitEntries(content, func(offset int, key []byte, current entry) {
 		remainingBytes := len(content) - partOffset
@@ -36,7 +36,7 @@ func (s *Store) chooseBounds(content []byte, isAppend bool) []string {
 			return
 		}
 		low, high := pageBytes*3/10, pageBytes*7/10
-		if isAppend || remainingBytes > pageBytes*3/2 {
+		if result.isAppend || remainingBytes > pageBytes*3/2 {
 			low, high = pageBytes*6/10, pageBytes*9/10
 		}
 		if offset > partOffset && (!isCandidateInWindow || current.getSharedLength() < len(candidate)) {
@@ -62,7 +62,7 @@ func (s *Store) dividePage(p *page, image pageImage, bounds []string) []*page {
 			part = pageImage{head: image.head}
 			if entries := entry(image.data[offset:position.offset]); len(entries) > 0 {
 				part.size = len(entries) + entries.getSharedLength()
-				part.data = appendRebased(make([]byte, 0, max(part.size, s.options.PageBytes)), entries, start, 0)
+				part.data = appendRebased(s.buffers.acquireBuffer(part.size), entries, start, 0)
 			}
 		}
 		parts, start = append(parts, s.newPage(keyspace.Range{Start: start, End: end}, p.generation, part)), end
@@ -76,14 +76,15 @@ func (s *Store) splitAt(bound string) error {
 	if bound == p.keyRange.Start || bound >= p.keyRange.End {
 		return nil
 	}
-	data, err := s.getContent(p)
-	image := pageImage{data: data, size: p.size, head: p.head}
-	if errors.Is(err, store.ErrCorrupt) {
-		s.config.OnCorruption(err)
-		image.data, image.location = nil, damagedLocation
-	} else if err != nil {
-		return err
+	var parts []*page
+	bounds := []string{strings.Clone(bound)}
+	err := s.useContent(p, func(data []byte) { parts = s.dividePage(p, pageImage{data: data, head: p.head}, bounds) })
+	if err != nil {
+		if err := s.reportCorruption(err); err != nil {
+			return err
+		}
+		parts = s.dividePage(p, pageImage{size: p.size, head: p.head, location: damagedLocation}, bounds)
 	}
-	s.replacePages(s.dividePage(p, image, []string{strings.Clone(bound)})...)
+	s.replacePages(parts...)
 	return nil
 }

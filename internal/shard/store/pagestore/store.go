@@ -12,6 +12,8 @@ import (
 	"github.com/palisade-docs/quire/internal/shard/versionmap"
 )
 
+var errClosed = errors.New("shard store is closed")
+
 // semaphore is a mutex that may be held during I/O.
 type semaphore chan struct{}
 
@@ -25,6 +27,7 @@ type Store struct {
 	files     fileSet
 	directory directory
 	history   history
+	buffers   bufferPool
 	floors    atomic.Pointer[versionmap.Map]
 	// cachedBytes is the size of the buffers of all pages in the directory.
 	cachedBytes atomic.Int64
@@ -45,11 +48,10 @@ type Store struct {
 	// epoch numbers the last checkpoint that began.
 	epoch          uint64
 	lastGeneration uint64
-	// spareBuffer receives the next content of a page.
-	spareBuffer []byte
-	records     recordBuilder
-	// prefetchSum keeps the loads of prefetchPage from being optimized away.
-	prefetchSum byte
+	planner        planner
+	records        recordBuilder
+	// loadBuffer receives the content of an evicted page.
+	loadBuffer []byte
 	// lastImported is the position of the last entry of Import.
 	lastImported store.Cursor
 
@@ -76,6 +78,7 @@ func (o Options) Open(config store.Config) (store.Store, error) {
 		files:       fileSet{fs: config.FS, directory: config.Directory, fileBytes: o.FileBytes},
 		directory:   directory{groupPageCount: o.GroupPageCount},
 		history:     history{segmentBytes: o.SegmentBytes, spareBuffers: make(chan []byte, maxSpareBufferCount)},
+		buffers:     bufferPool{bufferBytes: o.PageBytes},
 		flushSignal: make(chan struct{}, 1), tasks: lifetime.NewGroup(),
 	}
 	if err := s.recoverState(); err != nil {
@@ -130,14 +133,18 @@ func (s *Store) Reset() error {
 	s.history.removeSegments(*s.history.segments.Load())
 	s.floors.Store(&versionmap.Map{})
 	s.appliedVersion, s.lastImported, s.checkpoint, s.reclaimer = 0, store.Cursor{}, checkpointSummary{}, reclaimer{}
-	return s.files.removeFiles(s.files.detachFiles())
+	return s.files.removeFiles(s.files.detachFiles(nil))
 }
 
-// Close implements store.Store.
+// Close implements store.Store. Later reads fail.
 func (s *Store) Close() error {
 	s.tasks.Stop()
-	for _, file := range s.files.detachFiles() {
+	for _, file := range s.files.detachFiles(errClosed) {
 		s.files.dropReference(file)
 	}
+	if s.directory.root.Load() != nil {
+		s.replacePages(s.newPage(keyspace.FullRange, 0, pageImage{size: 1, location: damagedLocation}))
+	}
+	s.buffers.freeSlabs()
 	return nil
 }

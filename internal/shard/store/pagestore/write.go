@@ -2,13 +2,12 @@ package pagestore
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/shard/store"
 )
-
-const cacheLineBytes = 64
 
 // Apply implements store.Writer. It skips the commits that the store has already.
 func (s *Store) Apply(commits []object.Commit) error {
@@ -18,59 +17,72 @@ func (s *Store) Apply(commits []object.Commit) error {
 	s.writeLock.acquire()
 	defer s.writeLock.release()
 	s.applyCount.Add(1)
-	for _, commit := range commits {
-		if commit.Version <= s.appliedVersion {
-			continue
-		}
-		for mutations := commit.Mutations; len(mutations) > 0; {
-			p, count := s.directory.findPage(mutations[0].Key), 1
-			for count < len(mutations) && mutations[count].Key < p.keyRange.End {
-				count++
+	for len(commits) > 0 && commits[0].Version <= s.appliedVersion {
+		commits = commits[1:]
+	}
+	for planned := range slices.Chunk(commits, planCommitCount) {
+		updates := s.planner.planUpdates(s.directory.root.Load(), planned)
+		for index, next := range updates {
+			if index == 0 {
+				next.page.prefetchContent()
 			}
-			if err := s.applyToPage(p, commit.Version, mutations[:count]); err != nil {
+			if index+1 < len(updates) {
+				updates[index+1].page.prefetchContent()
+			}
+			if err := s.applyUpdate(next); err != nil {
 				return err
 			}
-			mutations = mutations[count:]
 		}
-		s.appliedVersion = commit.Version
+		clear(updates)
+		s.appliedVersion = planned[len(planned)-1].Version
+	}
+	return nil
+}
+
+// applyUpdate applies an update whose page an earlier one may have split.
+func (s *Store) applyUpdate(next update) error {
+	if !next.page.isRetired {
+		return s.applyToPage(next.page, next.version, next.mutations)
+	}
+	for mutations := next.mutations; len(mutations) > 0; {
+		p, count := s.directory.findPage(mutations[0].Key), 1
+		for count < len(mutations) && mutations[count].Key < p.keyRange.End {
+			count++
+		}
+		if err := s.applyToPage(p, next.version, mutations[:count]); err != nil {
+			return err
+		}
+		mutations = mutations[count:]
 	}
 	return nil
 }
 
 func (s *Store) applyToPage(p *page, version keyspace.Version, mutations []object.Mutation) error {
-	data, err := s.getContent(p)
+	hasHistory := false
+	result, err := s.editPage(p, func(changes editor) editor {
+		for _, mutation := range mutations {
+			removed := changes.removeKey(mutation.Key)
+			if removed != nil || mutation.IsDelete() {
+				if !hasHistory {
+					hasHistory = true
+					s.records.beginRecord(p, version)
+				}
+				value := oldValue{key: mutation.Key, start: version, end: version}
+				if removed != nil {
+					value.start, value.descriptor = removed.getVersion(), removed.getDescriptor()
+				}
+				s.records.addValue(value)
+			}
+			if !mutation.IsDelete() {
+				changes.putEntry(version, mutation.Descriptor)
+			}
+		}
+		return changes
+	})
 	if err != nil {
 		return s.handleLoadError(p, err)
 	}
-	s.prefetchPage(data)
-	changes, hasHistory := s.beginEdit(data), false
-	for _, mutation := range mutations {
-		removed := changes.removeKey(mutation.Key)
-		if removed != nil || mutation.IsDelete() {
-			if !hasHistory {
-				hasHistory = true
-				s.records.beginRecord(p, version)
-			}
-			value := oldValue{key: mutation.Key, start: version, end: version}
-			if removed != nil {
-				value.start, value.descriptor = removed.getVersion(), removed.getDescriptor()
-			}
-			s.records.addValue(value)
-		}
-		if !mutation.IsDelete() {
-			changes.putEntry(version, mutation.Descriptor)
-		}
-	}
-	return s.finishEdit(p, &changes, hasHistory)
-}
-
-// prefetchPage loads each cache line of data. These loads overlap, which those of a seek cannot.
-func (s *Store) prefetchPage(data []byte) {
-	var sum byte
-	for offset := 0; offset < len(data); offset += cacheLineBytes {
-		sum += data[offset]
-	}
-	s.prefetchSum = sum
+	return s.publishEdit(p, result, hasHistory)
 }
 
 // handleLoadError lets a write skip a damaged page, so that the other ranges stay current.
@@ -83,17 +95,32 @@ func (s *Store) handleLoadError(p *page, err error) error {
 	return nil
 }
 
-func (s *Store) beginEdit(data []byte) editor {
-	if s.spareBuffer == nil {
-		s.spareBuffer = make([]byte, 0, s.options.PageBytes)
-	}
-	return editor{cursor: cursor{data: data}, output: s.spareBuffer}
+// editResult is the next content of a page.
+type editResult struct {
+	content []byte
+	// isAppend tells whether the last change was at the end of the page.
+	isAppend bool
 }
 
-// finishEdit publishes the new content of p and, if hasHistory is set, the record that is being built.
-func (s *Store) finishEdit(p *page, changes *editor, hasHistory bool) error {
-	content := changes.finishPage()
-	image := pageImage{data: content, size: len(content), head: p.head}
+// editPage returns the content of p after edit, without changing p.
+func (s *Store) editPage(p *page, edit func(editor) editor) (result editResult, err error) {
+	buffer := s.buffers.acquireBuffer(0)
+	err = s.useContent(p, func(data []byte) {
+		changes := edit(editor{cursor: cursor{data: data}, output: buffer})
+		result = editResult{content: changes.finishPage(), isAppend: changes.offset == len(data)}
+	})
+	if len(result.content) == 0 {
+		result.content = nil
+	}
+	if cap(result.content) != cap(buffer) {
+		s.buffers.releaseBuffer(buffer)
+	}
+	return result, err
+}
+
+// publishEdit publishes the new content of p and, if hasHistory is set, the record that is being built.
+func (s *Store) publishEdit(p *page, result editResult, hasHistory bool) error {
+	image := pageImage{data: result.content, size: len(result.content), head: p.head}
 	if hasHistory {
 		var isSealed bool
 		if image.head, isSealed = s.history.appendRecord(s.records.finishRecord(), s.records.version); isSealed {
@@ -101,21 +128,10 @@ func (s *Store) finishEdit(p *page, changes *editor, hasHistory bool) error {
 			s.records = recordBuilder{}
 		}
 	}
-	switch {
-	case len(content) == 0:
-		image.data = nil
+	if bounds := s.chooseBounds(result); len(bounds) > 0 {
+		s.replacePages(s.dividePage(p, image, bounds)...)
+	} else {
 		s.replaceImage(p, image, false)
-	case len(content) <= s.options.PageBytes:
-		// The old buffer is in the CPU cache now, which makes it the best target of the next edit.
-		if s.spareBuffer = nil; !s.replaceImage(p, image, false) && cap(changes.data) == s.options.PageBytes {
-			s.spareBuffer = changes.data[:0]
-		}
-	default:
-		if bounds := s.chooseBounds(content, changes.offset == len(changes.data)); len(bounds) > 0 {
-			s.replacePages(s.dividePage(p, image, bounds)...)
-		} else {
-			s.replaceImage(p, image, false)
-		}
 	}
 	return s.limitMemory()
 }
