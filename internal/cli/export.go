@@ -29,9 +29,9 @@ A key that is not a valid relative path stops the export before it writes anythi
 			return err
 		}
 		defer snapshot.Close()
-		progress := inv.startProgress("Exporting", options)
+		display := inv.startTreeProgress(options)
 		summary, err := filetree.Export(ctx, snapshot, args[0], args[1], *options)
-		progress.stop()
+		display.Stop()
 		if err != nil {
 			return annotateTreeError(err)
 		}

@@ -39,9 +39,25 @@ func (inv *invocation) newGetCommand() *cobra.Command {
 			return err
 		}
 		defer body.Close()
-		writtenBytes, err := io.Copy(inv.stdout, body)
+		writtenBytes, err := inv.downloadBody(ctx, body, *offset, *length)
 		inv.hasUsedStdout = writtenBytes > 0
 		return err
 	})
 	return command
+}
+
+// downloadBody copies body to standard output. It shows progress only if that is a regular file: a
+// terminal, or a pager at the end of a pipe, shares the screen with the progress line.
+func (inv *invocation) downloadBody(ctx context.Context, body *quire.BodyReader, offset, length int64) (writtenBytes int64, err error) {
+	if _, isRegular := getRegularFileSize(inv.stdout); !isRegular {
+		return body.WriteTo(inv.stdout)
+	}
+	totalBytes := max(0, body.Info.Size-offset)
+	if length >= 0 {
+		totalBytes = min(totalBytes, length)
+	}
+	display, _ := inv.startProgress()
+	defer display.Stop()
+	display.StartPhase("Downloading", 0, totalBytes)
+	return body.WriteTo(io.MultiWriter(inv.stdout, display.NewWriter(ctx)))
 }

@@ -23,9 +23,9 @@ file, or a name that is not a valid key, stops the import before it writes anyth
 	}
 	options := registerTreeFlags(command)
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
-		progress := inv.startProgress("Importing", options)
+		display := inv.startTreeProgress(options)
 		summary, err := filetree.Import(ctx, client, args[0], args[1], *options)
-		progress.stop()
+		display.Stop()
 		if err != nil {
 			return annotateTreeError(err)
 		}

@@ -58,7 +58,11 @@ Without --recursive, keys with a further "/" are grouped into child prefixes. PR
 func (inv *invocation) printListing(version quire.Version, scan scanFunc) error {
 	output := bufio.NewWriterSize(inv.stdout, listingBufferBytes)
 	if !inv.isJSON {
-		err := writeListingText(output, scan)
+		writeListing := writeListingText
+		if isTerminal(inv.stdout) {
+			writeListing = writeListingTable
+		}
+		err := writeListing(output, scan)
 		return errors.Join(err, output.Flush())
 	}
 	listing := listingJSONWriter{output: output, version: version}
@@ -85,6 +89,36 @@ func writeListingText(output io.Writer, scan scanFunc) error {
 		}
 	}
 	return nil
+}
+
+// writeListingTable is for a terminal. It adds a header, units and totals to writeListingText.
+func writeListingTable(output io.Writer, scan scanFunc) error {
+	const rowFormat = "%9s %10v  %s\n"
+	var objectCount, prefixCount, byteCount int64
+	for item, err := range scan("") {
+		if err != nil {
+			return err
+		}
+		if objectCount+prefixCount == 0 {
+			fmt.Fprintf(output, rowFormat, "SIZE", "VERSION", "KEY")
+		}
+		if item.IsPrefix {
+			prefixCount++
+			_, err = fmt.Fprintf(output, rowFormat, "PREFIX", "", escapeText(item.Key))
+		} else {
+			objectCount, byteCount = objectCount+1, byteCount+item.Size
+			_, err = fmt.Fprintf(output, rowFormat, formatBytes(item.Size), item.Version, escapeText(item.Key))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	totals := fmt.Sprintf("%s (%s)", formatCount(objectCount, "object"), formatBytes(byteCount))
+	if prefixCount > 0 {
+		totals += fmt.Sprintf(", not counting those under %s", formatCount(prefixCount, "PREFIX row"))
+	}
+	_, err := fmt.Fprintln(output, totals)
+	return err
 }
 
 // listingJSONWriter streams {"version": V, "entries": [...], "prefixes": [...]} on one line, in

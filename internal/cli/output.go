@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/progress"
 )
 
 // objectJSON is the output of stat, and an element of `entries` in the output of ls.
@@ -95,19 +96,7 @@ func quoteForShell(text string) string {
 }
 
 // formatBytes returns byteCount in decimal units, such as "1.5 MB".
-func formatBytes(byteCount int64) string {
-	value, unit := float64(byteCount), ""
-	for _, nextUnit := range []string{"kB", "MB", "GB", "TB"} {
-		if value < 1000 {
-			break
-		}
-		value, unit = value/1000, nextUnit
-	}
-	if unit == "" {
-		return fmt.Sprintf("%d B", byteCount)
-	}
-	return fmt.Sprintf("%.1f %s", value, unit)
-}
+func formatBytes(byteCount int64) string { return progress.FormatBytes(byteCount) }
 
 // formatCount returns count followed by noun, in the plural unless count is 1.
 func formatCount[Count int | int64](count Count, noun string) string {

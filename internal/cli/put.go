@@ -47,13 +47,33 @@ func (inv *invocation) newPutCommand() *cobra.Command {
 			return err
 		}
 		defer body.Close()
-		result, err := client.PutStream(ctx, args[0], body, options...)
+		result, err := inv.uploadBody(ctx, client, args[0], body, options)
 		if err != nil {
 			return err
 		}
 		return inv.printCommit(result)
 	})
 	return command
+}
+
+// uploadBody commits body at key, and shows progress unless the user may be typing the body.
+func (inv *invocation) uploadBody(ctx context.Context, client *quire.Client, key string, body io.Reader, options []quire.PutOption) (quire.Result, error) {
+	if totalBytes, isRegular := getRegularFileSize(body); isRegular || !isTerminal(inv.stdin) {
+		display, _ := inv.startProgress()
+		defer display.Stop()
+		display.StartPhase("Uploading", 0, totalBytes)
+		body = io.TeeReader(body, display.NewWriter(ctx))
+	}
+	return client.PutStream(ctx, key, body, options...)
+}
+
+func getRegularFileSize(stream any) (size int64, isRegular bool) {
+	if file, isFile := stream.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return info.Size(), true
+		}
+	}
+	return 0, false
 }
 
 func (f *putFlags) buildOptions() ([]quire.PutOption, error) {

@@ -72,6 +72,7 @@ Start with "quire demo", or run "quire dev" and use the client commands in anoth
 
 Exit codes: 0 success; 1 any other error; 2 usage; 3 aborted; 4 refused, with no effect;
 5 outcome unknown or expired.`,
+		Version:       describeBuild().Release,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -84,8 +85,11 @@ Exit codes: 0 success; 1 any other error; 2 usage; 3 aborted; 4 refused, with no
 		inv.newRemoveCommand(), inv.newMoveCommand(), inv.newCopyCommand(),
 		inv.newImportCommand(), inv.newExportCommand(), inv.newTransactionCommand(), inv.newOutcomeCommand())
 	addCommandGroup(root, "Search and changes", inv.newSearchCommand(), inv.newWatchCommand(), inv.newIndexCommand())
+	addCommandGroup(root, "Backups", inv.newBackupCommand(), inv.newRestoreCommand())
 	addCommandGroup(root, "Clusters",
 		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newClusterCommand(), inv.newTokenCommand())
+	root.AddCommand(inv.newVersionCommand())
+	inv.registerCompletions(root)
 	inv.trackStart(root)
 	return root
 }

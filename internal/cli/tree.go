@@ -2,20 +2,11 @@ package cli
 
 import (
 	"errors"
-	"fmt"
-	"io"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-docs/quire/internal/cli/filetree"
-)
-
-const (
-	progressInterval = 200 * time.Millisecond
-	// eraseLine moves a terminal's cursor to the first column and clears the line.
-	eraseLine = "\r\x1b[K"
+	"github.com/palisade-docs/quire/internal/progress"
 )
 
 // registerTreeFlags adds the flags that import and export share.
@@ -36,51 +27,16 @@ func annotateTreeError(err error) error {
 	return err
 }
 
-// progressDisplay prints warnings, and on a terminal keeps a progress line below them.
-type progressDisplay struct {
-	mutex      sync.Mutex // Serializes writes to output.
-	output     io.Writer
-	isTerminal bool
-	stopped    chan struct{}
-	redrawer   sync.WaitGroup
+// startProgress returns a display on standard error, which the caller must stop, and a function that
+// prints a warning on it.
+func (inv *invocation) startProgress() (display *progress.Display, warn func(message string)) {
+	display = progress.StartDisplay(inv.stderr)
+	return display, func(message string) { display.PrintLine("warning: " + escapeMessage(message)) }
 }
 
-// startProgress connects a new display to options. The caller must stop it.
-func (inv *invocation) startProgress(verb string, options *filetree.Options) *progressDisplay {
-	display := &progressDisplay{output: inv.stderr, isTerminal: isTerminal(inv.stderr), stopped: make(chan struct{})}
-	options.Progress = &filetree.Progress{}
-	options.Warn = func(message string) { display.replaceLine("warning: " + escapeMessage(message) + "\n") }
-	if display.isTerminal {
-		display.redrawer.Go(func() { display.redrawUntilStopped(verb, options.Progress) })
-	}
+// startTreeProgress connects a new display to options. The caller must stop it.
+func (inv *invocation) startTreeProgress(options *filetree.Options) *progress.Display {
+	display, warn := inv.startProgress()
+	options.Progress, options.Warn = &display.Counters, warn
 	return display
-}
-
-func (d *progressDisplay) redrawUntilStopped(verb string, progress *filetree.Progress) {
-	ticker := time.NewTicker(progressInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-d.stopped:
-			d.replaceLine("")
-			return
-		case <-ticker.C:
-			d.replaceLine(fmt.Sprintf("%s: %d of %d files, %s of %s", verb, progress.DoneObjects.Load(), progress.TotalObjects.Load(),
-				formatBytes(progress.DoneBytes.Load()), formatBytes(progress.TotalBytes.Load())))
-		}
-	}
-}
-
-func (d *progressDisplay) replaceLine(text string) {
-	if d.isTerminal {
-		text = eraseLine + text
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	fmt.Fprint(d.output, text)
-}
-
-func (d *progressDisplay) stop() {
-	close(d.stopped)
-	d.redrawer.Wait()
 }

@@ -12,12 +12,13 @@ import (
 	"path/filepath"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/progress"
 )
 
 type exporter struct {
 	snapshot *quire.Snapshot
 	root     *os.Root
-	progress *Progress
+	progress *progress.Counters
 }
 
 // Export writes each object NormalizePrefix(prefix) + path of snapshot to the file directory/path.
@@ -39,7 +40,7 @@ func Export(ctx context.Context, snapshot *quire.Snapshot, prefix, directory str
 	}
 	defer root.Close()
 	x := exporter{snapshot: snapshot, root: root, progress: options.Progress}
-	summary, err := transferEntries(ctx, scan, x.exportBatch, options)
+	summary, err := transferEntries(ctx, "Exporting", scan, x.exportBatch, options)
 	summary.Version, summary.SkippedCount = snapshot.Version(), skippedCount
 	return summary, err
 }
@@ -84,7 +85,7 @@ func (x exporter) exportBatch(ctx context.Context, batch []entry) (Summary, erro
 
 func (x exporter) writeEntry(ctx context.Context, e entry, body io.Reader) error {
 	err := writeFileAtomically(x.root, e.path, func(file io.Writer) error {
-		_, err := io.Copy(io.MultiWriter(file, progressWriter{ctx, &x.progress.DoneBytes}), body)
+		_, err := io.Copy(io.MultiWriter(file, x.progress.NewWriter(ctx)), body)
 		return err
 	})
 	if err != nil {

@@ -7,15 +7,15 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync/atomic"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/progress"
 )
 
 type importer struct {
 	client   *quire.Client
-	progress *Progress
+	progress *progress.Counters
 }
 
 // Import stores each regular file directory/path under the key NormalizePrefix(prefix) + path.
@@ -38,7 +38,7 @@ func Import(ctx context.Context, client *quire.Client, directory, prefix string,
 		return Summary{}, err
 	}
 	i := importer{client: client, progress: options.Progress}
-	summary, err := transferEntries(ctx, scan, i.importBatch, options)
+	summary, err := transferEntries(ctx, "Importing", scan, i.importBatch, options)
 	summary.Version, summary.SkippedCount = max(summary.Version, start.Version), skippedCount
 	return summary, err
 }
@@ -111,7 +111,7 @@ func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.Re
 	defer file.Close()
 	if info := stored.Stats[0]; info != nil && info.Size == e.size {
 		hash := sha256.New()
-		if _, err := io.Copy(io.MultiWriter(hash, progressWriter{ctx, new(atomic.Int64)}), file); err != nil {
+		if _, err := io.Copy(io.MultiWriter(hash, new(progress.Counters).NewWriter(ctx)), file); err != nil {
 			return Summary{}, err
 		}
 		if [sha256.Size]byte(hash.Sum(nil)) == info.SHA256 {
@@ -122,7 +122,7 @@ func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.Re
 			return Summary{}, err
 		}
 	}
-	upload, err := i.client.Upload(ctx, io.TeeReader(file, progressWriter{ctx, &i.progress.DoneBytes}), quire.ExpectSize(e.size))
+	upload, err := i.client.Upload(ctx, io.TeeReader(file, i.progress.NewWriter(ctx)), quire.ExpectSize(e.size))
 	if err != nil {
 		return Summary{}, fmt.Errorf("upload %q: %w", e.path, err)
 	}

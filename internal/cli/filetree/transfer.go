@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/progress"
 )
 
 const (
@@ -43,12 +43,7 @@ type Options struct {
 	// Warn receives one message for each skipped entry. Required.
 	Warn func(message string)
 	// Progress is updated during the transfer. Required.
-	Progress *Progress
-}
-
-// Progress may be read while a transfer runs. The totals grow during the first pass.
-type Progress struct {
-	TotalObjects, TotalBytes, DoneObjects, DoneBytes atomic.Int64
+	Progress *progress.Counters
 }
 
 // Summary is the result of a transfer.
@@ -89,11 +84,11 @@ type scanFunc func(ctx context.Context, visit func(entry) error) error
 func validateEntries(ctx context.Context, scan scanFunc, options Options) (skippedCount int64, err error) {
 	var problems []error
 	var problemCount int
+	options.Progress.StartPhase("Checking", 0, 0)
 	err = scan(ctx, func(e entry) error {
 		switch {
 		case e.problem == nil:
-			options.Progress.TotalObjects.Add(1)
-			options.Progress.TotalBytes.Add(e.size)
+			options.Progress.AddDone(1, e.size)
 		case e.isIgnored || options.ShouldSkipInvalid:
 			skippedCount++
 			options.Warn("skipping " + e.problem.Error())
@@ -118,8 +113,9 @@ func validateEntries(ctx context.Context, scan scanFunc, options Options) (skipp
 // It sets Version and UnchangedCount in its result, and adds to Progress.DoneBytes.
 type transferFunc func(ctx context.Context, batch []entry) (Summary, error)
 
-// transferEntries is the second pass.
-func transferEntries(ctx context.Context, scan scanFunc, transfer transferFunc, options Options) (Summary, error) {
+// transferEntries is the second pass. Its totals are the counts of the first one.
+func transferEntries(ctx context.Context, verb string, scan scanFunc, transfer transferFunc, options Options) (Summary, error) {
+	options.Progress.StartPhase(verb, options.Progress.DoneObjects.Load(), options.Progress.DoneBytes.Load())
 	var summary Summary
 	var summaryMutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -178,15 +174,4 @@ func getKeys(batch []entry) []string {
 		keys[index] = e.key
 	}
 	return keys
-}
-
-// progressWriter counts the bytes that are written to it, and fails once ctx has ended.
-type progressWriter struct {
-	ctx       context.Context
-	doneBytes *atomic.Int64
-}
-
-func (w progressWriter) Write(data []byte) (int, error) {
-	w.doneBytes.Add(int64(len(data)))
-	return len(data), w.ctx.Err()
 }

@@ -1,0 +1,262 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+	"sync/atomic"
+
+	"github.com/palisade-docs/quire"
+)
+
+// markerPrefix and a hash of the manifest form the marker key, which the backup cannot contain.
+const markerPrefix = ".quire-restore-"
+
+type restorer struct {
+	store
+	options          Options
+	client           *quire.Client
+	manifest         *manifest
+	markerKey        string
+	transferredBytes atomic.Int64
+}
+
+// Restore writes every object of the backup to an empty cluster, or resumes an unfinished restore of
+// the same backup.
+func Restore(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
+	r := &restorer{store: store{options.FS, options.Directory}, options: options, client: client}
+	var err error
+	if r.manifest, err = r.readManifest(options.Warn); err != nil {
+		return Summary{}, err
+	}
+	r.markerKey = fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256(r.manifest.encodeManifest()))
+	// This first check only avoids a long verification before a refusal.
+	if _, err := r.checkDestination(ctx, client); err != nil {
+		return Summary{}, err
+	}
+	if err := r.verifyFiles(ctx, r.manifest, options); err != nil {
+		return Summary{}, err
+	}
+	if _, err := client.Transact(ctx, func(tx *quire.Tx) error {
+		hasMarker, err := r.checkDestination(ctx, tx)
+		if err == nil && !hasMarker {
+			tx.Put(r.markerKey, fmt.Appendf(nil, "The restore of a backup of version %d is unfinished.\n", r.manifest.version))
+		}
+		return err
+	}); err != nil {
+		return Summary{}, err
+	}
+	var result quire.Result
+	if err = r.restoreObjects(ctx); err == nil {
+		err = r.compareListing(ctx)
+	}
+	if err == nil {
+		result, err = client.Delete(ctx, r.markerKey)
+	}
+	if err != nil {
+		return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
+	}
+	summary := r.manifest.buildSummary()
+	summary.Version, summary.BackupVersion, summary.TransferredByteCount = result.Version, r.manifest.version, r.transferredBytes.Load()
+	return summary, nil
+}
+
+// checkDestination fails unless the cluster is empty or has the marker.
+func (r *restorer) checkDestination(ctx context.Context, reader quire.Reader) (hasMarker bool, err error) {
+	for _, prefix := range []string{r.markerKey, markerPrefix, ""} {
+		listing, err := reader.List(ctx, prefix, quire.Recursive(), quire.WithLimit(1))
+		switch {
+		case err != nil:
+			return false, err
+		case len(listing.Entries) == 0:
+		case listing.Entries[0].Key == r.markerKey:
+			return true, nil
+		case strings.HasPrefix(listing.Entries[0].Key, markerPrefix):
+			return false, fmt.Errorf("%w: key %q marks an unfinished restore of another backup", ErrClusterNotEmpty, listing.Entries[0].Key)
+		default:
+			return false, fmt.Errorf("%w: it has key %q", ErrClusterNotEmpty, listing.Entries[0].Key)
+		}
+	}
+	return false, nil
+}
+
+// largeObject is an object with a large body that a worker is restoring.
+type largeObject struct {
+	key string
+	// restored is closed once the object is in the cluster.
+	restored chan struct{}
+}
+
+func (r *restorer) restoreObjects(ctx context.Context) error {
+	r.options.Progress.StartPhase("Restoring", r.manifest.objectCount, r.manifest.byteCount)
+	// originals has the first large object for each combination of body and attributes.
+	originals := make(map[digest]largeObject)
+	return r.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+		return r.visitTables(ctx, r.manifest, func(name digest, objects table) error {
+			submit(func() error { return r.restorePack(ctx, name) })
+			for index := range objects {
+				info := &objects[index]
+				if isPacked(info) {
+					continue
+				}
+				attributes := sha256.Sum256(appendAttributes(nil, info))
+				if original, isDuplicate := originals[attributes]; isDuplicate {
+					submit(func() error { return r.copyLargeObject(ctx, original, info) })
+					continue
+				}
+				original := largeObject{info.Key, make(chan struct{})}
+				originals[attributes] = original
+				submit(func() error {
+					err := r.uploadLargeObject(ctx, info)
+					if err == nil {
+						close(original.restored)
+					}
+					return err
+				})
+			}
+			return nil
+		})
+	})
+}
+
+// findMissing returns the objects that the cluster lacks. It fails if the marker is absent or a key
+// has another object, so a transaction that calls it cannot replace another client's write.
+func (r *restorer) findMissing(ctx context.Context, reader quire.Reader, objects ...*quire.ObjectInfo) ([]*quire.ObjectInfo, error) {
+	keys := []string{r.markerKey}
+	for _, info := range objects {
+		keys = append(keys, info.Key)
+	}
+	results, err := reader.Read(ctx, quire.Reads{Stats: keys})
+	if err != nil {
+		return nil, err
+	}
+	if results.Stats[0] == nil {
+		return nil, fmt.Errorf("another client has deleted the marker key %q, or has finished this restore", r.markerKey)
+	}
+	var missing []*quire.ObjectInfo
+	for index, stored := range results.Stats[1:] {
+		if stored == nil {
+			missing = append(missing, objects[index])
+		} else if !isSameObject(stored, objects[index]) {
+			return nil, newChangedError(stored.Key, "has another object")
+		}
+	}
+	return missing, nil
+}
+
+// writeMissing commits write for each of objects that the cluster lacks.
+func (r *restorer) writeMissing(ctx context.Context, write func(*quire.Tx, *quire.ObjectInfo), objects ...*quire.ObjectInfo) (writtenBytes int64, err error) {
+	_, err = r.client.Transact(ctx, func(tx *quire.Tx) error {
+		missing, err := r.findMissing(ctx, tx, objects...)
+		writtenBytes = 0
+		for _, info := range missing {
+			write(tx, info)
+			writtenBytes += info.Size
+		}
+		return err
+	})
+	return writtenBytes, err
+}
+
+func buildPutOptions(info *quire.ObjectInfo) []quire.PutOption {
+	return []quire.PutOption{quire.WithContentType(info.ContentType), quire.WithMetadata(info.Metadata), quire.WithSHA256(info.SHA256)}
+}
+
+func (r *restorer) restorePack(ctx context.Context, name digest) error {
+	objects, bodies, err := r.readPack(name)
+	if err != nil {
+		return err
+	}
+	var packed []*quire.ObjectInfo
+	for index := range objects {
+		if isPacked(&objects[index]) {
+			packed = append(packed, &objects[index])
+		}
+	}
+	writtenBytes, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) {
+		tx.Put(info.Key, bodies[info.SHA256], buildPutOptions(info)...)
+	}, packed...)
+	r.transferredBytes.Add(writtenBytes)
+	r.options.Progress.AddDone(objects.countPacked())
+	return err
+}
+
+func (r *restorer) uploadLargeObject(ctx context.Context, info *quire.ObjectInfo) error {
+	defer r.options.Progress.AddDone(1, 0)
+	if missing, err := r.findMissing(ctx, r.client, info); len(missing) == 0 {
+		r.options.Progress.AddDone(0, info.Size)
+		return err
+	}
+	file, _, err := r.openFile(r.getFilePath(bodiesName, info.SHA256))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	upload, err := r.client.Upload(ctx, io.TeeReader(file, r.options.Progress.NewWriter(ctx)), quire.ExpectSize(info.Size), quire.ExpectSHA256(info.SHA256))
+	if err != nil {
+		return fmt.Errorf("upload the body of key %q: %w", info.Key, err)
+	}
+	defer upload.Release()
+	r.transferredBytes.Add(info.Size)
+	_, err = r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) { tx.PutUpload(info.Key, upload, buildPutOptions(info)...) }, info)
+	return err
+}
+
+// copyLargeObject shares the body of original. That was submitted earlier, so it has a worker.
+func (r *restorer) copyLargeObject(ctx context.Context, original largeObject, info *quire.ObjectInfo) error {
+	select {
+	case <-original.restored:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	_, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) { tx.Copy(original.key, info.Key) }, info)
+	r.options.Progress.AddDone(1, info.Size)
+	return err
+}
+
+// compareListing checks that one snapshot has the marker, the objects of the backup and no others.
+func (r *restorer) compareListing(ctx context.Context) error {
+	r.options.Progress.StartPhase("Comparing", r.manifest.objectCount, r.manifest.byteCount)
+	pullItem, stop := iter.Pull2(r.client.Scan(ctx, "", quire.Recursive()))
+	defer stop()
+	// readStored returns an empty key at the end.
+	readStored := func() (quire.ListItem, error) {
+		item, err, _ := pullItem()
+		if item.Key == r.markerKey {
+			item, err, _ = pullItem()
+		}
+		return item, err
+	}
+	err := r.visitTables(ctx, r.manifest, func(_ digest, objects table) error {
+		for index := range objects {
+			expected := &objects[index]
+			switch stored, err := readStored(); {
+			case err != nil:
+				return err
+			case stored.Key == "" || stored.Key > expected.Key:
+				return newChangedError(expected.Key, "is absent")
+			case stored.Key < expected.Key:
+				return newChangedError(stored.Key, "is not in the backup")
+			case !isSameObject(&stored.ObjectInfo, expected):
+				return newChangedError(stored.Key, "has another object")
+			}
+			r.options.Progress.AddDone(1, expected.Size)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	stored, err := readStored()
+	if stored.Key != "" {
+		return newChangedError(stored.Key, "is not in the backup")
+	}
+	return err
+}
+
+func newChangedError(key, difference string) error {
+	return fmt.Errorf("%w: key %q %s", ErrClusterChanged, key, difference)
+}
