@@ -24,16 +24,21 @@ type commitAttempt struct {
 
 // Commit decides a transaction.
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
-	defer startStage(g.metrics.commitSeconds).stop()
+	startTime := time.Now()
 	defer g.turns.EndTurn(request.TurnTicket)
 	response, err := g.decideRequest(ctx, request)
+	latency := time.Since(startTime)
+	g.metrics.commitSeconds.Observe(latency.Seconds())
 	switch {
 	case err != nil:
 		g.metrics.undecidedCount.Inc()
+		g.Statistics.RecordError()
 	case response.Outcome.Committed:
 		g.metrics.committedCount.Inc()
+		g.Statistics.RecordCommit(latency)
 	default:
 		g.metrics.abortedCount.Inc()
+		g.Statistics.RecordAbort(latency, response.Contention.GetName())
 	}
 	return response, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/sequencer"
 	"github.com/palisade-docs/quire/internal/shard"
+	"github.com/palisade-docs/quire/internal/statistics"
 	"github.com/palisade-docs/quire/internal/turn"
 )
 
@@ -27,6 +28,9 @@ type Config struct {
 
 // Gateway implements the public StoreService.
 type Gateway struct {
+	// Statistics counts the calls of Commit.
+	Statistics statistics.Recorder
+
 	config    Config
 	shards    shardReader
 	metrics   *metrics

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/publicapi"
 	"github.com/palisade-docs/quire/internal/sequencer"
 	"github.com/palisade-docs/quire/internal/shard"
+	"github.com/palisade-docs/quire/internal/statistics"
 	"github.com/palisade-docs/quire/internal/throttle"
 	"github.com/palisade-docs/quire/internal/tokenregistry"
 	"github.com/palisade-docs/quire/internal/topology"
@@ -137,8 +138,11 @@ func (n *Node) startComponents(env environment.Environment) error {
 	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
 	tokens := tokenregistry.Start(env.View, leader, n.deriveSecret(env, "access tokens"))
 	n.deferClose(tokens.Close)
+	aggregator := statistics.Start(env, &commitGateway.Statistics)
+	n.deferClose(aggregator.Close)
+	env.Metrics.MustRegister(clusterCollector{isLeader: n.isLeader, controller: controllerClient})
 	n.public.SetBackend(&publicapi.Backend{
-		Gateway: commitGateway, Client: controllerClient, Registry: tokens, NodeID: env.NodeID, View: env.View,
+		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: env.View,
 		Searcher: query.NewCoordinator(env, shards, blobs, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})
 	return nil

@@ -66,7 +66,8 @@ func Start(config Config) (*Node, error) {
 	n := &Node{config: config, registry: newRegistry(), tasks: lifetime.NewGroup(), voterDamage: make(chan error, 1)}
 	n.stopServing = func() { _ = config.Listener.Close() }
 	n.failure, n.recordError = context.WithCancelCause(context.Background())
-	n.disk = disk.NewGuard(disk.Config{FS: config.FS, Directory: config.DataDirectory, Logger: config.Logger, OnFatal: n.recordError})
+	n.registerNodeMetrics()
+	n.disk = disk.NewGuard(disk.Config{FS: config.FS, Directory: config.DataDirectory, Logger: n.config.Logger, OnFatal: n.recordError})
 	n.config.FS = n.disk
 	if err := n.openDirectoryAndServe(); err != nil {
 		return nil, errors.Join(err, n.Halt())

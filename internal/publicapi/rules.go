@@ -46,6 +46,7 @@ var rules = map[string]rule{
 
 	api.GetClusterStatus.GetName(): {rights: auth.RightStatus},
 	api.GetIndexStatus.GetName():   {rights: auth.RightStatus},
+	api.GetStatistics.GetName():    {rights: auth.RightStatus},
 
 	api.DropIndexes.GetName():      {rights: auth.RightAdmin},
 	api.RebuildIndexes.GetName():   {rights: auth.RightAdmin},

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/controller"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/gateway"
+	"github.com/palisade-docs/quire/internal/statistics"
 	"github.com/palisade-docs/quire/internal/tokenregistry"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/transport"
@@ -25,6 +26,7 @@ type Backend struct {
 	*gateway.Gateway
 	*controller.Client
 	*tokenregistry.Registry
+	*statistics.Aggregator
 	Searcher
 	IndexAdmin
 	NodeID topology.NodeID
@@ -62,6 +64,7 @@ func NewServer(logger *slog.Logger, initCluster func(context.Context, *quirev1.I
 	handleMethod(s, api.InitCluster, initCluster)
 	routeMethod(s, api.GetEndpoints, (*Backend).getEndpoints)
 	routeMethod(s, api.GetClusterStatus, (*Backend).GetClusterStatus)
+	routeMethod(s, api.GetStatistics, (*Backend).GetStatistics)
 	routeMethod(s, api.ConfigureCluster, (*Backend).ConfigureCluster)
 	routeMethod(s, api.DrainNode, (*Backend).DrainNode)
 	routeMethod(s, api.RemoveNode, (*Backend).RemoveNode)

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/palisade-docs/quire/internal/controller"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const statusScrapeTimeout = 2 * time.Second
+
+// registerNodeMetrics also replaces config.Logger with one that counts errors.
+func (n *Node) registerNodeMetrics() {
+	factory := promauto.With(n.registry)
+	n.config.Logger = slog.New(errorCountingHandler{n.config.Logger.Handler(), factory.NewCounter(prometheus.CounterOpts{
+		Name: "quire_node_logged_errors_total", Help: "Log records of level ERROR. Each reports damaged data or a disk failure.",
+	})})
+	addGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
+	}
+	addGauge("quire_node_is_leader", "1 if this node is the Raft leader, and otherwise 0.", func() float64 {
+		if n.isLeader() {
+			return 1
+		}
+		return 0
+	})
+	addGauge("quire_disk_available_bytes", "Free space on the data directory's file system.", func() float64 { return float64(n.disk.GetUsage().AvailBytes) })
+	addGauge("quire_disk_total_bytes", "Size of the data directory's file system.", func() float64 { return float64(n.disk.GetUsage().TotalBytes) })
+}
+
+type errorCountingHandler struct {
+	slog.Handler
+	errorCount prometheus.Counter
+}
+
+func (h errorCountingHandler) Handle(ctx context.Context, record slog.Record) error {
+	if record.Level >= slog.LevelError {
+		h.errorCount.Inc()
+	}
+	return h.Handler.Handle(ctx, record)
+}
+
+func (h errorCountingHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return errorCountingHandler{h.Handler.WithAttrs(attributes), h.errorCount}
+}
+
+func (h errorCountingHandler) WithGroup(name string) slog.Handler {
+	return errorCountingHandler{h.Handler.WithGroup(name), h.errorCount}
+}
+
+var (
+	nodeCountDescription         = prometheus.NewDesc("quire_cluster_nodes", "Members by state.", []string{"state"}, nil)
+	faultToleranceDescription    = prometheus.NewDesc("quire_cluster_fault_tolerance", "Node failures that the placement is meant to tolerate.", nil, nil)
+	toleratedFailuresDescription = prometheus.NewDesc("quire_cluster_tolerated_failures", "Further node failures tolerated now. Negative if data is unavailable.", nil, nil)
+	problemCountDescription      = prometheus.NewDesc("quire_cluster_problems", "Reasons that the cluster is not healthy.", nil, nil)
+)
+
+// clusterCollector exports the cluster status on the leader, and nothing on other nodes.
+type clusterCollector struct {
+	isLeader   func() bool
+	controller *controller.Client
+}
+
+func (clusterCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{nodeCountDescription, faultToleranceDescription, toleratedFailuresDescription, problemCountDescription} {
+		descriptions <- description
+	}
+}
+
+func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
+	if !c.isLeader() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), statusScrapeTimeout)
+	defer cancel()
+	status, err := c.controller.GetClusterStatus(ctx, &quirev1.GetClusterStatusRequest{})
+	if err != nil {
+		// An invalid metric would fail the whole scrape.
+		return
+	}
+	nodeCounts := map[string]float64{"up": 0, "down": 0, "draining": 0, "drained": 0}
+	for _, member := range status.Nodes {
+		nodeCounts[member.State]++
+	}
+	for state, count := range nodeCounts {
+		metrics <- prometheus.MustNewConstMetric(nodeCountDescription, prometheus.GaugeValue, count, state)
+	}
+	metrics <- prometheus.MustNewConstMetric(faultToleranceDescription, prometheus.GaugeValue, float64(status.FaultTolerance))
+	metrics <- prometheus.MustNewConstMetric(toleratedFailuresDescription, prometheus.GaugeValue, float64(status.ToleratedFailures))
+	metrics <- prometheus.MustNewConstMetric(problemCountDescription, prometheus.GaugeValue, float64(len(status.Problems)))
+}
