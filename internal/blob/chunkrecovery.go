@@ -2,8 +2,10 @@ package blob
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/durable"
@@ -18,6 +20,10 @@ const (
 	// indexBatchEntries bounds the rows that one index write changes.
 	indexBatchEntries = 512
 	closeFlushTimeout = 5 * time.Second
+	// closedCheckpointFileName holds the index's checkpoint at the last clean close. Pebble takes damage
+	// to the end of its manifest for a torn write, and would silently return to an earlier state.
+	closedCheckpointFileName      = "closed-checkpoint"
+	closedCheckpointFormatVersion = 1
 )
 
 // chunkListener receives the damage that a chunkStore finds. None of its functions may block.
@@ -39,9 +45,9 @@ func openChunkStore(env environment.Environment, directory string, listener chun
 		if err == nil {
 			return store, nil
 		}
-		env.Logger.Warn("rebuilding the chunk index", "error", err)
+		env.Logger.Error("the chunk index is damaged or unreadable; rebuilding it from the packs", "error", err.Error())
 	}
-	if err := env.FS.RemoveAll(indexDirectory); err != nil {
+	if err := errors.Join(env.FS.RemoveAll(env.FS.PathJoin(directory, closedCheckpointFileName)), env.FS.RemoveAll(indexDirectory)); err != nil {
 		return nil, err
 	}
 	if err := durable.SyncDirectory(env.FS, directory); err != nil {
@@ -77,6 +83,13 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 	checkpoint, err := s.index.readCheckpoint()
 	if err != nil {
 		return err
+	}
+	closed, err := durable.ReadFile(s.env.FS, s.env.FS.PathJoin(s.directory, closedCheckpointFileName), closedCheckpointFormatVersion)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if closedCheckpoint, _ := binary.Uvarint(closed); checkpoint < closedCheckpoint {
+		return fmt.Errorf("the index is at pack %d, but was closed at pack %d", checkpoint, closedCheckpoint)
 	}
 	options := wal.Options{
 		FS: s.env.FS, Directory: s.env.FS.PathJoin(s.directory, "packs"), SegmentBytes: packBytes,
@@ -145,8 +158,13 @@ func (s *chunkStore) close() error {
 	if err == nil && !s.index.isDamaged.Load() {
 		ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
 		defer cancel()
-		if err = s.index.writeCheckpoint(packs[len(packs)-1].Number + 1); err == nil {
+		checkpoint := packs[len(packs)-1].Number + 1
+		if err = s.index.writeCheckpoint(checkpoint); err == nil {
 			err = s.index.flush(ctx)
+		}
+		if err == nil {
+			path := s.env.FS.PathJoin(s.directory, closedCheckpointFileName)
+			err = durable.WriteFile(s.env.FS, path, closedCheckpointFormatVersion, binary.AppendUvarint(nil, checkpoint))
 		}
 	}
 	return errors.Join(err, s.index.database.Close())

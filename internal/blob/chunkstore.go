@@ -34,6 +34,8 @@ type chunkStore struct {
 	mayHaveGarbage atomic.Bool
 	// compactionLock is a semaphore that admits one compaction.
 	compactionLock chan struct{}
+	// compactedPercent is the density of the last compaction. compactionLock guards it.
+	compactedPercent int64
 	// users counts the operations that Holder has admitted.
 	users sync.WaitGroup
 

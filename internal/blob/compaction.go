@@ -14,7 +14,9 @@ const (
 	// maxLivePercent is the density up to which a pack is compacted. Packs then take at most about
 	// 1.5 times the live bytes.
 	maxLivePercent = 66
-	// fullDiskMaxLivePercent replaces it on a full disk, where any delete should make room for puts.
+	// quietMaxLivePercent applies once deletes have stopped, when waiting would not thin a pack further.
+	quietMaxLivePercent = 90
+	// fullDiskMaxLivePercent applies on a full disk, where any delete should make room for puts.
 	fullDiskMaxLivePercent = 97
 	// maxCompactionEntries bounds the memory of one round.
 	maxCompactionEntries = 1 << 19
@@ -31,34 +33,32 @@ func (u packUsage) isSparse(livePercent int64) bool {
 	return u.IsDamaged || u.liveBytes*100 <= (u.Bytes-wal.SegmentOverheadBytes)*livePercent
 }
 
-func (s *chunkStore) getMaxLivePercent() int64 {
-	// The margin covers a disk that hovers around its reserve as logs grow and shrink.
-	if usage := s.env.Disk.GetUsage(); usage.AvailBytes < 2*disk.GetReservedBytes(usage) {
-		return fullDiskMaxLivePercent
-	}
-	return maxLivePercent
-}
-
-// compactPacks moves the live chunks out of sparse packs and removes those packs.
-func (s *chunkStore) compactPacks(ctx context.Context) error {
+// compactPacks moves the live chunks out of the packs with at most livePercent, and removes those packs.
+func (s *chunkStore) compactPacks(ctx context.Context, livePercent int64) error {
 	select {
 	case s.compactionLock <- struct{}{}:
 		defer func() { <-s.compactionLock }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for hasMore, mayRotate := s.mayHaveGarbage.Swap(false), true; hasMore; mayRotate = false {
+	// The margin covers a disk that hovers around its reserve as logs grow and shrink.
+	if usage := s.env.Disk.GetUsage(); usage.AvailBytes < 2*disk.GetReservedBytes(usage) {
+		livePercent = fullDiskMaxLivePercent
+	}
+	hasMore := s.mayHaveGarbage.Swap(false) || livePercent > s.compactedPercent
+	for mayRotate := true; hasMore; mayRotate = false {
 		var err error
-		if hasMore, err = s.runCompactionRound(ctx, mayRotate); err != nil {
+		if hasMore, err = s.runCompactionRound(ctx, livePercent, mayRotate); err != nil {
 			s.mayHaveGarbage.Store(true)
 			return err
 		}
+		s.compactedPercent = livePercent
 	}
 	return nil
 }
 
 // runCompactionRound reports whether another round would find more to compact.
-func (s *chunkStore) runCompactionRound(ctx context.Context, mayRotate bool) (hasMore bool, err error) {
+func (s *chunkStore) runCompactionRound(ctx context.Context, livePercent int64, mayRotate bool) (hasMore bool, err error) {
 	packs := s.packs.ListSegments()
 	// From here on, no index row starts to point to a pack below indexedBelow.
 	indexedBelow := s.tracker.observeSegment(packs[len(packs)-1].Number)
@@ -69,7 +69,7 @@ func (s *chunkStore) runCompactionRound(ctx context.Context, mayRotate bool) (ha
 	active := usages[len(usages)-1]
 	slices.SortFunc(usages, func(a, b packUsage) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
 	var victims []packUsage
-	entryCount, livePercent := 0, s.getMaxLivePercent()
+	entryCount := 0
 	for _, usage := range usages {
 		switch {
 		case !usage.isSparse(livePercent) || usage.Number == active.Number:

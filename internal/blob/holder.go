@@ -1,16 +1,19 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/wal"
 )
 
@@ -86,7 +89,7 @@ func (h *Holder) openChunks(discardIndex bool) error {
 			h.scrubRequested.notify()
 		},
 		onIndexDamage: func(err error) {
-			h.env.Logger.Error("chunk index is damaged", "error", err)
+			h.env.Logger.Error("chunk index is damaged", "error", err.Error())
 			h.indexDamaged.notify()
 		},
 	}, discardIndex)
@@ -135,14 +138,23 @@ func (h *Holder) useInventory(kind blobpb.Kind, operation func(inventory) error)
 
 // maintainChunks rebuilds a damaged index, and frees the space of swept chunks and dropped groups.
 func (h *Holder) maintainChunks(ctx context.Context) {
+	compactPacks := func(livePercent int64) {
+		if err := h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, livePercent) }); err != nil && ctx.Err() == nil {
+			h.env.Logger.Warn("compaction of chunk packs failed", "error", err)
+		}
+	}
+	// quiet fires once no garbage has appeared for two read windows.
+	var quiet <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-h.compactionRequested:
-			if err := h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx) }); err != nil && ctx.Err() == nil {
-				h.env.Logger.Warn("compaction of chunk packs failed", "error", err)
-			}
+			compactPacks(maxLivePercent)
+			readWindowMs := cmp.Or(h.env.View.GetState().Map.Settings.GetReadWindowMs(), topology.NewDefaultSettings().ReadWindowMs)
+			quiet = time.After(2 * time.Duration(readWindowMs) * time.Millisecond)
+		case <-quiet:
+			compactPacks(quietMaxLivePercent)
 		case <-h.indexDamaged:
 			if h.useChunks(func(chunks *chunkStore) error { return chunks.index.checkError(nil) }) == nil {
 				continue // The damaged index has been replaced already.

@@ -92,10 +92,6 @@ func (h *Holder) followView(ctx context.Context) {
 		isFull := state.FullNodes[h.env.NodeID] != disk.SpaceAvailable
 		if isFull && !wasFull {
 			// Packs that were too dense to compact may qualify now.
-			_ = h.useChunks(func(chunks *chunkStore) error {
-				chunks.mayHaveGarbage.Store(true)
-				return nil
-			})
 			h.compactionRequested.notify()
 		}
 		lastMap, lastFloor, wasFull = state.Map, state.Watermarks.BundleFloor, isFull

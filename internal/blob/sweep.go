@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// tombstoneSeconds of log time pass before a sweep removes a tombstone. Until then, a member that
+	// A sweep removes a tombstone after the upload lease, or tombstoneSeconds if unset. Until then, a member that
 	// missed the sweep cannot bring the chunk back; if it does so later, the next sweep deletes it again.
 	tombstoneSeconds = 10 * 60
 	// sweepCallTimeout bounds the sweep of one page on one holder.
@@ -35,7 +36,7 @@ func (h *Holder) Sweep(ctx context.Context, groupID, leaseFloor uint64, isLive f
 	}
 	ctx, cancel := h.limitToLifetime(ctx)
 	defer cancel()
-	return h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx) })
+	return h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, maxLivePercent) })
 }
 
 // sweepRange sweeps the ids in [start, end).
@@ -46,17 +47,22 @@ func (h *Holder) sweepRange(ctx context.Context, groupID, leaseFloor uint64, sta
 		boundedEnd := slices.MinFunc([]itemID{end, {epoch: leaseFloor}}, compareItemIDs)
 		sweptCount, err := chunks.sweepRange(ctx, groupID, leaseFloor, start, boundedEnd, isLive)
 		h.metrics.sweptChunks.Add(float64(sweptCount))
+		// Compaction reads the whole index, so the sweeps of a node's groups share it.
+		if chunks.mayHaveGarbage.Load() {
+			h.compactionRequested.notify()
+		}
 		return err
 	})
 }
 
 // sweepRange replaces the dead chunks in [start, end) with tombstones, and deletes old tombstones.
 func (s *chunkStore) sweepRange(ctx context.Context, groupID, leaseFloor uint64, start, end itemID, isLive func(itemID) bool) (sweptCount int, err error) {
+	retentionSeconds := cmp.Or(s.env.View.GetState().Map.Settings.GetUploadLeaseMs()/1000, tombstoneSeconds)
 	for scannedCount := listPageItems; scannedCount == listPageItems; {
 		scannedCount = 0
 		var expired []chunkEntry
 		err = s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
-			if (entry.isTombstone() && entry.sweptAt+tombstoneSeconds < leaseFloor) || (!entry.isTombstone() && !isLive(entry.id)) {
+			if (entry.isTombstone() && entry.sweptAt+retentionSeconds < leaseFloor) || (!entry.isTombstone() && !isLive(entry.id)) {
 				expired = append(expired, entry)
 			}
 			start = entry.id.getSuccessor()
@@ -96,8 +102,6 @@ func (h *Holder) handleSweep(ctx context.Context, request *blobpb.SweepRequest) 
 	if h.env.Disk.IsStalled() {
 		return nil, errcode.New(errcode.Unavailable, "the disk of node %d is stalled", h.env.NodeID)
 	}
-	// Compaction reads the whole index, so the sweeps of a node's groups share it.
-	defer h.compactionRequested.notify()
 	return &blobpb.Empty{}, h.sweepRange(ctx, request.GroupId, request.LeaseFloor, bounds[0], bounds[1], func(id itemID) bool {
 		_, isLive := slices.BinarySearchFunc(liveIDs, id, compareItemIDs)
 		return isLive

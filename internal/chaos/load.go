@@ -40,6 +40,8 @@ type Options struct {
 	Seed        uint64
 	// ThinkTime is the mean delay between two actions of a worker.
 	ThinkTime time.Duration
+	// OmitsLargeBodies leaves out the bodies of more than one chunk, which dominate the stored bytes.
+	OmitsLargeBodies bool
 	// These are as in history.Header. OutcomeRetention defaults to 30 minutes.
 	Prefix           string
 	IsExclusive      bool

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -36,6 +37,9 @@ type worker struct {
 	idCount int
 
 	nextMultiChunkTime time.Time
+	// sampledVersions are the newest versions at the last two samples, the later one at sampledAt.
+	sampledVersions [2]uint64
+	sampledAt       time.Time
 	// longSnapshot stays open until longSnapshotEndTime, or is nil.
 	longSnapshot        *quire.Snapshot
 	longSnapshotEndTime time.Time
@@ -92,6 +96,16 @@ func (w *worker) generateID() string {
 	return fmt.Sprintf("%s-%d-%d", w.load.runID, w.index, w.idCount)
 }
 
+// getResolvableVersion returns a version that was the newest about half of the outcome retention ago, or 0.
+// A commit at an older one may get outcome_expired, and its effect could never be learned.
+func (w *worker) getResolvableVersion() uint64 {
+	if retention := cmp.Or(w.load.options.OutcomeRetention, minOutcomeRetention); time.Since(w.sampledAt) >= retention/4 {
+		newestVersion, _ := w.load.recorder.getProgress()
+		w.sampledVersions, w.sampledAt = [2]uint64{w.sampledVersions[1], newestVersion}, time.Now()
+	}
+	return w.sampledVersions[0]
+}
+
 // chooseOldVersion returns a version whose distance from the newest is log-uniform.
 func (w *worker) chooseOldVersion() uint64 {
 	newestVersion, _ := w.load.recorder.getProgress()
@@ -126,7 +140,7 @@ func (w *worker) runRandomTransaction(ctx context.Context) {
 		id = w.generateID()
 	}
 	if w.drawPercent(25) {
-		snapshot = w.chooseOldVersion()
+		snapshot = max(w.chooseOldVersion(), w.getResolvableVersion())
 	}
 	t := w.client.Begin(id, snapshot)
 	defer t.tx.Rollback()
@@ -159,7 +173,7 @@ func (w *worker) putBlindly(ctx context.Context) {
 
 func (w *worker) putUpload(ctx context.Context) {
 	size := w.IntN(1 << (8 + w.IntN(10)))
-	if w.index == 0 && time.Now().After(w.nextMultiChunkTime) {
+	if w.index == 0 && !w.load.options.OmitsLargeBodies && time.Now().After(w.nextMultiChunkTime) {
 		size, w.nextMultiChunkTime = keyspace.MaxChunkBytes+1+size, time.Now().Add(multiChunkInterval)
 	}
 	put := w.generatePut(w.chooseKey(), size)

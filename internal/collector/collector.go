@@ -101,14 +101,14 @@ func (c *Collector) handleHint(_ context.Context, request *collectorpb.HintReque
 
 // runCycleIfDue is the only function that replaces c.schedule.
 func (c *Collector) runCycleIfDue(ctx context.Context) {
-	isLeader, state, startTime := c.config.IsLeader(), c.config.View.GetState(), time.Now()
+	isLeader, state, now := c.config.IsLeader(), c.config.View.GetState(), time.Now()
 	c.mutex.Lock()
 	if !isLeader {
 		c.schedule = nil
 	} else if c.schedule == nil {
-		c.schedule = newSchedule(state, startTime)
+		c.schedule = newSchedule(state, now)
 	}
-	isDue := isLeader && c.schedule.isDue(state, startTime)
+	isDue := isLeader && c.schedule.isDue(state, now)
 	if isDue {
 		c.schedule.beginCycle(state)
 	}
@@ -116,14 +116,14 @@ func (c *Collector) runCycleIfDue(ctx context.Context) {
 	if !isDue {
 		return
 	}
-	missedHolders, err := c.runCycle(ctx, state)
+	result := c.runCycle(ctx, state)
 	c.mutex.Lock()
-	c.schedule.endCycle(state, missedHolders, err == nil, startTime, time.Now())
+	c.schedule.endCycle(state, result, time.Now())
 	c.mutex.Unlock()
-	if err == nil {
+	if result.err == nil {
 		c.cycleCount.Inc()
 	} else if ctx.Err() == nil {
 		c.failureCount.Inc()
-		c.config.Logger.Info("a collection of chunks did not finish and will be repeated", "version", state.Watermarks.Version, "error", err)
+		c.config.Logger.Info("a collection of chunks did not finish and will be repeated", "version", state.Watermarks.Version, "error", result.err)
 	}
 }

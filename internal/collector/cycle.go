@@ -37,10 +37,20 @@ type cycle struct {
 	// These describe the successful mark tasks.
 	markTasks []*collectorpb.MarkTask
 	idCount   uint64
+	result    cycleResult
 }
 
-// runCycle marks and sweeps at the watermarks of state. It returns the holders that missed the sweep.
-func (c *Collector) runCycle(ctx context.Context, state *topology.State) (missedHolders []topology.NodeID, err error) {
+// cycleResult is what the schedule needs to know about a cycle.
+type cycleResult struct {
+	err error
+	// missedHolders did not finish the sweep.
+	missedHolders []topology.NodeID
+	// maxScannedBytes is the work of the largest mark task.
+	maxScannedBytes uint64
+}
+
+// runCycle marks and sweeps at the watermarks of state.
+func (c *Collector) runCycle(ctx context.Context, state *topology.State) cycleResult {
 	ctx, cancel := context.WithTimeout(ctx, cycleTimeout)
 	defer cancel()
 	current := &cycle{Collector: c, id: rand.Uint64(), marks: state.Watermarks}
@@ -49,10 +59,11 @@ func (c *Collector) runCycle(ctx context.Context, state *topology.State) (missed
 			_ = releaseMethod.Send(c.config.Peers.GetPeer(task.NodeId), &collectorpb.ReleaseRequest{CycleId: current.id}) // The marks also expire.
 		}
 	}()
-	if err := current.runPinned(ctx, func(ctx context.Context) error { return current.markShards(ctx, state.Map.Shards) }); err != nil {
-		return nil, err
+	result := &current.result
+	if result.err = current.runPinned(ctx, func(ctx context.Context) error { return current.markShards(ctx, state.Map.Shards) }); result.err == nil {
+		result.missedHolders, result.err = current.sweepGroups(ctx)
 	}
-	return current.sweepGroups(ctx)
+	return *result
 }
 
 // runPinned runs scan while the cycle's version is pinned, and cancels it if the node stops leading.
@@ -124,6 +135,7 @@ func (c *cycle) markShards(ctx context.Context, shards []*topologypb.Shard) erro
 				}
 				c.markTasks = append(c.markTasks, &collectorpb.MarkTask{NodeId: id, TaskIndex: request.TaskIndex})
 				c.idCount += response.IdCount
+				c.result.maxScannedBytes = max(c.result.maxScannedBytes, response.ScannedBytes)
 			})
 		}
 		calls.Wait()

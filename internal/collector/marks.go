@@ -117,11 +117,12 @@ func (c *Collector) handleMark(ctx context.Context, request *collectorpb.MarkReq
 	if err := c.waitForWatermarks(ctx, request.LogIndex); err != nil {
 		return nil, err
 	}
-	marks := markSet{}
+	marks, response := markSet{}, &collectorpb.MarkResponse{}
 	var descriptor object.Descriptor
 	for _, keyRange := range topology.DecodeRangeSet(request.Ranges) {
 		err := c.config.Replica.ScanDescriptors(ctx, keyRange, request.Version, func(encoded []byte) error {
 			c.scannedCount.Inc()
+			response.ScannedBytes += uint64(len(encoded))
 			err := descriptor.Decode(encoded)
 			for _, chunk := range descriptor.Chunks {
 				if chunk.ID.LeaseEpoch < request.LeaseFloor {
@@ -134,7 +135,6 @@ func (c *Collector) handleMark(ctx context.Context, request *collectorpb.MarkReq
 			return nil, err
 		}
 	}
-	response := &collectorpb.MarkResponse{}
 	for groupID, ids := range marks {
 		marks[groupID] = sortDistinct(ids)
 		response.IdCount += uint64(len(marks[groupID]))

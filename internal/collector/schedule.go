@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// The pause after a cycle is pauseRatio times its duration, at least a quarter of the read window
-	// and at most maxPause.
-	pauseRatio = 20
-	maxPause   = 10 * time.Minute
+	// The pause after a cycle keeps each node's scans at meanScanRate bytes of descriptors per second.
+	// It is at least a quarter of the read window, and at most maxPause.
+	meanScanRate = 512 << 10
+	maxPause     = 10 * time.Minute
 	// maxCycleInterval bounds the life of garbage whose hint was lost with a gateway.
 	maxCycleInterval  = 6 * time.Hour
 	maxThresholdCount = 1024
@@ -90,15 +90,11 @@ func (s *schedule) beginCycle(state *topology.State) {
 	s.pins = slices.DeleteFunc(slices.Clone(state.Watermarks.Pins), func(pin *topologypb.Pin) bool { return pin.Version >= s.removalVersion })
 }
 
-func (s *schedule) endCycle(state *topology.State, missedHolders []topology.NodeID, isComplete bool, startTime, now time.Time) {
-	s.missedHolders, s.latest = missedHolders, now.Add(maxCycleInterval)
-	pause := pauseRatio * now.Sub(startTime)
-	if !isComplete {
+func (s *schedule) endCycle(state *topology.State, result cycleResult, now time.Time) {
+	s.missedHolders, s.latest = result.missedHolders, now.Add(maxCycleInterval)
+	if result.err != nil {
 		s.latest = now
 	}
-	if !isComplete || len(missedHolders) > 0 {
-		// Most of such a cycle's duration was timeouts, not work.
-		pause = now.Sub(startTime)
-	}
+	pause := time.Duration(result.maxScannedBytes/meanScanRate) * time.Second
 	s.earliest = now.Add(min(max(pause, getMinPause(state)), maxPause))
 }

@@ -44,12 +44,10 @@ func (g *Guard) allocateBallast(byteCount int64) error {
 	return errors.Join(file.Preallocate(0, byteCount), file.Close())
 }
 
-// releaseBallast reports whether there was a ballast file.
-func (g *Guard) releaseBallast() (isReleased bool) {
+func (g *Guard) releaseBallast() {
 	err := g.FS.Remove(g.PathJoin(g.config.Directory, BallastFileName))
 	g.ballastBytes.Store(0)
 	if !errors.Is(err, fs.ErrNotExist) {
 		g.config.Logger.Warn("the disk is nearly full; removing the ballast file", "error", err)
 	}
-	return err == nil
 }

@@ -111,7 +111,7 @@ func (g *Guard) beginOperation() *atomic.Int64 {
 // runWrite repeats write until it does not fail for lack of space.
 func (g *Guard) runWrite(write func() error) error {
 	defer g.beginOperation().Add(-1)
-	for hasWaited := false; ; {
+	for hasReleased, hasWaited := false, false; ; {
 		if failure := g.syncFailure.Load(); failure != nil {
 			return *failure
 		}
@@ -119,10 +119,12 @@ func (g *Guard) runWrite(write func() error) error {
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
-		if g.releaseBallast() {
+		if !hasReleased {
+			hasReleased = true
+			g.releaseBallast()
 			continue
 		}
-		if !hasWaited {
+		if !hasWaited && g.tasks.GetContext().Err() == nil {
 			hasWaited = true
 			if g.waitingCount.Add(1) == 1 {
 				g.config.Logger.Error("the disk has no space left; writes wait until some is freed", "error", err)

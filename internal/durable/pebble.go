@@ -35,8 +35,9 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFatal func(error)) *pebb
 		Logger:             pebbleLogger{logger: logger, onFatal: onFatal, fs: fenced},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
+				fenced.hasFailedTable.Store(true)
 				if !fenced.isFenced.Load() {
-					logger.Warn("pebble background operation failed", "error", err)
+					logger.Warn("pebble background operation failed", "error", err.Error())
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -79,16 +80,18 @@ var errFenced = errors.New("the store has failed and accepts no more writes")
 type fencedFS struct {
 	vfs.FS
 	isFenced atomic.Bool
+	// hasFailedTable makes the next table wait for tableRetryDelay.
+	hasFailedTable atomic.Bool
 }
 
-func (f *fencedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
-	if err = errFenced; !f.isFenced.Load() {
-		file, err = f.FS.Create(name, category)
-	}
-	if err != nil && strings.HasSuffix(name, ".sst") {
+func (f *fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") && f.hasFailedTable.Swap(false) {
 		time.Sleep(tableRetryDelay)
 	}
-	return file, err
+	if f.isFenced.Load() {
+		return nil, errFenced
+	}
+	return f.FS.Create(name, category)
 }
 
 func (f *fencedFS) Remove(name string) error {

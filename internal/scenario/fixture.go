@@ -42,6 +42,8 @@ type Options struct {
 	OutcomeRetention time.Duration
 	// OnNodeFailure is as in testcluster.Options.
 	OnNodeFailure func(index int, err error)
+	// IsLight selects a load with a fifth of the requests and no large bodies, for long scenarios.
+	IsLight bool
 	// IsSerial keeps other tests from running meanwhile.
 	IsSerial bool
 }
@@ -71,8 +73,12 @@ func Run(t *testing.T, options Options, scenario func(*testing.T, *Fixture)) {
 		})
 		config := cluster.GetClientConfig()
 		config.PinDelay = pinDelay
+		thinkTime := ThinkTime
+		if options.IsLight {
+			thinkTime *= 5
+		}
 		f := &Fixture{Cluster: cluster, Recording: StartRecording(t, chaos.Options{
-			Config: config, WorkerCount: WorkerCount, Seed: options.Seed, ThinkTime: ThinkTime,
+			Config: config, WorkerCount: WorkerCount, Seed: options.Seed, ThinkTime: thinkTime, OmitsLargeBodies: options.IsLight,
 			SnapshotWindow: ConflictWindow, OutcomeRetention: outcomeRetention, JournalRetention: JournalRetention,
 		})}
 		time.Sleep(warmUpDuration)

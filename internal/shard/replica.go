@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/changejournal"
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/feed"
 	"github.com/palisade-docs/quire/internal/keyspace"
@@ -20,8 +21,12 @@ import (
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
 
-// closeTimeout bounds the wait for the last checkpoint.
-const closeTimeout = 10 * time.Second
+const (
+	// closeTimeout bounds the wait for the last checkpoint.
+	closeTimeout = 10 * time.Second
+	// These are the defaults of pagestore.Options.
+	maxStoreFileBytes, maxHistorySegmentBytes = 64 << 20, 1 << 20
+)
 
 // Feed is the source of the commit order. See feed.Client.
 type Feed interface {
@@ -111,7 +116,7 @@ func OpenReplica(env environment.Environment, directory string, feed Feed, bundl
 // OpenReplicaWithOptions is OpenReplica with other than the default Options.
 func OpenReplicaWithOptions(env environment.Environment, directory string, feed Feed, bundles BundleSource, options Options) (*Replica, error) {
 	if options.OpenStore == nil {
-		options.OpenStore = pagestore.Open
+		options.OpenStore = openPageStore
 	}
 	if options.TransferPageBytes == 0 {
 		options.TransferPageBytes = 1 << 20
@@ -135,6 +140,12 @@ func OpenReplicaWithOptions(env environment.Environment, directory string, feed 
 	r.startTask(r.runReconciliation)
 	r.tasks.Start(r.measureShards)
 	return r, nil
+}
+
+// openPageStore opens the default store, with smaller files on a small disk.
+func openPageStore(config store.Config) (store.Store, error) {
+	fileBytes := disk.LimitSegmentBytes(config.FS, config.FS.PathDir(config.Directory), maxStoreFileBytes)
+	return pagestore.Options{FileBytes: fileBytes, SegmentBytes: min(fileBytes, maxHistorySegmentBytes)}.Open(config)
 }
 
 // startTask runs a background loop, whose failure stops the node.

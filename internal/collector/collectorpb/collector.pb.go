@@ -166,6 +166,7 @@ func (x *MarkRequest) GetRanges() []*topologypb.KeyRange {
 type MarkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IdCount       uint64                 `protobuf:"varint,1,opt,name=id_count,json=idCount,proto3" json:"id_count,omitempty"`
+	ScannedBytes  uint64                 `protobuf:"varint,2,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +204,13 @@ func (*MarkResponse) Descriptor() ([]byte, []int) {
 func (x *MarkResponse) GetIdCount() uint64 {
 	if x != nil {
 		return x.IdCount
+	}
+	return 0
+}
+
+func (x *MarkResponse) GetScannedBytes() uint64 {
+	if x != nil {
+		return x.ScannedBytes
 	}
 	return 0
 }
@@ -645,9 +653,10 @@ const file_internal_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vlease_floor\x18\x05 \x01(\x04R\n" +
 	"leaseFloor\x129\n" +
-	"\x06ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\")\n" +
+	"\x06ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\"N\n" +
 	"\fMarkResponse\x12\x19\n" +
-	"\bid_count\x18\x01 \x01(\x04R\aidCount\"B\n" +
+	"\bid_count\x18\x01 \x01(\x04R\aidCount\x12#\n" +
+	"\rscanned_bytes\x18\x02 \x01(\x04R\fscannedBytes\"B\n" +
 	"\bMarkTask\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +

@@ -77,6 +77,7 @@ func (m *MarkResponse) CloneVT() *MarkResponse {
 	}
 	r := new(MarkResponse)
 	r.IdCount = m.IdCount
+	r.ScannedBytes = m.ScannedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -415,6 +416,11 @@ func (m *MarkResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScannedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScannedBytes))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.IdCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdCount))
@@ -901,6 +907,9 @@ func (m *MarkResponse) SizeVT() (n int) {
 	if m.IdCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdCount))
 	}
+	if m.ScannedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScannedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1363,6 +1372,25 @@ func (m *MarkResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IdCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScannedBytes", wireType)
+			}
+			m.ScannedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScannedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2621,6 +2649,25 @@ func (m *MarkResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IdCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScannedBytes", wireType)
+			}
+			m.ScannedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScannedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

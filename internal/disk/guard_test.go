@@ -1,0 +1,95 @@
+package disk
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// startGuard returns a Guard whose writes and syncs fail with the stored errno, and one of its files.
+func startGuard(t *testing.T, errno *atomic.Uintptr, onFatal func(error)) (*Guard, vfs.File) {
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if code := errno.Load(); code != 0 && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileSync) {
+			return syscall.Errno(code)
+		}
+		return nil
+	}))
+	guard := NewGuard(Config{FS: fs, Directory: "/", Logger: slog.New(slog.DiscardHandler), OnFatal: onFatal})
+	guard.StartMonitoring()
+	t.Cleanup(guard.Stop)
+	file, err := guard.Create("file", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return guard, file
+}
+
+func TestWriteWaitsForSpaceUntilStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var errno atomic.Uintptr
+		guard, file := startGuard(t, &errno, func(err error) { t.Error(err) })
+		for _, test := range []struct {
+			endWait  func()
+			expected error
+		}{{func() { errno.Store(0) }, nil}, {guard.Stop, syscall.ENOSPC}} {
+			if time.Sleep(time.Second); guard.IsStalled() {
+				t.Error("an idle disk is stalled")
+			}
+			errno.Store(uintptr(syscall.ENOSPC))
+			result := make(chan error, 1)
+			go func() {
+				_, err := file.Write([]byte("data"))
+				result <- err
+			}()
+			if time.Sleep(2 * time.Second); len(result) > 0 || !guard.IsStalled() {
+				t.Error("the write does not wait, or the disk is not stalled")
+			}
+			test.endWait()
+			if err := <-result; !errors.Is(err, test.expected) {
+				t.Errorf("the write returned %v, expected %v", err, test.expected)
+			}
+		}
+	})
+}
+
+func TestFailedSyncFailsEveryLaterWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var errno atomic.Uintptr
+		fatalCount := 0
+		guard, file := startGuard(t, &errno, func(error) { fatalCount++ })
+		errno.Store(uintptr(syscall.EIO))
+		firstErr := file.Sync()
+		errno.Store(0)
+		_, writeErr := file.Write([]byte("data"))
+		for index, err := range []error{firstErr, file.Sync(), file.SyncData(), writeErr, guard.Remove("file"), guard.Rename("file", "other")} {
+			if !errors.Is(err, syscall.EIO) {
+				t.Errorf("operation %d returned %v, expected EIO", index, err)
+			}
+		}
+		if fatalCount != 1 {
+			t.Errorf("OnFatal was called %d times, expected once", fatalCount)
+		}
+	})
+}
+
+func TestBallastFollowsFreeSpace(t *testing.T) {
+	guard := NewGuard(Config{FS: vfs.Default, Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	defer guard.Stop()
+	for _, step := range []struct {
+		freeBytes  uint64
+		isExpected bool
+	}{{100 << 20, false}, {1 << 30, true}, {100 << 20, true}, {1 << 20, false}, {65 << 20, false}, {128 << 20, true}} {
+		guard.adjustBallast(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: step.freeBytes})
+		if _, err := os.Stat(guard.PathJoin(guard.config.Directory, BallastFileName)); (err == nil) != step.isExpected {
+			t.Errorf("with %d free bytes the ballast has error %v, expected to exist: %t", step.freeBytes, err, step.isExpected)
+		}
+	}
+}

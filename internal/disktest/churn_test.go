@@ -1,0 +1,107 @@
+package disktest
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/chaos"
+	"github.com/palisade-docs/quire/internal/history"
+	"github.com/palisade-docs/quire/internal/scenario"
+)
+
+// measureServerHeap returns the live bytes that nodes have allocated, apart from their in-memory disks.
+func measureServerHeap() (byteCount int64) {
+	// A profile describes the heap as of the cycle before the last.
+	runtime.GC()
+	runtime.GC()
+	recordCount, _ := runtime.MemProfile(nil, false)
+	records := make([]runtime.MemProfileRecord, recordCount+1000)
+	recordCount, _ = runtime.MemProfile(records, false)
+	for _, record := range records[:recordCount] {
+		isServer := true
+		for frames, hasMore := runtime.CallersFrames(record.Stack()), true; hasMore && isServer; {
+			var frame runtime.Frame
+			frame, hasMore = frames.Next()
+			for _, name := range []string{"/pebble/v2/vfs.", "/internal/chaos.", "/internal/history.", "/internal/disktest.", "testing."} {
+				isServer = isServer && !strings.Contains(frame.Function, name)
+			}
+		}
+		if isServer {
+			// Objects below the sampling rate stand for that many bytes.
+			byteCount += max(record.InUseBytes(), record.InUseObjects()*int64(runtime.MemProfileRate))
+		}
+	}
+	return byteCount
+}
+
+// Under overwrites, deletes and abandoned uploads, each kind of file and the heap stop growing.
+func TestSteadyChurnLevelsOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short skips the minutes of churn")
+	}
+	const (
+		// phaseDuration spans the slowest reclamation, that of journals at the checkpoints of a replica.
+		phaseDuration = 70 * time.Second
+		// Growth at a constant rate would make the third phase 1.5 times the second.
+		maxGrowthPercent = 25
+		heapName         = "heap"
+	)
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	runtime.MemProfileRate = 64 << 10
+	options := scenario.Options{NodeCount: 3, Seed: 6, DiskBytes: 256 << 20, OutcomeRetention: 30 * time.Second, IsSerial: true}
+	runScenario(t, options, func(t *testing.T, f *fixture) {
+		client, manifestKey := f.ConnectClient(), f.GenerateID()
+		directories := []string{packDirectory, "blob/chunks/index", "blob/batches", "shard/store", "shard/journal", "voter/log", "voter/state"}
+		var peaks [3]map[string]int64
+		for phase := range peaks {
+			peaks[phase] = map[string]int64{}
+			for second := range int(phaseDuration / time.Second) {
+				body := f.GenerateBody(100 << 10)
+				abandoned := chaos.NewPut(f.GenerateID(), body)
+				if upload, _ := client.UploadFrom(t.Context(), &abandoned, bytes.NewReader(body)); upload != nil {
+					upload.Release()
+				}
+				f.rewriteManifest(client, manifestKey)
+				time.Sleep(time.Second)
+				for _, directory := range directories {
+					peaks[phase][directory] = max(peaks[phase][directory], f.measureBytes(directory))
+				}
+				if second%10 == 9 {
+					// The outcomes would expire before the end of the test.
+					if err := f.Load.ResolveUndecided(t.Context()); err != nil {
+						t.Fatal(err)
+					}
+					peaks[phase][heapName] = max(peaks[phase][heapName], measureServerHeap())
+				}
+			}
+		}
+		for _, name := range append(directories, heapName) {
+			t.Logf("peak bytes of %s: %d, %d, %d", name, peaks[0][name], peaks[1][name], peaks[2][name])
+			if peaks[1][name] == 0 || 100*peaks[2][name] > (100+maxGrowthPercent)*peaks[1][name] {
+				t.Errorf("%s has not leveled off", name)
+			}
+		}
+	})
+}
+
+// rewriteManifest commits large inline bodies and long keys, which fill the logs and journals.
+func (f *fixture) rewriteManifest(client *chaos.Client, key string) {
+	var queries []history.Query
+	var puts []chaos.Write
+	for index := range 8 {
+		put := chaos.NewPut(fmt.Sprint(key, index), f.GenerateBody(30<<10))
+		queries, puts = append(queries, history.Query{Key: put.Key}), append(puts, put)
+	}
+	for range 40 {
+		queries = append(queries, history.Query{Key: hex.EncodeToString(f.GenerateBody(500))})
+	}
+	transaction := client.Begin("", 0)
+	if transaction.Read(f.T.Context(), queries...).Error == "" {
+		transaction.Commit(f.T.Context(), puts...)
+	}
+}

@@ -1,0 +1,6 @@
+// Package disktest holds the tests of reclamation, and of disks that are damaged, stalled, failing
+// or full. It has no other code.
+//
+// Each test runs on package scenario, under recorded load, and ends by checking the history.
+// docs/testing.md lists the tests.
+package disktest

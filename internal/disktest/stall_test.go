@@ -1,0 +1,87 @@
+package disktest
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/chaos"
+	"github.com/palisade-docs/quire/internal/scenario"
+)
+
+const stallDuration = 30 * time.Second
+
+// While one disk stalls, commits and reads go on through every node, that one too. Each node of
+// these clusters is a holder and a replica.
+func TestStalledDisk(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		nodeCount int
+		isLeader  bool
+	}{{3, true}, {3, false}, {5, true}} {
+		t.Run(fmt.Sprintf("nodes=%d,leader=%t", test.nodeCount, test.isLeader), func(t *testing.T) {
+			runScenario(t, scenario.Options{NodeCount: test.nodeCount, Seed: 7}, func(t *testing.T, f *fixture) {
+				victim := f.Cluster.FindLeader()
+				if !test.isLeader {
+					victim = f.ListNodesExcept(victim)[0]
+				}
+				victimClient, otherClient := f.ConnectClient(victim), f.ConnectClient(f.ListNodesExcept(victim)...)
+				objects := f.putObjects(otherClient, 8, noteBytes)
+				f.Cluster.GetDisk(victim).Stall(stallDuration)
+				stallEnd := time.Now().Add(stallDuration)
+				f.recordEvent("stall the disk of node %d", victim)
+
+				f.probeServiceFor(stallDuration/3, otherClient)
+				if f.Cluster.FindLeader() == victim {
+					t.Errorf("node %d leads with a stalled disk", victim)
+				}
+				f.requireObjects(victimClient, objects)
+				f.probeServiceFor(stallDuration/3, victimClient)
+				if time.Now().After(stallEnd) {
+					t.Error("the probes returned only after the stall")
+				}
+				f.probeServiceFor(time.Until(stallEnd)+2*time.Second, otherClient)
+			})
+		})
+	}
+}
+
+// A node stops at a failed sync and never syncs again. The data of that sync is then lost, so an
+// acknowledgement of it would break the history, on one node for certain.
+func TestFailedSync(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
+			var failures chan error
+			options := scenario.Options{NodeCount: nodeCount, Seed: 8, OnNodeFailure: func(_ int, err error) { failures <- err }}
+			runScenario(t, options, func(t *testing.T, f *fixture) {
+				failures = make(chan error, nodeCount)
+				for _, prefix := range []string{"voter/log/log", "voter/log/metadata", "voter/state", "blob/batches", packDirectory, "shard/journal", "shard/store"} {
+					victim := f.Cluster.FindLeader()
+					f.Cluster.GetDisk(victim).FailNextSync(prefix)
+					f.recordEvent("fail a sync under %s on node %d", prefix, victim)
+					select {
+					case err := <-failures:
+						if !errors.Is(err, syscall.EIO) {
+							t.Fatalf("the node stopped with %v, expected the error of the sync", err)
+						}
+					case <-time.After(2 * time.Minute):
+						t.Fatalf("node %d has not stopped", victim)
+					}
+					if nodeCount > 1 {
+						f.probeService(f.ConnectClient(f.ListNodesExcept(victim)...))
+					}
+					f.Cluster.Stop(victim)
+					if count := f.Cluster.GetDisk(victim).CountSyncsAfterFailure(); count > 0 {
+						t.Errorf("the node began %d syncs after the failed one", count)
+					}
+					f.Cluster.CutPower(false, victim)
+					f.RestartNodes(victim)
+					f.Cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
+				}
+			})
+		})
+	}
+}
