@@ -25,7 +25,7 @@ func TestTokenLifecycle(t *testing.T) {
 	requireEqual(t, "the listing has the secret", strings.Contains(listed, token.Secret), false)
 
 	runJSON(t, "token", "revoke", token.AccessKeyID)
-	runCommand(t, "token", "revoke", token.AccessKeyID, "--json").requireError(4, "not_found", "quire token list")
+	runCommand(t, "token", "revoke", token.AccessKeyID, "--json").requireError(4, "not_found", token.AccessKeyID)
 	runCommand(t, "token", "create", "--allow", "everything", "--json").requireError(4, "invalid_argument", "metrics")
 	runCommand(t, "token", "create", "--prefix", "").requireExitCode(2)
 }
