@@ -125,19 +125,20 @@ func (r *restorer) restoreObjects(ctx context.Context) error {
 // findMissing returns the objects that the cluster lacks. It fails if the marker is absent or a key
 // has another object, so a transaction that calls it cannot replace another client's write.
 func (r *restorer) findMissing(ctx context.Context, reader quire.Reader, objects ...*quire.ObjectInfo) ([]*quire.ObjectInfo, error) {
-	keys := []string{r.markerKey}
+	var keys []string
 	for _, info := range objects {
 		keys = append(keys, info.Key)
 	}
-	results, err := reader.Read(ctx, quire.Reads{Stats: keys})
+	// The first key selects the gateway, so the marker comes last.
+	results, err := reader.Read(ctx, quire.Reads{Stats: append(keys, r.markerKey)})
 	if err != nil {
 		return nil, err
 	}
-	if results.Stats[0] == nil {
+	if results.Stats[len(keys)] == nil {
 		return nil, fmt.Errorf("another client has deleted the marker key %q, or has finished this restore", r.markerKey)
 	}
 	var missing []*quire.ObjectInfo
-	for index, stored := range results.Stats[1:] {
+	for index, stored := range results.Stats[:len(keys)] {
 		if stored == nil {
 			missing = append(missing, objects[index])
 		} else if !isSameObject(stored, objects[index]) {

@@ -60,6 +60,11 @@ var exitCodes = map[errcode.Code]int{
 var defaultHints = map[errcode.Code]string{
 	errcode.Unavailable:      "Check that --endpoint lists a running node, and run `quire cluster status`. `quire dev` starts a local cluster.",
 	errcode.Unauthenticated:  "Pass --ca-file and --token-file, or --cluster-key.",
+	errcode.SnapshotTooOld:   "Use a newer version, or none for the latest. `quire backup` keeps a version for good.",
+	errcode.JournalTruncated: "Run `quire ls` again, and watch --from the version of that listing.",
+	errcode.NoSpace:          "Delete objects or add nodes. `quire cluster status` shows their state.",
+	errcode.PermissionDenied: "Use a token whose prefix and rights cover this request; `quire token create` makes one.",
+	errcode.UploadExpired:    "Run the command again, which uploads the bodies again.",
 	errcode.Overloaded:       "Retry after a pause.",
 	errcode.IndexUnavailable: "`quire index status` shows what the indexes are waiting for. --max-wait waits longer.",
 	errcode.IDReused:         "Use a new id for different writes.",

@@ -36,7 +36,7 @@ func (inv *invocation) newGetCommand() *cobra.Command {
 		defer snapshot.Close()
 		body, err := snapshot.OpenRange(ctx, args[0], *offset, *length)
 		if err != nil {
-			return err
+			return explainAbsentKey(ctx, snapshot, args[0], err)
 		}
 		defer body.Close()
 		writtenBytes, err := inv.downloadBody(ctx, body, *offset, *length)

@@ -2,6 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -27,10 +31,24 @@ file, or a name that is not a valid key, stops the import before it writes anyth
 		summary, err := filetree.Import(ctx, client, args[0], args[1], *options)
 		display.Stop()
 		if err != nil {
-			return annotateTreeError(err)
+			return annotateImportError(err)
+		}
+		if summary.ObjectCount+summary.SkippedCount == 0 {
+			fmt.Fprintf(inv.stderr, "warning: %q contains no files\n", args[0])
 		}
 		return inv.printResult(summary, "Imported %s (%s) through version %d; %d unchanged, %d skipped",
 			formatCount(summary.ObjectCount, "object"), formatBytes(summary.ByteCount), summary.Version, summary.UnchangedCount, summary.SkippedCount)
 	})
 	return command
+}
+
+func annotateImportError(err error) error {
+	switch {
+	case errors.Is(err, filetree.ErrIncomplete):
+	case errors.Is(err, syscall.ENOTDIR):
+		return addHint(err, "Use `quire put KEY FILE` for one file.")
+	case errors.Is(err, fs.ErrNotExist):
+		return addHint(err, "The local directory comes first: `quire import DIRECTORY PREFIX`.")
+	}
+	return annotateTreeError(err)
 }

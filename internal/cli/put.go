@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -43,7 +44,9 @@ func (inv *invocation) newPutCommand() *cobra.Command {
 			return err
 		}
 		body, err := inv.openBody(ctx, args[1])
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return addHint(err, "The key comes first, and then a local file: `quire put KEY FILE`.")
+		} else if err != nil {
 			return err
 		}
 		defer body.Close()

@@ -28,7 +28,7 @@ func (inv *invocation) newStatCommand() *cobra.Command {
 		defer snapshot.Close()
 		info, err := snapshot.Stat(ctx, args[0])
 		if err != nil {
-			return err
+			return explainAbsentKey(ctx, snapshot, args[0], err)
 		}
 		if inv.isJSON {
 			return inv.printJSON(newObjectJSON(info))

@@ -15,9 +15,9 @@ import (
 
 func (inv *invocation) newTransactionCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "txn",
-		Short: "Commit a JSON transaction request from standard input",
-		Long: `Commit a JSON transaction request from standard input, all or nothing.
+		Use:   "txn [FILE]",
+		Short: "Commit a JSON transaction request from a file or standard input",
+		Long: `Commit a JSON transaction request from FILE or standard input, all or nothing.
 
 The transaction aborts, with exit code 3, if a key in "reads" was written after "snapshot", which is
 the "version" that "quire ls --json" printed. "id", "reads" and, without reads, "snapshot" may be
@@ -30,21 +30,24 @@ left out. A resend with the same id prints the same outcome.`,
               {"op": "put", "key": "acme/inbox/b.mp4", "file": "b.mp4"},
               {"op": "delete", "key": "acme/inbox/c.txt"}]}
   EOF`,
-		Args: expectArguments(),
+		Args: cobra.MaximumNArgs(1),
 	}
-	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
-		return inv.runTransaction(ctx, client)
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
+		return inv.runTransaction(ctx, client, append(args, "-")[0])
 	})
 	return command
 }
 
-func (inv *invocation) runTransaction(ctx context.Context, client *quire.Client) error {
-	if isTerminal(inv.stdin) {
+func (inv *invocation) runTransaction(ctx context.Context, client *quire.Client, path string) error {
+	if path == "-" && isTerminal(inv.stdin) {
 		fmt.Fprintln(inv.stderr, "Reading the request from standard input; Ctrl-D ends it.")
 	}
-	stdin := inv.openStdin(ctx)
-	defer stdin.Close()
-	request, err := txnrequest.Parse(stdin)
+	input, err := inv.openBody(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	request, err := txnrequest.Parse(input)
 	if err != nil {
 		return err
 	}

@@ -88,10 +88,25 @@ func (x exporter) writeEntry(ctx context.Context, e entry, body io.Reader) error
 		_, err := io.Copy(io.MultiWriter(file, x.progress.NewWriter(ctx)), body)
 		return err
 	})
-	if err != nil {
-		return fmt.Errorf("export key %q to %q: %w", e.key, filepath.Join(x.root.Name(), e.path), err)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if link := findUnusableLink(x.root, filepath.Dir(e.path)); link != "" {
+		err = fmt.Errorf("%q is a symbolic link that is absolute, dangling or leads outside the directory; remove it: %w", link, err)
+	}
+	return fmt.Errorf("export key %q to %q: %w", e.key, filepath.Join(x.root.Name(), e.path), err)
+}
+
+// findUnusableLink returns path or an ancestor that is a link that root cannot follow, or "".
+func findUnusableLink(root *os.Root, path string) string {
+	for ; path != "."; path = filepath.Dir(path) {
+		if info, err := root.Lstat(path); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+			if _, err := root.Stat(path); err != nil {
+				return path
+			}
+		}
+	}
+	return ""
 }
 
 // writeFileAtomically replaces path, below root, by what write produces. It creates the missing

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/keyspace"
@@ -24,6 +25,9 @@ func Import(ctx context.Context, client *quire.Client, directory, prefix string,
 	prefix = NormalizePrefix(prefix)
 	if err := keyspace.ValidatePrefix(prefix); err != nil {
 		return Summary{}, err
+	}
+	if err := validateSegments(strings.TrimSuffix(prefix, "/")); err != nil && prefix != "" {
+		options.Warn(fmt.Sprintf(`prefix %q is used literally, although %v; the top level is ""`, prefix, err))
 	}
 	// An empty read reports an unreachable cluster before the walk, and is an empty import's version.
 	start, err := client.Read(ctx, quire.Reads{})

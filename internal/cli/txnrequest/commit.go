@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
+	"unicode"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,7 +72,12 @@ func (r *Request) uploadFiles(ctx context.Context, client *quire.Client, uploads
 
 func uploadFile(ctx context.Context, client *quire.Client, path string) (*quire.Upload, error) {
 	file, err := os.Open(path)
-	if err != nil {
+	switch {
+	case err != nil && strings.ContainsFunc(path, unicode.IsControl):
+		return nil, fmt.Errorf(`%q has a control character; write a backslash as \\, or use /: %w`, path, err)
+	case err != nil && strings.HasPrefix(path, "~/"):
+		return nil, fmt.Errorf("%w (~ is not expanded; give the whole path)", err)
+	case err != nil:
 		return nil, err
 	}
 	defer file.Close()

@@ -44,7 +44,8 @@ func newDecoder(input []byte) (*decoder, error) {
 	}
 	err := json.Unmarshal(input, new(json.RawMessage))
 	if syntaxErr, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return nil, d.newError(location{"request", max(0, int(syntaxErr.Offset)-1)}, "not valid JSON: %v", err)
+		offset := max(0, int(syntaxErr.Offset)-1)
+		return nil, d.newError(location{"request", offset}, "not valid JSON: %s", explainSyntaxError(input, offset, syntaxErr))
 	}
 	return nil, err
 }
