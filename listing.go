@@ -28,7 +28,7 @@ type listQuery struct {
 }
 
 func (q listQuery) buildRequest(start string, itemCount int) *quirev1.List {
-	request := &quirev1.List{Prefix: q.prefix, Recursive: q.isRecursive, Limit: uint32(itemCount)}
+	request := &quirev1.List{Prefix: q.prefix, Recursive: q.isRecursive, Limit: uint32(itemCount), Packed: true}
 	if q.limit > 0 {
 		request.Limit = uint32(min(itemCount, q.limit))
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -41,20 +42,20 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 		s.gateway = s.client.gateways.pickForTransaction(request)
 	}
 	options, requestTime := callOptions{gateway: s.gateway}, time.Now()
-	response, err := invoke(ctx, s.client, &options, readMethod.Call, request)
+	response, err := invoke(ctx, s.client, &options, api.Read.Call, request)
 	if err != nil {
 		return nil, s.noteReadError(err)
 	}
-	if len(response.gets) != len(request.Gets) || len(response.pages) != len(request.Lists) {
+	if len(response.Gets) != len(request.Gets) || len(response.Lists) != len(request.Lists) {
 		return nil, newError(CodeInternal, "%s answered %d gets and %d listings, expected %d and %d",
-			options.gateway.address, len(response.gets), len(response.pages), len(request.Gets), len(request.Lists))
+			options.gateway.address, len(response.Gets), len(response.Lists), len(request.Gets), len(request.Lists))
 	}
 	if s.version == 0 {
-		s.version, s.currentTime = response.snapshot, requestTime
+		s.version, s.currentTime = response.Snapshot, requestTime
 		s.client.versions.observeVersion(s.version, requestTime)
 	}
 	s.gateway, s.isVerified = options.gateway, true
-	return response, nil
+	return decodeReadResponse(response)
 }
 
 func (s *session) noteReadError(err error) error {

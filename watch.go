@@ -86,9 +86,7 @@ func convertTransaction(transaction *quirev1.WatchedTransaction) WatchEvent {
 	for index, change := range transaction.Changes {
 		event.Changes[index].Key = change.Key
 		if info := change.Object; info != nil {
-			converted := &ObjectInfo{Key: info.Key, Size: int64(info.Size), Version: info.Version, ContentType: info.ContentType, Metadata: info.Metadata}
-			copy(converted.SHA256[:], info.Sha256)
-			event.Changes[index].Object = converted
+			event.Changes[index].Object = new(convertObjectInfo(info))
 		}
 	}
 	return event

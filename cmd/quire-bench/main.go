@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/clientflags"
+	"github.com/palisade-docs/quire/internal/heapsize"
 	"github.com/palisade-docs/quire/internal/workload"
 	"github.com/palisade-docs/quire/internal/workload/command"
 	"github.com/palisade-docs/quire/internal/workload/quirebackend"
@@ -39,7 +40,7 @@ func main() {
 			return quirebackend.New(client), client.Close, nil
 		},
 	}
-	command.ReduceGarbageCollection()
+	heapsize.AddHeadroom()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends the process without waiting for the operations in flight.
 	context.AfterFunc(ctx, stop)

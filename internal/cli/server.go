@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/clientflags"
 	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/heapsize"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/placement"
 )
@@ -61,6 +62,7 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 	if flags.processorLimit > 0 {
 		runtime.GOMAXPROCS(flags.processorLimit)
 	}
+	heapsize.AddHeadroom()
 	server, err := node.Start(config)
 	if err == nil {
 		select {

@@ -177,20 +177,32 @@ func (g *Gateway) listPage(ctx context.Context, snapshot keyspace.Version, list 
 	if err != nil {
 		return nil, err
 	}
-	result := &quirev1.ListResult{NextStart: []byte(page.NextStart), Entries: make([]*quirev1.ObjectInfo, len(page.Entries))}
-	infos := make([]objectInfo, len(page.Entries))
-	for index, entry := range page.Entries {
-		var descriptor object.Descriptor
-		if err := descriptor.DecodeHeader(entry.Descriptor); err != nil {
-			return nil, err
-		}
-		result.Entries[index] = infos[index].fill(entry, &descriptor)
+	result := &quirev1.ListResult{NextStart: []byte(page.NextStart)}
+	if list.GetPacked() && len(page.Entries) > 0 {
+		result.PackedEntries, err = object.PackListing(page.Entries)
+	} else {
+		result.Entries, err = describeEntries(page.Entries)
+	}
+	if err != nil {
+		return nil, err
 	}
 	for _, witness := range page.Witnesses {
 		childPrefix, _ := keyspace.GetChildPrefix(options.Prefix, witness)
 		result.Prefixes = append(result.Prefixes, &quirev1.ChildPrefix{Prefix: childPrefix, Witness: witness})
 	}
 	return result, nil
+}
+
+func describeEntries(entries []object.Entry) ([]*quirev1.ObjectInfo, error) {
+	messages, infos := make([]*quirev1.ObjectInfo, len(entries)), make([]objectInfo, len(entries))
+	for index, entry := range entries {
+		var descriptor object.Descriptor
+		if err := descriptor.DecodeHeader(entry.Descriptor); err != nil {
+			return nil, err
+		}
+		messages[index] = infos[index].fill(entry, &descriptor)
+	}
+	return messages, nil
 }
 
 // objectInfo holds a message together with its hash, so that a listing allocates once.

@@ -89,3 +89,36 @@ func FuzzDecodeBundle(f *testing.F) {
 		}
 	})
 }
+
+func TestListingRoundTripOmitsBodies(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var entries, expected []Entry
+		for _, key := range rapid.SliceOf(rapid.StringMatching(`[ab/]{1,20}`)).Draw(t, "keys") {
+			descriptor, version := drawDescriptor(t), rapid.Uint64().Draw(t, "version")
+			entries = append(entries, Entry{Key: key, Version: version, Descriptor: descriptor.Append(nil)})
+			descriptor.Inline, descriptor.Chunks = nil, nil
+			expected = append(expected, rebuildEntry(key, version, descriptor))
+		}
+		packed, err := PackListing(entries)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if unpacked, err := UnpackListing(packed, rebuildEntry); err != nil || len(expected) > 0 && !reflect.DeepEqual(unpacked, expected) {
+			t.Fatalf("unpacked %v with error %v, expected %v", unpacked, err, expected)
+		}
+	})
+}
+
+func rebuildEntry(key string, version uint64, header Descriptor) Entry {
+	return Entry{Key: key, Version: version, Descriptor: header.Append(nil)}
+}
+
+func FuzzUnpackListing(f *testing.F) {
+	packed, _ := PackListing([]Entry{rebuildEntry("a/b", 2, Descriptor{}), rebuildEntry("a/c", 3, Descriptor{ContentType: "x"})})
+	f.Add(packed)
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		if entries, err := UnpackListing(packed, rebuildEntry); err == nil && len(entries)*len(BundleHash{}) > len(packed) {
+			t.Fatalf("%d bytes unpacked to %d entries", len(packed), len(entries))
+		}
+	})
+}

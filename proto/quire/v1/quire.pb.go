@@ -360,7 +360,9 @@ type List struct {
 	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	// Entries and child prefixes together. 0 means 1,000, and the maximum is 10,000.
 	// A page may end earlier for size.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Return packed_entries instead of entries. The Go client sets it.
+	Packed        bool `protobuf:"varint,5,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *List) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *List) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -543,7 +552,9 @@ type ListResult struct {
 	Entries  []*ObjectInfo          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	Prefixes []*ChildPrefix         `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// Empty if the listing is complete. Otherwise this page covers exactly the keys below it.
-	NextStart     []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	NextStart []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	// The entries in the Go client's compact, versioned form. Empty if there are none.
+	PackedEntries []byte `protobuf:"bytes,4,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +606,13 @@ func (x *ListResult) GetPrefixes() []*ChildPrefix {
 func (x *ListResult) GetNextStart() []byte {
 	if x != nil {
 		return x.NextStart
+	}
+	return nil
+}
+
+func (x *ListResult) GetPackedEntries() []byte {
+	if x != nil {
+		return x.PackedEntries
 	}
 	return nil
 }
@@ -3847,25 +3865,27 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x05lists\x18\x03 \x03(\v2\x0e.quire.v1.ListR\x05lists\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\twith_body\x18\x02 \x01(\bR\bwithBody\"h\n" +
+	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x80\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x7f\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06packed\x18\x05 \x01(\bR\x06packed\"\x7f\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +
 	"\x05lists\x18\x03 \x03(\v2\x14.quire.v1.ListResultR\x05lists\"M\n" +
 	"\tGetResult\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\"\x8e\x01\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\"\xb5\x01\n" +
 	"\n" +
 	"ListResult\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.quire.v1.ObjectInfoR\aentries\x121\n" +
 	"\bprefixes\x18\x02 \x03(\v2\x15.quire.v1.ChildPrefixR\bprefixes\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x03 \x01(\fR\tnextStart\"?\n" +
+	"next_start\x18\x03 \x01(\fR\tnextStart\x12%\n" +
+	"\x0epacked_entries\x18\x04 \x01(\fR\rpackedEntries\"?\n" +
 	"\vChildPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\"\x94\x01\n" +

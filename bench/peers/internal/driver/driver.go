@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/heapsize"
 	"github.com/palisade-docs/quire/internal/workload"
 	"github.com/palisade-docs/quire/internal/workload/command"
 )
@@ -23,7 +24,7 @@ const (
 
 // RunProgram runs program with the arguments of this process, and exits.
 func RunProgram(program command.Program) {
-	command.ReduceGarbageCollection()
+	heapsize.AddHeadroom()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	os.Exit(program.Run(ctx, os.Args[1:], os.Stdout, os.Stderr))
