@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palisade-docs/quire/internal/console"
 	"github.com/palisade-docs/quire/internal/devcluster"
 )
 
@@ -87,6 +88,7 @@ func (inv *invocation) printDevCluster(nodes []devcluster.NodeInfo, clusterFile 
 	if len(nodes) > maxPrintedNodeCount {
 		fmt.Fprintf(inv.stdout, "... and %d more\n", len(nodes)-maxPrintedNodeCount)
 	}
+	fmt.Fprintf(inv.stdout, "\nConsole: http://%s%s\n", nodes[0].Endpoint, console.Path)
 	fmt.Fprintf(inv.stdout, "\nThe cluster accepts commits; %s lists its nodes. Ctrl-C stops it. In another terminal:\n\n", clusterFile)
 	var endpoints []string
 	for _, node := range nodes[:min(len(nodes), suggestedEndpointCount)] {

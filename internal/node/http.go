@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/palisade-docs/quire/internal/auth"
+	"github.com/palisade-docs/quire/internal/console"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/publicapi"
 	"github.com/palisade-docs/quire/internal/transport"
@@ -77,6 +78,10 @@ func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, c
 	key, path := n.config.ClusterKey, request.URL.Path
 	err := checkBrowserRequest(request)
 	switch {
+	case console.IsFileRequest(request) && (key != nil || isLoopback(request.Host)):
+		// The files hold no data, so another site may link to them.
+		console.ServeFile(writer, request)
+		return
 	case err != nil:
 	case key == nil && !isLoopback(request.Host):
 		// A web page can point its own host name at 127.0.0.1, but cannot forge the Host header.

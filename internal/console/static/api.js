@@ -1,0 +1,89 @@
+// Calls to the node that served the page.
+
+/** @import { Responses } from "../types.js" */
+
+const tokenStorageKey = "quire-token";
+const callTimeoutMs = 15_000;
+const pollIntervalMs = 2000;
+
+/** Fired on window when the node refuses the credential, or requires one. */
+export const unauthenticatedEvent = "quire-unauthenticated";
+
+export class ApiError extends Error {
+  /** @param {string} code a Quire error code, or "unreachable" @param {string} message */
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
+
+export function getToken() {
+  return sessionStorage.getItem(tokenStorageKey) ?? "";
+}
+
+/** @param {string} token is kept for this tab only; "" removes it */
+export function setToken(token) {
+  sessionStorage.setItem(tokenStorageKey, token);
+}
+
+/** @param {string} path @param {RequestInit & { headers?: Record<string, string> }} request */
+async function sendRequest(path, request) {
+  const token = getToken();
+  const headers = token ? { ...request.headers, Authorization: `Bearer ${token}` } : request.headers;
+  const response = await fetch(path, { ...request, headers }).catch(() => {
+    throw new ApiError("unreachable", `The node at ${location.host} does not respond.`);
+  });
+  if (response.ok) return response;
+  /** @type {{ code?: string, message?: string }} */
+  const body = await response.json().catch(() => ({}));
+  const code = response.headers.get("Quire-Error-Code") ?? body.code ?? "internal";
+  // A call that was aborted, or sent with an earlier token, says nothing about the current one.
+  if (code === "unauthenticated" && token === getToken() && !request.signal?.aborted) dispatchEvent(new Event(unauthenticatedEvent));
+  const message = body.message ?? `HTTP status ${response.status}`;
+  throw new ApiError(code, message.startsWith(`${code}: `) ? message.slice(code.length + 2) : message);
+}
+
+/**
+ * @template {keyof Responses} Method
+ * @param {Method} method @param {object} request @param {AbortSignal} signal
+ * @returns {Promise<Responses[Method]>}
+ */
+export async function callMethod(method, request, signal) {
+  const response = await sendRequest(`/quire.v1.${method}`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(request),
+    signal: AbortSignal.any([signal, AbortSignal.timeout(callTimeoutMs)]),
+  });
+  return response.json();
+}
+
+/**
+ * Calls method periodically while the tab is visible, until signal aborts.
+ * @template {keyof Responses} Method
+ * @param {Method} method @param {AbortSignal} signal
+ * @param {(response: Responses[Method]) => void} onResponse @param {(error: unknown) => void} onError
+ */
+export async function pollMethod(method, signal, onResponse, onError) {
+  while (!signal.aborted) {
+    await callMethod(method, {}, signal).then(onResponse).catch(onError);
+    await new Promise((resolve) => setTimeout(resolve, pollIntervalMs));
+    if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+  }
+}
+
+/** Saves an object's body as a file. @param {string} key */
+export async function downloadObject(key) {
+  // A browser would resolve ".." segments if the key were in the path.
+  const path = `/v1/objects/?key=${encodeURIComponent(key)}`;
+  const link = document.createElement("a");
+  link.download = key.split("/").findLast(Boolean) ?? "object";
+  link.href = path;
+  if (getToken()) {
+    // A link cannot send a header. A blob URL has the console's origin, so its type must be inert.
+    const body = await (await sendRequest(path, {})).blob();
+    link.href = URL.createObjectURL(new Blob([body], { type: "application/octet-stream" }));
+    setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
+  }
+  link.click();
+}

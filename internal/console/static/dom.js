@@ -1,0 +1,113 @@
+// Builders of elements. A string child always becomes a text node.
+
+import { ApiError } from "./api.js";
+
+/** @typedef {Node | string} Child */
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag @param {NoInfer<Partial<HTMLElementTagNameMap[Tag]>>} properties @param {Child[]} children
+ * @returns {NoInfer<HTMLElementTagNameMap[Tag]>}
+ */
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** @param {string} className @param {Child[]} children */
+export function createBlock(className, ...children) {
+  return createElement("div", { className }, ...children);
+}
+
+/** @param {string} className @param {Child[]} children */
+export function createSpan(className, ...children) {
+  return createElement("span", { className }, ...children);
+}
+
+/** @param {string} title @param {Child} subtitle @param {Child[]} children */
+export function createCard(title, subtitle, ...children) {
+  const header = createElement("header", {}, createElement("h2", {}, title), createSpan("muted", subtitle));
+  return createElement("section", { className: "card", ariaLabel: title }, header, ...children);
+}
+
+/** Shows that content is loading or empty. @param {string} text */
+export function createPlaceholder(text) {
+  return createBlock("placeholder", text);
+}
+
+/** @param {unknown} error @param {Child[]} details */
+export function createErrorMessage(error, ...details) {
+  const title = error instanceof ApiError ? error.code.replaceAll("_", " ") : "error";
+  const message = error instanceof Error ? error.message : String(error);
+  return createElement("div", { className: "error", role: "alert" }, createElement("strong", {}, title), createBlock("", message), ...details);
+}
+
+/** @param {[label: string, className?: string][]} columns @param {Child[][]} rows */
+export function createTable(columns, rows) {
+  const headings = columns.map(([label, className = ""]) => createElement("th", { className }, label));
+  /** @param {Child[]} cells */
+  const createRow = (cells) => createElement("tr", {}, ...cells.map((cell, index) => createElement("td", { className: columns[index][1] ?? "" }, cell)));
+  const head = createElement("thead", {}, createElement("tr", {}, ...headings));
+  return createBlock("table-container", createElement("table", {}, head, createElement("tbody", {}, ...rows.map(createRow))));
+}
+
+/** @param {[term: string, description: Child][]} entries */
+export function createDescriptionList(entries) {
+  return createElement("dl", {}, ...entries.flatMap(([term, description]) => [createElement("dt", {}, term), createElement("dd", {}, description)]));
+}
+
+/** @param {string} view @param {Record<string, string>} parameters */
+export function formatRoute(view, parameters) {
+  return `#${view}?${new URLSearchParams(parameters)}`;
+}
+
+/** Links to the object browser. @param {string} name a key, or a prefix that is empty or ends with "/" @param {string} [label] */
+export function createNameLink(name, label = name) {
+  const prefix = name.slice(0, name.lastIndexOf("/") + 1);
+  return createElement("a", { className: "key", href: formatRoute("objects", prefix === name ? { prefix } : { prefix, key: name }) }, label);
+}
+
+/** @param {() => void} onSubmit @param {Child[]} children */
+export function createForm(onSubmit, ...children) {
+  const form = createElement("form", {}, ...children);
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    onSubmit();
+  });
+  return form;
+}
+
+/** Navigates to route, or loads it again if it is the current one. @param {string} route */
+export function openRoute(route) {
+  if (location.hash === route) dispatchEvent(new Event("hashchange"));
+  else location.hash = route;
+}
+
+/**
+ * Shows one page of results at a time. The first page's cursor is "".
+ * @param {(cursor: string) => Promise<{ content: Node, summary: string, nextCursor?: string }>} loadPage
+ */
+export function createPager(loadPage) {
+  const container = createBlock("pager");
+  /** @param {string[]} cursors those of the page to show and of all pages before it */
+  async function showPage(cursors) {
+    container.replaceChildren(createPlaceholder("Loading…"));
+    try {
+      const { content, summary, nextCursor } = await loadPage(cursors[cursors.length - 1]);
+      const toolbar = createBlock("pager-toolbar", createSpan("muted summary", summary));
+      if (nextCursor || cursors.length > 1) {
+        toolbar.append(
+          createSpan("muted", `Page ${cursors.length}`),
+          createElement("button", { disabled: cursors.length === 1, onclick: () => showPage(cursors.slice(0, -1)) }, "Previous"),
+          createElement("button", { disabled: !nextCursor, onclick: () => showPage([...cursors, nextCursor ?? ""]) }, "Next"),
+        );
+      }
+      container.replaceChildren(toolbar, content);
+    } catch (error) {
+      container.replaceChildren(createErrorMessage(error, createElement("button", { onclick: () => showPage([""]) }, "Reload")));
+    }
+  }
+  void showPage([""]);
+  return container;
+}

@@ -1,0 +1,68 @@
+// Index partitions with their generations and lag.
+
+import { pollMethod } from "./api.js";
+import { createBlock, createCard, createElement, createErrorMessage, createPlaceholder, createSpan, createTable } from "./dom.js";
+import { decodeBase64, formatBytes, formatCount, formatDuration, formatQuantity } from "./format.js";
+
+/** @import { Generation, IndexPartition, Responses } from "../types.js" */
+
+const highLagMs = 5000;
+
+/** @param {string | undefined} bound in base64 @param {string} unboundedLabel */
+function createBound(bound, unboundedLabel) {
+  const bytes = decodeBase64(bound);
+  // No key starts with 0xff, which is not UTF-8.
+  return bytes.length && bytes[0] !== 0xff ? createSpan("key", new TextDecoder().decode(bytes)) : createSpan("muted", unboundedLabel);
+}
+
+/** @param {Generation | undefined} generation */
+function createGenerationCells(generation) {
+  if (!generation) return [createSpan("muted", "none"), "–"];
+  const versions = createBlock("muted", `versions ${formatCount(generation.from)} to ${formatCount(generation.through)}`);
+  const lag = createSpan(Number(generation.lag_ms) >= highLagMs ? "badge warning" : "", formatDuration(generation.lag_ms));
+  return [createBlock("", formatCount(generation.number), versions), lag];
+}
+
+/** @param {IndexPartition} partition */
+function createStateCell({ state, progress }) {
+  const cell = createBlock("", createSpan(`badge ${state === "following" ? "good" : state === "unreachable" ? "bad" : "warning"}`, state));
+  if (progress) {
+    cell.append(
+      createElement("progress", { max: Number(progress.total_count ?? 1), value: Number(progress.done_count ?? 0) }),
+      createBlock("muted", `${formatCount(progress.done_count)} of ${formatCount(progress.total_count)}, ${formatDuration(progress.remaining_ms)} left`),
+    );
+  }
+  return cell;
+}
+
+/** @param {Responses["SearchService/GetIndexStatus"]} status */
+function createPartitionCard({ version, partitions = [] }) {
+  const rows = partitions.map((partition) => [
+    partition.id,
+    createStateCell(partition),
+    createBlock("", createBound(partition.range?.start, "first key"), createSpan("muted", " to "), createBound(partition.range?.end, "last key")),
+    createBlock("", `Node ${partition.builder}`, createBlock("muted", partition.standby ? `standby ${partition.standby}` : "no standby")),
+    formatCount(partition.object_count),
+    formatBytes(partition.disk_bytes),
+    ...createGenerationCells(partition.path),
+    ...createGenerationCells(partition.text),
+  ]);
+  const numberColumns = ["Objects", "Disk", "Path generation", "Path lag", "Text generation", "Text lag"].map((label) => /** @type {[string, string]} */ ([label, "number"]));
+  return createCard(
+    "Index partitions",
+    `${formatQuantity(partitions.length, "partition")}; the store is at version ${formatCount(version)}`,
+    rows.length ? createTable([["Id"], ["State"], ["Key range"], ["Builder"], ...numberColumns], rows) : createPlaceholder("No partitions"),
+  );
+}
+
+/** @param {AbortSignal} signal */
+export function createIndexesView(signal) {
+  const view = createBlock("stack", createCard("Index partitions", "", createPlaceholder("Loading…")));
+  void pollMethod(
+    "SearchService/GetIndexStatus",
+    signal,
+    (status) => view.replaceChildren(createPartitionCard(status)),
+    (error) => view.replaceChildren(createErrorMessage(error)),
+  );
+  return view;
+}

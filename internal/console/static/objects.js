@@ -1,0 +1,111 @@
+// The object browser.
+
+import { callMethod, downloadObject } from "./api.js";
+import {
+  createBlock, createCard, createDescriptionList, createElement, createErrorMessage, createForm, createNameLink, createPager,
+  createPlaceholder, createSpan, createTable, formatRoute, openRoute,
+} from "./dom.js";
+import { decodeBase64, formatBytes, formatCount, formatTime } from "./format.js";
+
+/** @import { ObjectInfo } from "../types.js" */
+
+const pageSize = 100;
+const previewBytes = 64 << 10;
+
+/** @param {Uint8Array} bytes the start of the body @param {number} size of the whole body */
+function createPreview(bytes, size) {
+  if (size === 0) return createPlaceholder("The body is empty");
+  const isTruncated = bytes.length < size;
+  try {
+    // With stream set, a character that the preview's end divides is no error.
+    const text = new TextDecoder("utf-8", { fatal: true }).decode(bytes, { stream: isTruncated });
+    if (!bytes.includes(0)) {
+      const note = isTruncated ? createElement("p", { className: "muted" }, `The first ${formatBytes(bytes.length)} of ${formatBytes(size)}`) : "";
+      return createBlock("", createElement("pre", {}, text), note);
+    }
+  } catch {
+    // The body is not UTF-8.
+  }
+  return createPlaceholder("No preview: the body is not UTF-8 text");
+}
+
+/** @param {ObjectInfo} object @param {Uint8Array} bytes */
+function createDetails(object, bytes) {
+  const size = Number(object.size ?? 0);
+  const errorSlot = createBlock("slot");
+  const button = createElement("button", { className: "primary" }, "Download");
+  button.addEventListener("click", async () => {
+    button.disabled = true;
+    errorSlot.replaceChildren();
+    await downloadObject(object.key).catch((error) => errorSlot.append(createErrorMessage(error)));
+    button.disabled = false;
+  });
+  const attributes = createDescriptionList([
+    ["Key", createSpan("key", object.key)],
+    ["Size", size < 1024 ? formatBytes(size) : `${formatBytes(size)} (${formatCount(size)} bytes)`],
+    ["Content type", object.content_type ?? ""],
+    ["Version", formatCount(object.version)],
+    ["Written", formatTime(object.write_time_ms)],
+    ["SHA-256", createElement("code", {}, Array.from(decodeBase64(object.sha256), (byte) => byte.toString(16).padStart(2, "0")).join(""))],
+  ]);
+  const metadata = object.metadata ? [createElement("h3", {}, "Metadata"), createDescriptionList(Object.entries(object.metadata))] : [];
+  return createCard("Object", button, errorSlot, attributes, ...metadata, createElement("h3", {}, "Preview"), createPreview(bytes, size));
+}
+
+/** @param {string} key @param {AbortSignal} signal */
+function createDetailsSlot(key, signal) {
+  const slot = createBlock("slot", createCard("Object", "", createPlaceholder("Loading…")));
+  callMethod("StoreService/ReadBody", { key, length: previewBytes }, signal)
+    .then(({ object, data }) => slot.replaceChildren(createDetails(object, decodeBase64(data))))
+    .catch((error) => slot.replaceChildren(createCard("Object", "", createErrorMessage(error))));
+  return slot;
+}
+
+/** @param {string} prefix */
+function createBreadcrumbs(prefix) {
+  let ancestor = "";
+  const links = (prefix.match(/[^/]*\//g) ?? []).map((segment) => createNameLink((ancestor += segment), segment));
+  return createBlock("breadcrumbs", createNameLink("", "All objects"), ...links);
+}
+
+/** @param {AbortSignal} signal @param {URLSearchParams} parameters */
+export function createObjectsView(signal, parameters) {
+  const prefix = parameters.get("prefix") ?? "";
+  const folderLength = prefix.lastIndexOf("/") + 1;
+  const details = createBlock("details", createCard("Object", "", createPlaceholder("Select an object to see its details")));
+  let selectedKey = parameters.get("key");
+  if (selectedKey) details.replaceChildren(createDetailsSlot(selectedKey, signal));
+
+  /** Returns a link that shows an object without leaving the listing's page. @param {string} key */
+  function createObjectLink(key) {
+    const link = createElement("a", { className: "key", href: formatRoute("objects", { prefix, key }) }, key.slice(folderLength) || key);
+    link.ariaCurrent = key === selectedKey ? "true" : null;
+    link.addEventListener("click", (event) => {
+      if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+      event.preventDefault();
+      selectedKey = key;
+      for (const other of pager.querySelectorAll("a")) other.ariaCurrent = other === link ? "true" : null;
+      history.replaceState(null, "", link.href);
+      details.replaceChildren(createDetailsSlot(key, signal));
+      details.scrollIntoView({ block: "nearest" });
+    });
+    return link;
+  }
+
+  // Each page takes a fresh snapshot, so that an open listing never expires.
+  const pager = createPager(async (start) => {
+    const { snapshot, lists: [listing] } = await callMethod("StoreService/Read", { lists: [{ prefix, start, limit: pageSize }] }, signal);
+    const rows = [
+      ...(listing.prefixes ?? []).map((child) => [createSpan("folder", createNameLink(child.prefix, child.prefix.slice(folderLength))), "", "", ""]),
+      ...(listing.entries ?? []).map((entry) => [createObjectLink(entry.key), formatBytes(entry.size), formatCount(entry.version), formatTime(entry.write_time_ms)]),
+    ];
+    const content = rows.length
+      ? createTable([["Name", "wide"], ["Size", "number"], ["Version", "number"], ["Written", "number"]], rows)
+      : createPlaceholder(prefix ? "No objects under this prefix" : "The store is empty");
+    return { content, summary: `At version ${formatCount(snapshot)}`, nextCursor: listing.next_start };
+  });
+
+  const input = createElement("input", { value: prefix, ariaLabel: "Prefix", placeholder: "Prefix", spellcheck: false });
+  const form = createForm(() => openRoute(formatRoute("objects", { prefix: input.value })), input, createElement("button", {}, "List"));
+  return createBlock("columns browser", createCard("Objects", form, createBreadcrumbs(prefix), pager), details);
+}

@@ -1,0 +1,136 @@
+// Health, plots, nodes and contention.
+
+import { ApiError, pollMethod } from "./api.js";
+import { createBlock, createCard, createElement, createErrorMessage, createNameLink, createPlaceholder, createSpan } from "./dom.js";
+import { formatCount, formatDuration, formatQuantity } from "./format.js";
+import { NodeList } from "./nodes.js";
+import { createLinearAxis, createLogarithmicAxis, Plot } from "./plot.js";
+
+/** @import { ClusterStatus, CommitSample, Statistics } from "../types.js" */
+
+const maxShownMessageCount = 8;
+
+/** @param {string} label @param {Node | string} value */
+function createFigure(label, value) {
+  return createBlock("figure", createSpan("muted", label), createSpan("value", value));
+}
+
+/** @param {string} className @param {string[]} messages */
+function createMessageList(className, messages = []) {
+  const hiddenCount = messages.length - maxShownMessageCount;
+  const shown = hiddenCount > 1 ? [...messages.slice(0, maxShownMessageCount), `${hiddenCount} more; see “quire cluster status”`] : messages;
+  return createElement("ul", { className: `messages ${className}`, hidden: !shown.length }, ...shown.map((text) => createElement("li", {}, text)));
+}
+
+/** @param {ClusterStatus} status */
+function createRepairProgress({ repair = {}, shard_count = "0", blob_group_count = "0" }) {
+  const totalCount = Number(shard_count) + Number(blob_group_count);
+  const degradedCount = Number(repair.degraded_shard_count ?? 0) + Number(repair.degraded_blob_group_count ?? 0);
+  if (!degradedCount && !repair.move_count) return "";
+  return createBlock(
+    "repair",
+    createElement("strong", {}, degradedCount ? "Repair" : "Rebalancing"),
+    createElement("progress", { max: totalCount, value: totalCount - degradedCount }),
+    `${formatCount(totalCount - degradedCount)} of ${formatCount(totalCount)} shards and blob groups have all copies; ${formatQuantity(repair.move_count, "move")} in progress`,
+  );
+}
+
+/** @param {ClusterStatus} status */
+function createHealthCard(status) {
+  const { nodes = [], tolerated_failures: toleratedCount = 0 } = status;
+  const [severity, health] = status.healthy ? ["good", "Healthy"] : toleratedCount < 0 ? ["bad", "Data unavailable"] : ["warning", "Degraded"];
+  const figures = createBlock(
+    "figures",
+    createFigure("Health", createSpan(`health ${severity}`, health)),
+    createFigure("Nodes up", `${nodes.filter((node) => node.state === "up").length} of ${nodes.length}`),
+    createFigure("Failures tolerated", `${Math.max(toleratedCount, 0)} of ${status.fault_tolerance ?? 0}`),
+    createFigure("Leader", `Node ${status.leader}`),
+    createFigure("Version", formatCount(status.version)),
+    createFigure("Shards", formatCount(status.shard_count)),
+  );
+  const messages = [createMessageList(severity, status.problems), createMessageList("notice", status.notices)];
+  return createCard("Cluster", status.cluster_id, figures, ...messages, createRepairProgress(status));
+}
+
+/** @param {Statistics} statistics */
+function createContentionCard({ contended_names: names = [], contention_window_ms: windowMs }) {
+  const rows = names.map(({ name, conflict_count: count }) =>
+    createBlock(
+      "contended-name",
+      name === undefined ? createSpan("muted", "Hidden: the token lacks the right read") : Object.assign(createNameLink(name, name || "(root)"), { title: name }),
+      createSpan("number", formatCount(count)),
+      createElement("progress", { max: names[0].conflict_count, value: count }),
+    ),
+  );
+  return createCard("Most contended folders", `conflicts in ${formatDuration(windowMs)}`, ...(rows.length ? rows : [createPlaceholder("No conflicts")]));
+}
+
+/** @param {CommitSample} sample */
+function getAbortPercent({ commits_per_second: commitRate = 0, aborts_per_second: abortRate = 0 }) {
+  return commitRate + abortRate > 0 ? (100 * abortRate) / (commitRate + abortRate) : undefined;
+}
+
+function createPlots() {
+  return [
+    new Plot("Commit rate", "per second", createLinearAxis, [
+      { label: "commits", color: "blue", getValue: (sample) => sample.commits_per_second ?? 0 },
+      { label: "errors", color: "red", getValue: (sample) => sample.errors_per_second ?? 0 },
+    ]),
+    new Plot("Commit latency", "milliseconds", createLogarithmicAxis, [
+      { label: "p50", color: "blue", getValue: (sample) => sample.latency_p50_ms },
+      { label: "p99", color: "purple", getValue: (sample) => sample.latency_p99_ms },
+    ]),
+    new Plot("Abort rate", "percent of decisions", createLinearAxis, [{ label: "aborted", color: "orange", getValue: getAbortPercent }]),
+  ];
+}
+
+/** Links to the consoles of other nodes, which this page may not call. @param {ClusterStatus | undefined} status */
+function createFailoverLinks(status) {
+  const others = (status?.nodes ?? []).filter((node) => node.state === "up" && node.endpoint !== location.host).slice(0, 3);
+  const links = others.map(({ endpoint }) => createElement("a", { href: `${location.protocol}//${endpoint}${location.pathname}` }, endpoint));
+  return links.length ? createBlock("links", "Open the console of another node:", ...links) : "";
+}
+
+/** @param {AbortSignal} signal */
+export function createOverview(signal) {
+  const plots = createPlots();
+  const nodeList = new NodeList();
+  const errorSlot = createBlock("slot");
+  const healthSlot = createBlock("slot", createCard("Cluster", "", createPlaceholder("Loading…")));
+  const plotRow = createBlock("plots", ...plots.map((plot) => plot.element));
+  const contentionSlot = createBlock("slot", createCard("Most contended folders", "", createPlaceholder("Loading…")));
+  const content = createBlock("stack", healthSlot, plotRow, createBlock("columns", nodeList.element, contentionSlot));
+
+  /** @type {ClusterStatus | undefined} */
+  let lastStatus;
+  /** @type {{ status?: unknown, statistics?: unknown }} */
+  const errors = {};
+  /** Dims the parts whose last call failed. @param {"status" | "statistics"} source @param {unknown} error */
+  function setError(source, error) {
+    errors[source] = error;
+    for (const element of source === "status" ? [healthSlot, nodeList.element] : [plotRow, contentionSlot]) element.classList.toggle("stale", Boolean(error));
+    const shown = errors.status ?? errors.statistics;
+    const isUnreachable = shown instanceof ApiError && shown.code === "unreachable";
+    errorSlot.replaceChildren(...(shown ? [createErrorMessage(shown, isUnreachable ? createFailoverLinks(lastStatus) : "")] : []));
+    content.hidden = shown instanceof ApiError && shown.code === "permission_denied";
+  }
+
+  /** @param {ClusterStatus} status */
+  function showStatus(status) {
+    lastStatus = status;
+    setError("status", undefined);
+    healthSlot.replaceChildren(createHealthCard(status));
+    nodeList.setStatus(status);
+  }
+
+  /** @param {Statistics} statistics */
+  function showStatistics(statistics) {
+    setError("statistics", undefined);
+    for (const plot of plots) plot.setStatistics(statistics);
+    contentionSlot.replaceChildren(createContentionCard(statistics));
+  }
+
+  void pollMethod("ClusterService/GetClusterStatus", signal, showStatus, (error) => setError("status", error));
+  void pollMethod("StatisticsService/GetStatistics", signal, showStatistics, (error) => setError("statistics", error));
+  return createBlock("stack", errorSlot, content);
+}

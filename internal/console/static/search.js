@@ -1,0 +1,72 @@
+// Path, prefix and text search.
+
+import { callMethod } from "./api.js";
+import { createBlock, createCard, createElement, createForm, createNameLink, createPager, createPlaceholder, createSpan, formatRoute, openRoute } from "./dom.js";
+import { formatBytes, formatCount, formatQuantity } from "./format.js";
+
+/** @import { SearchHit } from "../types.js" */
+
+const pageSize = 25;
+
+/** Each name is a field of SearchRequest. */
+const queryKinds = [
+  { name: "text", label: "Text", example: 'budget "annual report"' },
+  { name: "path", label: "Path", example: "acme/**/*.pdf" },
+  { name: "prefix", label: "Prefix", example: "acme/inbox/" },
+];
+
+/** Highlights are offsets in UTF-8, not in a JavaScript string. @param {SearchHit} hit */
+function createSnippet({ snippet = "", highlights = [] }) {
+  const bytes = new TextEncoder().encode(snippet);
+  const decoder = new TextDecoder();
+  const element = createElement("p", { className: "snippet", hidden: !snippet });
+  let offset = 0;
+  for (const { start = 0, end = 0 } of highlights) {
+    element.append(decoder.decode(bytes.subarray(offset, start)), createElement("mark", {}, decoder.decode(bytes.subarray(Math.max(offset, start), end))));
+    offset = Math.max(offset, end);
+  }
+  element.append(decoder.decode(bytes.subarray(offset)));
+  return element;
+}
+
+/** @param {SearchHit} hit */
+function createHit(hit) {
+  const attributes = createSpan("muted number", `${formatBytes(hit.size)}, version ${formatCount(hit.version)}`);
+  return createElement("li", {}, createBlock("hit-heading", createNameLink(hit.key), attributes), createSnippet(hit));
+}
+
+/** @param {object} query @param {AbortSignal} signal */
+function createResults(query, signal) {
+  return createPager(async (pageToken) => {
+    const answer = await callMethod("SearchService/Search", { ...query, limit: pageSize, page_token: pageToken }, signal);
+    return {
+      content: answer.hits ? createElement("ol", { className: "hits" }, ...answer.hits.map(createHit)) : createPlaceholder("No objects match"),
+      summary: `${formatQuantity(answer.total, "object")}, ${formatBytes(answer.total_bytes)}, at version ${formatCount(answer.version)}`,
+      nextCursor: answer.next_page_token,
+    };
+  });
+}
+
+/** @param {AbortSignal} signal @param {URLSearchParams} parameters */
+export function createSearchView(signal, parameters) {
+  const kind = queryKinds.find(({ name }) => name === parameters.get("kind"))?.name ?? "text";
+  const query = parameters.get("query") ?? "";
+  const scope = parameters.get("scope") ?? "";
+
+  const options = queryKinds.map(({ name, label }) => createElement("option", { value: name, defaultSelected: name === kind }, label));
+  const kindSelect = createElement("select", { ariaLabel: "Query kind" }, ...options);
+  const queryInput = createElement("input", { className: "query", value: query, required: true, ariaLabel: "Query", spellcheck: false });
+  const scopeInput = createElement("input", { value: scope, ariaLabel: "Scope", placeholder: "Under prefix (optional)", spellcheck: false });
+  function updateInputs() {
+    queryInput.placeholder = `For example: ${queryKinds[kindSelect.selectedIndex].example}`;
+    scopeInput.hidden = kindSelect.value === "prefix";
+  }
+  kindSelect.addEventListener("change", updateInputs);
+  updateInputs();
+
+  const submitQuery = () => openRoute(formatRoute("search", { kind: kindSelect.value, query: queryInput.value, scope: scopeInput.hidden ? "" : scopeInput.value }));
+  const form = createForm(submitQuery, kindSelect, queryInput, scopeInput, createElement("button", { className: "primary" }, "Search"));
+  const results = query ? createResults({ [kind]: query, scope, with_snippets: kind === "text" }, signal) : createPlaceholder("Search the text of the objects, or their keys by glob or prefix");
+  queueMicrotask(() => queryInput.focus());
+  return createCard("Search", "", form, results);
+}

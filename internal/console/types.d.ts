@@ -1,0 +1,106 @@
+// The JSON form of proto/quire/v1. Zero values are absent, 64-bit numbers are strings, and bytes are base64.
+
+type Uint64 = string;
+
+export interface NodeStatus {
+  id: Uint64;
+  endpoint: string;
+  state: string;
+  roles?: string[];
+  host?: string;
+  zone?: string;
+  applied_version?: Uint64;
+  resident_bytes?: Uint64;
+  shard_count?: Uint64;
+  blob_group_count?: Uint64;
+  index_partition_count?: Uint64;
+}
+
+export interface ClusterStatus {
+  cluster_id: string;
+  version?: Uint64;
+  leader?: Uint64;
+  fault_tolerance?: number;
+  healthy?: boolean;
+  tolerated_failures?: number;
+  nodes?: NodeStatus[];
+  problems?: string[];
+  notices?: string[];
+  shard_count?: Uint64;
+  blob_group_count?: Uint64;
+  repair?: {
+    degraded_shard_count?: Uint64;
+    degraded_blob_group_count?: Uint64;
+    move_count?: Uint64;
+  };
+}
+
+export interface CommitSample {
+  commits_per_second?: number;
+  aborts_per_second?: number;
+  errors_per_second?: number;
+  latency_p50_ms?: number;
+  latency_p99_ms?: number;
+}
+
+export interface Statistics {
+  samples?: CommitSample[];
+  sample_interval_ms: number;
+  end_time_ms: Uint64;
+  contended_names?: { name?: string; conflict_count: number }[];
+  contention_window_ms: number;
+}
+
+export interface Generation {
+  number?: Uint64;
+  from?: Uint64;
+  through?: Uint64;
+  lag_ms?: Uint64;
+}
+
+export interface IndexPartition {
+  id: Uint64;
+  range?: { start?: string; end?: string };
+  builder?: Uint64;
+  standby?: Uint64;
+  state: string;
+  path?: Generation;
+  text?: Generation;
+  object_count?: Uint64;
+  disk_bytes?: Uint64;
+  progress?: { done_count?: Uint64; total_count?: Uint64; remaining_ms?: Uint64 };
+}
+
+export interface ObjectInfo {
+  key: string;
+  size?: Uint64;
+  sha256?: string;
+  version: Uint64;
+  content_type?: string;
+  metadata?: Record<string, string>;
+  write_time_ms?: Uint64;
+}
+
+export interface Listing {
+  entries?: ObjectInfo[];
+  prefixes?: { prefix: string }[];
+  next_start?: string;
+}
+
+export interface SearchHit {
+  key: string;
+  size?: Uint64;
+  version: Uint64;
+  snippet?: string;
+  highlights?: { start?: number; end?: number }[];
+}
+
+/** The response of each method that the console calls. None of them changes anything. */
+export interface Responses {
+  "ClusterService/GetClusterStatus": ClusterStatus;
+  "StatisticsService/GetStatistics": Statistics;
+  "SearchService/GetIndexStatus": { version?: Uint64; partitions?: IndexPartition[] };
+  "SearchService/Search": { version: Uint64; total?: Uint64; total_bytes?: Uint64; hits?: SearchHit[]; next_page_token?: string };
+  "StoreService/Read": { snapshot: Uint64; lists: [Listing] };
+  "StoreService/ReadBody": { object: ObjectInfo; data?: string };
+}
