@@ -85,7 +85,7 @@ func (n *Node) startRecovery(repairPeers []uint64) {
 // voter may merely have lost the later configurations.
 func (n *Node) isSufficient(answers, previous answerSet) bool {
 	isAlone := slices.Equal(answers.listRequiredVoters(), []uint64{n.config.NodeID})
-	return answers.findConfirmedLeader() != nil || answers.isStableSince(previous) && (!isAlone || len(n.recovery.repairPeers) == 0)
+	return answers.findConfirmedLeader() != nil || answers.isStableSince(previous) && !answers.hasDamagedQuorum() && (!isAlone || len(n.recovery.repairPeers) == 0)
 }
 
 // runRecovery queries peers until the node is admitted. It goes on while there is no leader and the
@@ -203,7 +203,7 @@ func (n *Node) describeState() *consensuspb.QueryResponse {
 	position := n.getOwnPosition()
 	return &consensuspb.QueryResponse{
 		Incarnation: n.incarnation, Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
-		Configurations: n.log.ListConfigurations(),
+		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0,
 	}
 }
 
@@ -240,6 +240,10 @@ func (n *Node) describeWait() string {
 		reason = fmt.Sprintf("waiting for a leader to replicate the log through index %d of term %d", r.floor.Index, r.floor.Term)
 	}
 	missingVoters := r.answers.listMissingVoters()
+	if !r.isAdmitted && r.answers.hasDamagedQuorum() {
+		return "the files of a majority of the voters are damaged, so commits may be lost. Restore a backup, " +
+			"or accept the loss with `quire cluster recover`"
+	}
 	if n.leaderID != 0 || len(missingVoters) == 0 {
 		return reason
 	}

@@ -74,6 +74,14 @@ func (answers answerSet) listMissingVoters() []uint64 {
 	return slices.DeleteFunc(answers.listRequiredVoters(), func(id uint64) bool { return answers[id] != nil })
 }
 
+// hasDamagedQuorum reports whether the voters that know of damage could have committed an entry by
+// themselves. The others then prove nothing about it.
+func (answers answerSet) hasDamagedQuorum() bool {
+	voters := answers.findCommittedConfiguration().GetVoters()
+	damaged := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !answers[id].GetIsDamaged() })
+	return len(voters) > 1 && 2*len(damaged) > len(voters)
+}
+
 // findConfirmedLeader returns the answer of a confirmed leader, or nil.
 func (answers answerSet) findConfirmedLeader() *consensuspb.QueryResponse {
 	for _, answer := range answers {

@@ -47,9 +47,11 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 	const (
 		// phaseDuration spans the slowest reclamation, that of journals at the checkpoints of a replica.
 		phaseDuration = 70 * time.Second
-		// Growth at a constant rate would make the third phase 1.5 times the second.
-		maxGrowthPercent = 25
-		heapName         = "heap"
+		// The key space and the stores reach their sizes within baselinePhase+1 phases. Growth at a
+		// constant rate would make the last phase 1.5 times that one.
+		phaseCount, baselinePhase = 6, 3
+		maxGrowthPercent          = 25
+		heapName                  = "heap"
 	)
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	runtime.MemProfileRate = 64 << 10
@@ -57,7 +59,7 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 	runScenario(t, options, func(t *testing.T, f *fixture) {
 		client, manifestKey := f.ConnectClient(), f.GenerateID()
 		directories := []string{packDirectory, "blob/chunks/index", "blob/batches", "shard/store", "shard/journal", "voter/log", "voter/state"}
-		var peaks [3]map[string]int64
+		var peaks [phaseCount]map[string]int64
 		for phase := range peaks {
 			peaks[phase] = map[string]int64{}
 			for second := range int(phaseDuration / time.Second) {
@@ -81,8 +83,8 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 			}
 		}
 		for _, name := range append(directories, heapName) {
-			t.Logf("peak bytes of %s: %d, %d, %d", name, peaks[0][name], peaks[1][name], peaks[2][name])
-			if peaks[1][name] == 0 || 100*peaks[2][name] > (100+maxGrowthPercent)*peaks[1][name] {
+			baseline, last := peaks[baselinePhase][name], peaks[phaseCount-1][name]
+			if t.Logf("peak bytes of %s: %d, and then %d", name, baseline, last); baseline == 0 || 100*last > (100+maxGrowthPercent)*baseline {
 				t.Errorf("%s has not leveled off", name)
 			}
 		}

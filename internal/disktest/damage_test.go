@@ -114,6 +114,10 @@ func TestDamagedFiles(t *testing.T) {
 					}
 					f.WaitUntil("the node reports the damage", 10*time.Second, func() bool { return log.CountText(damageText) > reportCount })
 					time.Sleep(time.Second)
+					if strings.HasPrefix(pattern, "shard/") {
+						// Lost journal blocks are not copied back. The other replicas serve them until they expire.
+						time.Sleep(scenario.JournalRetention)
+					}
 					f.Cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
 				}
 				f.requireObjects(client, []storedObject{{put, commit.Outcome.Version}})
@@ -164,5 +168,28 @@ func TestSoleNodeRefusesDamagedCertifier(t *testing.T) {
 		}
 		f.Cluster.ReplaceDisk(0, backup)
 		f.RestartNodes(0)
+	})
+}
+
+// Voters that have all lost their state wait for an operator, rather than start an empty history.
+func TestDamagedMajorityRefuses(t *testing.T) {
+	runScenario(t, scenario.Options{NodeCount: 3, Seed: 16}, func(t *testing.T, f *fixture) {
+		client, nodes := f.ConnectClient(), f.ListNodesExcept()
+		time.Sleep(4 * scenario.ConflictWindow)
+		_ = f.Cluster.Kill(nodes...)
+		var backups []*vfs.MemFS
+		for _, index := range nodes {
+			backups = append(backups, f.Cluster.CopyDisk(index))
+			f.damageFiles(index, "voter/state/checkpoint", flipBits)
+		}
+		f.RestartNodes(nodes...)
+		time.Sleep(10 * time.Second)
+		if read := client.Read(t.Context(), history.Query{Key: "key"}); read.Error != history.ErrorUnavailable {
+			t.Errorf("a read has snapshot %d and error %q, expected unavailable", read.Snapshot, read.Error)
+		}
+		for _, index := range nodes {
+			f.Cluster.ReplaceDisk(index, backups[index])
+		}
+		f.RestartNodes(nodes...)
 	})
 }

@@ -85,3 +85,20 @@ func TestFailedSync(t *testing.T) {
 		})
 	}
 }
+
+// A read right after a commit, through a node whose cut link keeps its replica exactly one version
+// behind, sees that commit. The random load rarely reads the key of the newest version.
+func TestReadWaitsForLaggingReplica(t *testing.T) {
+	runScenario(t, scenario.Options{NodeCount: 3, Seed: 17}, func(_ *testing.T, f *fixture) {
+		f.Load.StopWorkers()
+		leader := f.Cluster.FindLeader()
+		followers := f.ListNodesExcept(leader)
+		writer, reader := f.ConnectClient(followers[0]), f.ConnectClient(followers[1])
+		// The writer's bundles reach the reader's node only through the leader, after the decision.
+		f.Cluster.SetBlocked(followers[0], followers[1], true)
+		for range 50 {
+			f.requireObjects(reader, f.putObjects(writer, 1, 1))
+		}
+		f.Cluster.Heal()
+	})
+}

@@ -77,6 +77,9 @@ func (n *Node) runMember(ctx context.Context) error {
 		}
 		if voter := n.voter.Load(); voter != nil {
 			voter.feed.Trim(state.Watermarks.FeedFloor)
+			if err := n.removeQuarantine(voter); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-state.Superseded:

@@ -20,6 +20,8 @@ import (
 type voter struct {
 	log  *consensus.Node
 	feed *feed.Server
+	// hasQuarantine is set while damagedCertifierDirectory exists.
+	hasQuarantine bool
 	// closers run in reverse order.
 	closers []func() error
 }
@@ -80,9 +82,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 		return fmt.Errorf("open the Raft log: %w", err)
 	}
 	started.log, started.closers = log, append(started.closers, log.Close)
-	if err := env.FS.RemoveAll(n.getPath(voterDirectory, damagedCertifierDirectory)); err != nil {
-		return err
-	}
+	started.hasQuarantine = n.hasPath(env.FS.PathJoin(voterDirectory, damagedCertifierDirectory))
 
 	feedServer.Serve(env.Server, log)
 	heartbeats := heartbeat.NewTracker(env, machine, func() bool { return log.GetStatus().IsLeader })

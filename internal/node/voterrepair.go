@@ -18,7 +18,7 @@ import (
 // Subdirectories of voterDirectory.
 const (
 	certifierDirectory = "state"
-	// damagedCertifierDirectory keeps a damaged state until the log is known to be repairable.
+	// damagedCertifierDirectory keeps a damaged state until the voter has recovered.
 	damagedCertifierDirectory = "state.damaged"
 )
 
@@ -77,6 +77,18 @@ func (n *Node) quarantineCertifier() error {
 		return fmt.Errorf("move the damaged certifier state to %s: %w", quarantine, err)
 	}
 	return durable.SyncDirectory(fs, n.getPath(voterDirectory))
+}
+
+// removeQuarantine deletes the damaged state once the voter follows a leader again.
+func (n *Node) removeQuarantine(running *voter) error {
+	if !running.hasQuarantine {
+		return nil
+	}
+	if status := running.log.GetStatus(); status.IsRecovering || status.LeaderID == 0 {
+		return nil
+	}
+	running.hasQuarantine = false
+	return n.config.FS.RemoveAll(n.getPath(voterDirectory, damagedCertifierDirectory))
 }
 
 // revocableRegisterer lets a restarted voter register its metrics again. It is not safe for

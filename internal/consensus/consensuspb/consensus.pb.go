@@ -511,8 +511,10 @@ type QueryResponse struct {
 	Configurations []*Configuration `protobuf:"bytes,5,rep,name=configurations,proto3" json:"configurations,omitempty"`
 	// A quorum acknowledged the node as the leader of term after the request arrived.
 	IsConfirmedLeader bool `protobuf:"varint,6,opt,name=is_confirmed_leader,json=isConfirmedLeader,proto3" json:"is_confirmed_leader,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Damage has removed entries from the node's log, and it has not received them again.
+	IsDamaged     bool `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResponse) Reset() {
@@ -583,6 +585,13 @@ func (x *QueryResponse) GetConfigurations() []*Configuration {
 func (x *QueryResponse) GetIsConfirmedLeader() bool {
 	if x != nil {
 		return x.IsConfirmedLeader
+	}
+	return false
+}
+
+func (x *QueryResponse) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
 	}
 	return false
 }
@@ -765,7 +774,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\aentries\x18\v \x03(\v2\x1f.quire.internal.consensus.EntryR\aentries\"\a\n" +
 	"\x05Empty\"J\n" +
 	"\fQueryRequest\x12:\n" +
-	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\"\x82\x02\n" +
+	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\"\xa1\x02\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -773,7 +782,9 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12O\n" +
 	"\x0econfigurations\x18\x05 \x03(\v2'.quire.internal.consensus.ConfigurationR\x0econfigurations\x12.\n" +
-	"\x13is_confirmed_leader\x18\x06 \x01(\bR\x11isConfirmedLeader\"\xd1\x01\n" +
+	"\x13is_confirmed_leader\x18\x06 \x01(\bR\x11isConfirmedLeader\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18\a \x01(\bR\tisDamaged\"\xd1\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +

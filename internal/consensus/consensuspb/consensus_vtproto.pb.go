@@ -195,6 +195,7 @@ func (m *QueryResponse) CloneVT() *QueryResponse {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.IsConfirmedLeader = m.IsConfirmedLeader
+	r.IsDamaged = m.IsDamaged
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -735,6 +736,16 @@ func (m *QueryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDamaged {
+		i--
+		if m.IsDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsConfirmedLeader {
 		i--
 		if m.IsConfirmedLeader {
@@ -1100,6 +1111,9 @@ func (m *QueryResponse) SizeVT() (n int) {
 		}
 	}
 	if m.IsConfirmedLeader {
+		n += 2
+	}
+	if m.IsDamaged {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2416,6 +2430,26 @@ func (m *QueryResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConfirmedLeader = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3975,6 +4009,26 @@ func (m *QueryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsConfirmedLeader = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

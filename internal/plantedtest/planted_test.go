@@ -1,0 +1,131 @@
+package plantedtest
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var isEnabled = flag.Bool("planted", false, "compile each planted defect and run the test that must catch it")
+
+// defect replaces the only occurrence of original in file. Paths are relative to internal/.
+type defect struct {
+	name                        string
+	file, original, replacement string
+	// testPattern selects the tests of testPackage, whose output must match symptom.
+	testPackage, testPattern, symptom string
+}
+
+var defects = []defect{
+	{
+		"acknowledge_before_bundle_sync",
+		"blob/batchstore.go", "err = s.log.Sync()", "go s.log.Sync()",
+		"faulttest", "TestPowerLossAtAcknowledgement/^1_of_1$", `no successful read|did not reach the expected status`,
+	},
+	{
+		"skip_range_check",
+		"certifier/certify.go", "if m.history.IsRangeWritten(", "if false && m.history.IsRangeWritten(",
+		"faulttest", "TestRandomFaults/^nodes=3,", `read_set: line`,
+	},
+	{
+		"forget_outcomes_on_restart",
+		"certifier/machine.go", "config.Directory, checkpoint.OutcomeRuns,", "config.Directory, nil,",
+		"disktest", "TestDamagedFiles/^identity$", `the resend has outcome|one_outcome: line`,
+	},
+	{
+		"serve_read_early",
+		"shard/read.go", "if r.progress.getApplied() >= version {", "if r.progress.getApplied()+1 >= version {",
+		"disktest", "TestReadWaitsForLaggingReplica", `snapshot_read: line|expected \{`,
+	},
+	{
+		"vote_at_once_after_restart",
+		"consensus/recovery.go", "case n.config.IsFirstStart && len(repairPeers) == 0:", "case len(repairPeers) == 0:",
+		"consensus", "TestOldImagesFormNoMajority", `became the leader`,
+	},
+	{
+		"vote_below_recovery_floor",
+		"consensus/recovery.go", " && !candidatePosition.IsBefore(r.floor)", "",
+		"consensus", "TestOldImageVotesOnlyForLogAtFloor", `became the leader`,
+	},
+	{
+		"campaign_without_pre_vote",
+		"consensus/node.go", "PreVote: true", "PreVote: false",
+		"consensus", "TestPartialLinkFailuresCauseFewElections", `elections at first`,
+	},
+	{
+		"collect_pinned_chunk",
+		"shard/export.go", "if entry.Exists() {", "if entry.Exists() && entry.Key != cursor.Key {",
+		"disktest", "TestCollectionKeepsPinnedChunks", `the pinned body of .* is lost`,
+	},
+	{
+		"collect_leased_chunk",
+		"collector/cycle.go", "LeaseFloor: c.marks.LeaseFloor, Tasks:", "LeaseFloor: c.marks.LeaseFloor + 60, Tasks:",
+		"disktest", "TestCollectionDuringUpload", `no successful (final )?read`,
+	},
+	{
+		"sweep_after_incomplete_scan",
+		"collector/cycle.go", `return fmt.Errorf("%w (last failure: %v)", err, lastErr)`, "_ = lastErr\nreturn nil",
+		"disktest", "TestCollectionWithShardUnreachable", `until cycles have failed|were swept while`,
+	},
+	{
+		"overstate_index_coverage",
+		"index/builder/follow.go", "if page.Through <= previous.Through {",
+		"page.Commits = page.Commits[:min(len(page.Commits), 2)]\nif page.Through <= previous.Through {",
+		"faulttest", "TestRandomFaults/^nodes=3,", `search_\w+: line`,
+	},
+}
+
+// writeOverlay returns the path of an overlay file that plants d.
+func (d defect) writeOverlay(t *testing.T) string {
+	path, err := filepath.Abs(filepath.Join("..", d.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(source), d.original); count != 1 {
+		t.Fatalf("internal/%s contains %q %d times, expected once; adapt this defect to the new code", d.file, d.original, count)
+	}
+	directory := t.TempDir()
+	plantedPath, overlayPath := filepath.Join(directory, "planted.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: plantedPath}})
+	if err == nil {
+		err = os.WriteFile(plantedPath, []byte(strings.Replace(string(source), d.original, d.replacement, 1)), 0o600)
+	}
+	if err == nil {
+		err = os.WriteFile(overlayPath, overlay, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return overlayPath
+}
+
+// Without -planted this only checks that each substitution still applies.
+func TestPlantedDefectsAreCaught(t *testing.T) {
+	for _, d := range defects {
+		t.Run(d.name, func(t *testing.T) {
+			overlayPath := d.writeOverlay(t)
+			if !*isEnabled {
+				return
+			}
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-failfast", "-run", d.testPattern, "../"+d.testPackage)
+			// A failing scenario saves its history in the temporary directory.
+			command.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
+			output, err := command.CombinedOutput()
+			if testName, _, _ := strings.Cut(d.testPattern, "/"); err == nil || !strings.Contains(string(output), "--- FAIL: "+testName) {
+				t.Fatalf("%s did not fail (error: %v):\n%s", d.testPattern, err, output)
+			}
+			if !regexp.MustCompile(d.symptom).Match(output) {
+				t.Fatalf("%s failed without the symptom %q:\n%s", d.testPattern, d.symptom, output)
+			}
+		})
+	}
+}

@@ -1,0 +1,58 @@
+# Full, stalled and damaged disks
+
+## Full disks
+
+A node has about ten writers: four logs, the certifier, the shard store, Pebble, the indexes and the identity. Most
+treated ENOSPC as fatal, so a full node would crash at each start.
+
+| Option | Verdict |
+|---|---|
+| Handle ENOSPC in each writer | Ten recovery paths, one of them inside Pebble. Not built |
+| Admission control alone | Does nothing when another program fills the disk. Not enough |
+| Make the write wait, in one wrapper of the file system | Chosen. A full disk becomes a stalled one, which every component must survive anyway |
+
+Admission keeps a node's own writes out of its reserve. The ballast file gives deletes and compaction room when
+something else took that. It starts at 8 MiB, because 200 processes with 64 MiB each would take 12.8 GB of one machine.
+
+The gateway refuses, from the leader's list of full nodes, and only when most voters or most replicas of a shard are full.
+Asking for a write quorum instead would let one full node stop a shard with f = 2, whose quorum is three of three.
+
+Segments and packs are at most 1/256 of the disk, so that on a small disk one of them fits the ballast.
+
+## Stalls
+
+Local calls run on the caller's goroutine and cannot be abandoned. A goroutine per local read would put a handoff on
+every read. Instead the wrapper counts running operations in two slots, which needs no clock, and after 0.5 s reads
+bypass the local disk. Reads that entered the disk before that wait for it, and their clients fail over.
+
+The stage timeouts of a commit added up to 16 s: snapshot 4, resolve 4, chunks 4, bundle 2, log 2. A small commit now has
+2.5 s to reach its batch and 4.8 s in all. A recursive one is exempt, since its size is unknown in advance.
+
+## Background rate
+
+Additive increase and multiplicative decrease, on the mean latency of four sources against a baseline each. A fixed
+target was rejected because disks differ a hundredfold. Only a model was measured (`go test -v ./internal/throttle`):
+
+| Foreground, 2 ms alone | Background | Latency |
+|---|---|---|
+| None | 256 MiB/s | |
+| Slows above 60 MiB/s | 52 MiB/s | 2.1 ms |
+| Slows at any rate | 10 MiB/s | 2.5 ms |
+
+## Damage
+
+A voter moves a corrupt certifier state aside and opens an empty one. The Raft log then starts above the checkpoint,
+which it already treats as damage, so the existing recovery does the rest. That made a new failure possible: if every
+voter did so at once, they would agree on an empty history. A voter now reports damage in its recovery answer, and a
+damaged majority admits nobody.
+
+## What failed
+
+- Pebble repeats a failed flush at once: 43,048 attempts while one full node stopped. Its next table now waits 100 ms.
+- Pebble takes flipped bits in a short manifest for a torn write, and opens an earlier state without an error. Replay
+  repaired that, but nothing reported it. A clean close now records the index's checkpoint in a separate file.
+- Pebble's `Fatalf` now returns after a failed manifest write, with the store's files frozen. It still panics on a broken
+  invariant, and Pebble itself panics if the directory sync of a manifest rotation fails. Both stop the process.
+- **Not fixed: a damaged change journal is not copied back.** With all three journals of a range destroyed within 3.3 s, a
+  watch got `journal_truncated` inside the retention, and the checker reported it. Redundancy returns only as the lost
+  blocks expire, so the test waits one retention between nodes for the shard's files.
