@@ -10,7 +10,8 @@ import (
 func TestEveryRPCHasAMethod(t *testing.T) {
 	actual := []string{
 		Read.GetName(), ReadBody.GetName(), UploadPart.GetName(), FinishUpload.GetName(), RenewUpload.GetName(),
-		Commit.GetName(), GetOutcome.GetName(), ResolveOutcome.GetName(), PinSnapshot.GetName(), UnpinSnapshot.GetName(),
+		Commit.GetName(), TakeTurn.GetName(), EndTurn.GetName(),
+		GetOutcome.GetName(), ResolveOutcome.GetName(), PinSnapshot.GetName(), UnpinSnapshot.GetName(),
 		InitCluster.GetName(), GetEndpoints.GetName(), GetClusterStatus.GetName(),
 		ConfigureCluster.GetName(), DrainNode.GetName(), RemoveNode.GetName(), RecoverCluster.GetName(),
 	}
