@@ -56,3 +56,5 @@ damaged majority admits nobody.
 - **Not fixed: a damaged change journal is not copied back.** With all three journals of a range destroyed within 3.3 s, a
   watch got `journal_truncated` inside the retention, and the checker reported it. Redundancy returns only as the lost
   blocks expire, so the test waits one retention between nodes for the shard's files.
+- A replica that answers one version early passed both seeds of the random faults on 5 nodes, because the load rarely
+  reads the key of the newest version. `TestReadWaitsForLaggingReplica` was added for it.

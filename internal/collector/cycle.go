@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -113,7 +114,7 @@ func (c *cycle) markShards(ctx context.Context, shards []*topologypb.Shard) erro
 	for taskCount := uint32(0); len(shards) > 0; {
 		assigned, err := assignShards(shards, func(id topology.NodeID) bool { return !hasFailed[id] && c.config.Peers.IsHealthy(id) })
 		if err != nil {
-			return fmt.Errorf("%w (last failure: %v)", err, lastErr)
+			return errors.Join(err, lastErr)
 		}
 		shards = nil
 		var calls sync.WaitGroup

@@ -40,7 +40,7 @@ var defects = []defect{
 	{
 		"serve_read_early",
 		"shard/read.go", "if r.progress.getApplied() >= version {", "if r.progress.getApplied()+1 >= version {",
-		"disktest", "TestReadWaitsForLaggingReplica", `snapshot_read: line|expected \{`,
+		"disktest", "TestReadWaitsForLaggingReplica", `read \[\] with body hash`,
 	},
 	{
 		"vote_at_once_after_restart",
@@ -69,7 +69,7 @@ var defects = []defect{
 	},
 	{
 		"sweep_after_incomplete_scan",
-		"collector/cycle.go", `return fmt.Errorf("%w (last failure: %v)", err, lastErr)`, "_ = lastErr\nreturn nil",
+		"collector/cycle.go", "return errors.Join(err, lastErr)", "_ = errors.Join(err, lastErr)\nreturn nil",
 		"disktest", "TestCollectionWithShardUnreachable", `until cycles have failed|were swept while`,
 	},
 	{
