@@ -25,6 +25,8 @@ type Block struct {
 	After, Through keyspace.Version
 	Ranges         keyspace.RangeSet
 	Commits        []object.Commit
+	// Bundles is nil, or has for each commit nil or the encoding of its mutations, to save that work.
+	Bundles [][]byte
 }
 
 // blockEncoder reuses its buffers between blocks.
@@ -34,7 +36,7 @@ type blockEncoder struct {
 
 // encode returns the two parts of the record of block. They are valid until the next call.
 func (e *blockEncoder) encode(block Block) (header, body []byte) {
-	e.plain = AppendCommits(e.plain[:0], block.Commits)
+	e.plain = appendCommits(e.plain[:0], block.Commits, block.Bundles)
 	e.compressed = s2.Encode(e.compressed[:cap(e.compressed)], e.plain)
 	compression, body := byte(compressionS2), e.compressed
 	if len(e.compressed) >= len(e.plain) {

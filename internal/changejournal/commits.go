@@ -42,16 +42,25 @@ func SplitCommits(commits []object.Commit, version keyspace.Version) (through, a
 
 // AppendCommits appends the encoding of commits, which are in ascending order.
 func AppendCommits(buffer []byte, commits []object.Commit) []byte {
+	return appendCommits(buffer, commits, nil)
+}
+
+// appendCommits is AppendCommits with the Bundles of a Block.
+func appendCommits(buffer []byte, commits []object.Commit, bundles [][]byte) []byte {
 	mutationCount := 0
 	for _, commit := range commits {
 		mutationCount += len(commit.Mutations)
 	}
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(commits))), uint64(mutationCount))
 	var previous keyspace.Version
-	for _, commit := range commits {
+	for index, commit := range commits {
 		buffer = append(binary.AppendUvarint(buffer, commit.Version-previous), 0, 0, 0, 0)
 		offset := len(buffer)
-		buffer = object.AppendBundle(buffer, commit.Mutations)
+		if bundles != nil && bundles[index] != nil {
+			buffer = append(buffer, bundles[index]...)
+		} else {
+			buffer = object.AppendBundle(buffer, commit.Mutations)
+		}
 		binary.LittleEndian.PutUint32(buffer[offset-4:], uint32(len(buffer)-offset))
 		previous = commit.Version
 	}

@@ -21,7 +21,7 @@ import (
 const DefaultMaxBytes = 4 << 30
 
 const (
-	defaultMemoryBytes = 32 << 20
+	defaultMemoryBytes = 64 << 20
 	maxSegmentBytes    = 64 << 20
 	// blockBytes is the size, by GetCommitBytes, at which a block is closed.
 	blockBytes = 256 << 10
@@ -36,7 +36,7 @@ type Config struct {
 	Logger    *slog.Logger
 	// MaxBytes bounds the disk space, except for what the store needs. The default is DefaultMaxBytes.
 	MaxBytes int64
-	// MemoryBytes bounds the written commits that stay in memory for readers. The default is 32 MiB.
+	// MemoryBytes bounds the written commits that stay in memory for readers. The default is 64 MiB.
 	MemoryBytes int
 }
 
@@ -44,6 +44,12 @@ type Config struct {
 type storedBlock struct {
 	through  keyspace.Version
 	position wal.Position
+}
+
+// commitDetail is what the journal keeps beside a commit in memory, so that it visits its mutations once.
+type commitDetail struct {
+	byteCount int
+	bundle    []byte
 }
 
 // Journal is one node's change journal. The caller serializes calls of Append, and calls of Flush,
@@ -71,7 +77,9 @@ type Journal struct {
 	openBlockBytes int
 	// recent holds all commits above recentAfter, which is at or below writtenThrough. Readers keep
 	// subslices, so an element is never overwritten.
-	recent      []object.Commit
+	recent []object.Commit
+	// details has an element for each of recent.
+	details     []commitDetail
 	recentAfter keyspace.Version
 	recentBytes int
 	// evictedBytes is the size of the commits that the array under recent may still reference.
@@ -127,7 +135,7 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 func (j *Journal) resetIndex(version keyspace.Version) {
 	j.oldest, j.through, j.writtenThrough, j.recentAfter = version, version, version, version
 	j.ranges, j.coverage = nil, versionmap.New(notCovered)
-	j.stored, j.pending, j.recent = nil, nil, nil
+	j.stored, j.pending, j.recent, j.details = nil, nil, nil, nil
 	j.pendingBytes, j.recentBytes = 0, 0
 	j.segmentEnds = map[uint64]keyspace.Version{}
 }
@@ -194,7 +202,7 @@ func (j *Journal) Append(block Block) error {
 	if len(j.pending) == 0 || !slices.Equal(block.Ranges, j.pending[len(j.pending)-1].Ranges) {
 		j.openBlock(block.After, block.Ranges)
 	}
-	for _, commit := range block.Commits {
+	for index, commit := range block.Commits {
 		if j.openBlockBytes >= blockBytes {
 			j.pending[len(j.pending)-1].Through = commit.Version - 1
 			j.openBlock(commit.Version-1, block.Ranges)
@@ -203,6 +211,9 @@ func (j *Journal) Append(block Block) error {
 		j.openBlockBytes += byteCount
 		j.pendingBytes += byteCount
 		j.recentBytes += byteCount
+		if j.details = append(j.details, commitDetail{byteCount: byteCount}); block.Bundles != nil {
+			j.details[len(j.details)-1].bundle = block.Bundles[index]
+		}
 	}
 	j.pending[len(j.pending)-1].Through = block.Through
 	j.recent = append(j.recent, block.Commits...)
@@ -218,16 +229,23 @@ func (j *Journal) openBlock(after keyspace.Version, ranges keyspace.RangeSet) {
 // Flush writes the blocks appended so far, without a sync. It may be called again after an error.
 func (j *Journal) Flush() error {
 	j.mutex.Lock()
-	blocks, recent := slices.Clone(j.pending), j.recent
+	blocks, recent, details := slices.Clone(j.pending), j.recent, j.details
 	j.mutex.Unlock()
+	var bundles [][]byte
 	for _, block := range blocks {
 		_, recent = SplitCommits(recent, block.After)
+		details = details[len(details)-len(recent):]
 		block.Commits, recent = SplitCommits(recent, block.Through)
+		byteCount := 0
+		for _, detail := range details[:len(block.Commits)] {
+			bundles, byteCount = append(bundles, detail.bundle), byteCount+detail.byteCount
+		}
+		block.Bundles, bundles = bundles, bundles[:0]
 		position, err := j.log.Append(j.encoder.encode(block))
 		if err != nil {
 			return err
 		}
-		j.markWritten(block, position)
+		j.markWritten(block, position, byteCount)
 	}
 	if cap(j.encoder.plain) > 4*blockBytes {
 		j.encoder = blockEncoder{}
@@ -235,11 +253,7 @@ func (j *Journal) Flush() error {
 	return nil
 }
 
-func (j *Journal) markWritten(block Block, position wal.Position) {
-	byteCount := 0
-	for _, commit := range block.Commits {
-		byteCount += GetCommitBytes(commit)
-	}
+func (j *Journal) markWritten(block Block, position wal.Position, byteCount int) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.indexBlock(block.Through, position, len(block.Commits) > 0)
@@ -259,13 +273,13 @@ func (j *Journal) evictRecent() {
 		if j.recentBytes <= j.config.MemoryBytes && j.recent[0].Version > j.oldest {
 			break
 		}
-		byteCount := GetCommitBytes(j.recent[0])
+		byteCount := j.details[0].byteCount
 		j.recentBytes -= byteCount
 		j.evictedBytes += byteCount
-		j.recentAfter, j.recent = j.recent[0].Version, j.recent[1:]
+		j.recentAfter, j.recent, j.details = j.recent[0].Version, j.recent[1:], j.details[1:]
 	}
 	if j.evictedBytes > j.recentBytes/2 {
-		j.recent, j.evictedBytes = append([]object.Commit(nil), j.recent...), 0
+		j.recent, j.details, j.evictedBytes = append([]object.Commit(nil), j.recent...), append([]commitDetail(nil), j.details...), 0
 	}
 }
 

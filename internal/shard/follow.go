@@ -22,7 +22,9 @@ const (
 	maxRetryDelay   = 250 * time.Millisecond
 	// stallWarningDelay is the duration of failures after which the replica logs one warning.
 	stallWarningDelay = 10 * time.Second
-	// maxApplyCommitCount bounds the commits whose bundles are fetched and applied together.
+	// The commits whose bundles are fetched and applied together are bounded by minApplyCommitCount
+	// for the first block of a page, and by maxApplyCommitCount for all.
+	minApplyCommitCount = 96
 	maxApplyCommitCount = 512
 	// typicalMutationCount sizes the buffer of decoded mutations.
 	typicalMutationCount = 13
@@ -68,17 +70,55 @@ func (r *Replica) pollAndApply(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for remaining := page.Commits; block.After < page.Through; block.After = block.Through {
-		commits := remaining[:min(len(remaining), maxApplyCommitCount)]
+	if len(page.Commits) > minApplyCommitCount {
+		return r.applyPipelined(ctx, block, page)
+	}
+	return r.loadBlocks(ctx, block, page, func(block changejournal.Block) error { return r.applyBlock(ctx, block) })
+}
+
+// applyPipelined applies each block of a long page while another goroutine loads the next.
+func (r *Replica) applyPipelined(ctx context.Context, first changejournal.Block, page feed.Page) (err error) {
+	loadContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	blocks := make(chan changejournal.Block, 1)
+	var loadErr error
+	go func() {
+		defer close(blocks)
+		loadErr = r.loadBlocks(loadContext, first, page, func(block changejournal.Block) error {
+			blocks <- block
+			return loadContext.Err()
+		})
+	}()
+	for block := range blocks {
+		if err == nil {
+			err = r.applyBlock(ctx, block)
+		}
+		if err != nil {
+			cancel()
+		}
+	}
+	if err == nil && ctx.Err() == nil {
+		return loadErr
+	}
+	return err
+}
+
+// loadBlocks passes page to consume as blocks of growing size, which continue the empty block.
+func (r *Replica) loadBlocks(ctx context.Context, block changejournal.Block, page feed.Page, consume func(changejournal.Block) error) error {
+	remaining := page.Commits
+	for limit := minApplyCommitCount; block.After < page.Through; limit = min(2*limit, maxApplyCommitCount) {
+		commits := remaining[:min(len(remaining), limit)]
 		if remaining, block.Through = remaining[len(commits):], page.Through; len(remaining) > 0 {
 			block.Through = commits[len(commits)-1].Version
 		}
-		if block.Commits, err = r.loadCommits(ctx, commits, block.Ranges); err != nil {
+		var err error
+		if block.Commits, block.Bundles, err = r.loadCommits(ctx, commits, block.Ranges); err != nil {
 			return sourceError{err}
 		}
-		if err := r.applyBlock(ctx, block); err != nil {
+		if err := consume(block); err != nil {
 			return err
 		}
+		block.After = block.Through
 	}
 	return nil
 }
@@ -115,10 +155,11 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 	return block, page, sourceError{err}
 }
 
-// loadCommits returns the commits that write into ranges, restricted to ranges.
-func (r *Replica) loadCommits(ctx context.Context, references []feed.Commit, ranges keyspace.RangeSet) ([]object.Commit, error) {
+// loadCommits returns the commits that write into ranges, restricted to ranges, and the bundle of
+// each that lies wholly in them.
+func (r *Replica) loadCommits(ctx context.Context, references []feed.Commit, ranges keyspace.RangeSet) ([]object.Commit, [][]byte, error) {
 	if len(references) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	startTime := time.Now()
 	refs := make([]object.BundleRef, len(references))
@@ -127,25 +168,28 @@ func (r *Replica) loadCommits(ctx context.Context, references []feed.Commit, ran
 	}
 	bundles, err := r.bundles.GetBundles(ctx, refs)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	commits := make([]object.Commit, 0, len(references))
+	commits, wholeBundles := make([]object.Commit, 0, len(references)), make([][]byte, 0, len(references))
 	mutations := make([]object.Mutation, 0, len(references)*typicalMutationCount)
 	isFiltered := !ranges.Covers(keyspace.FullRange)
 	for index, reference := range references {
-		offset := len(mutations)
-		if mutations, err = object.DecodeBundle(mutations, bundles[index]); err != nil {
-			return nil, fmt.Errorf("commit %d: %w", reference.Version, err)
+		offset, bundle := len(mutations), bundles[index]
+		if mutations, err = object.DecodeBundle(mutations, bundle); err != nil {
+			return nil, nil, fmt.Errorf("commit %d: %w", reference.Version, err)
 		}
 		if isFiltered {
-			mutations = mutations[:offset+len(filterMutations(mutations[offset:], ranges))]
+			if end := offset + len(filterMutations(mutations[offset:], ranges)); end < len(mutations) {
+				mutations, bundle = mutations[:end], nil
+			}
 		}
 		if len(mutations) > offset {
 			commits = append(commits, object.Commit{Version: reference.Version, Mutations: slices.Clip(mutations[offset:])})
+			wholeBundles = append(wholeBundles, bundle)
 		}
 	}
 	r.metrics.bundleSeconds.Observe(time.Since(startTime).Seconds())
-	return commits, nil
+	return commits, wholeBundles, nil
 }
 
 // filterMutations removes, in place, the mutations outside ranges.

@@ -22,9 +22,9 @@ const (
 	maintenanceInterval = 500 * time.Millisecond
 
 	// A checkpoint is due after checkpointInterval, or when a restart would replay checkpointBytes,
-	// which is about 1.5 million folder transactions.
+	// which is about a million folder transactions.
 	checkpointInterval = time.Minute
-	checkpointBytes    = 4 << 30
+	checkpointBytes    = 2560 << 20
 )
 
 // runJournalSyncs makes the journal durable shortly after each append.

@@ -15,14 +15,14 @@ import (
 
 // BenchmarkFolderWorkload uses real files and 2 million objects. Run it with -benchtime 50000x.
 func BenchmarkFolderWorkload(b *testing.B) {
-	subject := openStore(b, Options{CacheBytes: 1 << 30, HistoryBytes: 256 << 20}.Open, vfs.Default, b.TempDir()).(*Store)
+	subject := openStore(b, Options{WorkerCount: 4, CacheBytes: 1 << 30, HistoryBytes: 256 << 20}.Open, vfs.Default, b.TempDir()).(*Store)
 	defer subject.Close()
 	w := newFolderWorkload(b, 2_000_000, subject.Apply)
 	for range 250 {
 		requireNoError(b, subject.Apply(w.drawMoves(1000)))
 	}
 	writeCheckpoint(b, subject, nil)
-	for _, batchSize := range []int{1, 16} {
+	for _, batchSize := range []int{1, 16, 128} {
 		b.Run(fmt.Sprintf("apply/batch=%d", batchSize), func(b *testing.B) {
 			timeMoves(b, w, func(commits []object.Commit) (err error) {
 				for batch := range slices.Chunk(commits, batchSize) {
@@ -38,8 +38,8 @@ func BenchmarkFolderWorkload(b *testing.B) {
 	b.Run("get12", func(b *testing.B) {
 		timeMoves(b, w, func(commits []object.Commit) error { return getMovedKeys(subject, commits) }, subject.Apply)
 	})
-	b.Run("list/history=memory", func(b *testing.B) { benchmarkList(b, subject, w, w.version-150_000) })
-	b.Run("list/history=disk", func(b *testing.B) { benchmarkList(b, subject, w, w.version-250_000) })
+	b.Run("oldlist/history=memory", func(b *testing.B) { benchmarkList(b, subject, w, w.version-150_000) })
+	b.Run("oldlist/history=disk", func(b *testing.B) { benchmarkList(b, subject, w, w.version-250_000) })
 }
 
 // timeMoves reports the time of measured per commit. Unlike b.StopTimer, it does not stop the world.

@@ -174,7 +174,7 @@ func TestMatchesPebbleStoreThroughPowerLosses(t *testing.T) {
 			d := &differential{t: t, generator: storetest.NewGenerator(seed), disk: vfs.NewCrashableMem(), applied: keyspace.InitialVersion}
 			drawSize := func(low int) int { return low << d.generator.IntN(5) }
 			d.options = Options{
-				CacheBytes: int64(drawSize(2 << 10)), HistoryBytes: int64(drawSize(1 << 10)), PageBytes: drawSize(64),
+				WorkerCount: 2, CacheBytes: int64(drawSize(2 << 10)), HistoryBytes: int64(drawSize(1 << 10)), PageBytes: drawSize(64),
 				GroupPageCount: drawSize(2), SegmentBytes: drawSize(256), FileBytes: drawSize(1 << 10),
 			}
 			d.reference = openStore(t, pebblestore.Open, vfs.NewMem(), "store")

@@ -3,6 +3,7 @@ package pagestore
 import (
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 )
@@ -79,8 +80,10 @@ type directoryRoot struct {
 	groups []atomic.Pointer[group]
 }
 
-// directory maps each key to its page. Lookups take no lock, and only the writer changes it.
+// directory maps each key to its page. Lookups take no lock.
 type directory struct {
+	// mutex serializes the changes of concurrent workers.
+	mutex          sync.Mutex
 	root           atomic.Pointer[directoryRoot]
 	groupPageCount int
 }
@@ -130,6 +133,8 @@ func (d *directory) findPage(key string) *page { return d.findPages(key)[0] }
 
 // replacePages lists the consecutive pages added, and returns the pages that covered their range.
 func (d *directory) replacePages(added []*page) (removed []*page) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	start, end := added[0].keyRange.Start, added[len(added)-1].keyRange.End
 	root := d.root.Load()
 	first := root.starts.findIndex(start)

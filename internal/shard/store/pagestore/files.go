@@ -205,7 +205,7 @@ func (f *fileSet) fail(err error) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.failure == nil {
-		f.failure = errors.New("write to shard store " + f.directory + ": " + err.Error())
+		f.failure = errors.New("shard store " + f.directory + ": " + err.Error())
 	}
 	return f.failure
 }

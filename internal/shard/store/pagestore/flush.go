@@ -54,13 +54,14 @@ func (s *Store) checkCacheOverflow() bool {
 	return excessBytes > s.options.CacheBytes/8
 }
 
-// limitMemory makes the writer help a flusher that has fallen behind.
+// limitMemory makes the writer help a flusher that has fallen behind. On a full disk, the budgets
+// are exceeded instead, so that deletes can still be applied.
 func (s *Store) limitMemory() (err error) {
 	maxHistoryBytes := s.options.HistoryBytes + s.options.HistoryBytes/8 + 2*int64(s.options.SegmentBytes)
 	for hasMore := true; hasMore && err == nil && (s.checkCacheOverflow() || s.history.memoryBytes.Load() > maxHistoryBytes); {
 		hasMore, err = s.flushStep()
 	}
-	return err
+	return ignoreNoSpace(err)
 }
 
 // flushStep writes at most one segment and one batch of pages.

@@ -41,6 +41,8 @@ type history struct {
 	// sealedNumber is the last sealed segment. active is its successor or nil, and belongs to the writer.
 	sealedNumber atomic.Uint64
 	active       *segment
+	// appendMutex serializes the appends of concurrent workers.
+	appendMutex sync.Mutex
 
 	// writtenNumber and evictedNumber are the last segments that were written and evicted. They
 	// need the store's ioLock.
@@ -77,6 +79,8 @@ func (h *history) findSegment(number uint64) *segment {
 
 // appendRecord returns the link to a copy of record, and reports whether it sealed a segment.
 func (h *history) appendRecord(record []byte, version keyspace.Version) (added link, isSealed bool) {
+	h.appendMutex.Lock()
+	defer h.appendMutex.Unlock()
 	if isSealed = h.active != nil && h.active.length+len(record) > h.segmentBytes; isSealed {
 		h.sealSegment()
 	}
@@ -87,12 +91,15 @@ func (h *history) appendRecord(record []byte, version keyspace.Version) (added l
 	added = link{address: active.number<<segmentOffsetBits | uint64(active.length), version: version}
 	active.length += copy(active.data[active.length:], record)
 	active.maxVersion = max(active.maxVersion, version)
+	// The next records go to memory that was last used many seconds ago.
+	free := active.data[active.length:]
+	prefetchSlice(free[:min(len(free), 2<<10)])
 	return added, isSealed
 }
 
 func (h *history) startSegment(minBytes int) {
 	h.active = &segment{number: h.sealedNumber.Load() + 1}
-	if minBytes <= h.segmentBytes && len(h.spareBuffers) > 0 {
+	if minBytes <= h.segmentBytes {
 		select {
 		case h.active.data = <-h.spareBuffers:
 		default:

@@ -20,12 +20,12 @@ func (s *Store) Import(through keyspace.Version, entries []object.Entry) error {
 	for len(entries) > 0 {
 		p := s.directory.findPage(entries[0].Key)
 		count := sort.Search(len(entries), func(index int) bool { return entries[index].Key >= p.keyRange.End })
-		values, err := s.findIntervals(p, through, entries[:count])
+		values, err := s.workers[0].findIntervals(p, through, entries[:count])
 		if err != nil {
 			err = s.handleLoadError(p, err)
 		}
 		for err == nil && len(values) > 0 {
-			values, err = s.importValues(values)
+			values, err = s.workers[0].importValues(values)
 		}
 		if err != nil {
 			return err
@@ -38,10 +38,10 @@ func (s *Store) Import(through keyspace.Version, entries []object.Entry) error {
 
 // findIntervals returns entries, which lie in p, with the version of the next write of each. For
 // the newest entry of a key, that is the first commit above through that the store has applied.
-func (s *Store) findIntervals(p *page, through keyspace.Version, entries []object.Entry) ([]oldValue, error) {
+func (w *worker) findIntervals(p *page, through keyspace.Version, entries []object.Entry) ([]oldValue, error) {
 	values, hasNewKey := make([]oldValue, len(entries)), false
-	err := s.useContent(p, func(data []byte) {
-		position, previous := cursor{data: data}, s.lastImported
+	err := w.useContent(p, func(data []byte) {
+		position, previous := cursor{data: data}, w.lastImported
 		for index, imported := range entries {
 			values[index] = oldValue{key: imported.Key, start: imported.Version, end: noEnd, descriptor: imported.Descriptor}
 			if imported.Key == previous.Key {
@@ -54,7 +54,7 @@ func (s *Store) findIntervals(p *page, through keyspace.Version, entries []objec
 	})
 	var chain chainReader
 	for current := p.head; hasNewKey && err == nil && current.version > through; {
-		current, err = chain.visitRecord(s, current, func(later oldValue) {
+		current, err = chain.visitRecord(w.Store, current, func(later oldValue) {
 			index := sort.Search(len(values), func(index int) bool { return values[index].key >= later.key })
 			if index < len(values) && values[index].key == later.key && later.start > through {
 				values[index].end = min(values[index].end, later.start)
@@ -68,12 +68,12 @@ func (s *Store) findIntervals(p *page, through keyspace.Version, entries []objec
 }
 
 // importValues writes about one page of values, and returns the rest.
-func (s *Store) importValues(values []oldValue) (rest []oldValue, err error) {
-	pageEnd := s.directory.findPage(values[0].key).keyRange.End
+func (w *worker) importValues(values []oldValue) (rest []oldValue, err error) {
+	pageEnd := w.directory.findPage(values[0].key).keyRange.End
 	count, currentBytes, maxEnd := 0, 0, keyspace.Version(0)
 	for ; count < len(values) && values[count].key < pageEnd; count++ {
 		value := values[count]
-		if maxEnd > 0 && currentBytes >= s.options.PageBytes*3/4 && value.key != values[count-1].key {
+		if maxEnd > 0 && currentBytes >= w.options.PageBytes*3/4 && value.key != values[count-1].key {
 			break
 		}
 		if value.end == noEnd {
@@ -85,13 +85,13 @@ func (s *Store) importValues(values []oldValue) (rest []oldValue, err error) {
 	values, rest = values[:count], values[count:]
 	// Without this split, each page of an ascending import would inherit all earlier records.
 	if maxEnd > 0 {
-		if err := s.splitAt(keyspace.GetSuccessor(values[count-1].key)); err != nil {
+		if err := w.splitAt(keyspace.GetSuccessor(values[count-1].key)); err != nil {
 			return nil, err
 		}
 	}
-	p := s.directory.findPage(values[0].key)
-	s.records.beginRecord(p, maxEnd)
-	result, err := s.editPage(p, func(changes editor) editor {
+	p := w.directory.findPage(values[0].key)
+	w.records.beginRecord(p, maxEnd)
+	result, err := w.editPage(p, func(changes editor) editor {
 		for _, value := range values {
 			switch {
 			case len(value.descriptor) == 0:
@@ -99,13 +99,13 @@ func (s *Store) importValues(values []oldValue) (rest []oldValue, err error) {
 				changes.removeKey(value.key)
 				changes.putEntry(value.start, value.descriptor)
 			default:
-				s.records.addValue(value)
+				w.records.addValue(value)
 			}
 		}
 		return changes
 	})
 	if err != nil {
-		return rest, s.handleLoadError(p, err)
+		return rest, w.handleLoadError(p, err)
 	}
-	return rest, s.publishEdit(p, result, maxEnd > 0)
+	return rest, w.publishEdit(p, result, maxEnd > 0)
 }

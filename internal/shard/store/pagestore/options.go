@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"path"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +16,8 @@ type Options struct {
 	CacheBytes int64
 	// HistoryBytes bounds the history in memory. The default is 1/32 of the machine's memory, at most 1 GiB.
 	HistoryBytes int64
+	// WorkerCount bounds the goroutines that apply a large batch. The default is half of the cores, at most 4.
+	WorkerCount int
 	// PageBytes is the size above which a page with several entries is split.
 	PageBytes int
 	// GroupPageCount bounds the pages of one directory group.
@@ -28,6 +31,7 @@ type Options struct {
 func (o Options) applyDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, min(getMemoryLimit()/16, 8<<30))
 	o.HistoryBytes = cmp.Or(o.HistoryBytes, min(getMemoryLimit()/32, 1<<30))
+	o.WorkerCount = cmp.Or(o.WorkerCount, min(max(runtime.GOMAXPROCS(0)/2, 1), 4))
 	o.PageBytes = cmp.Or(o.PageBytes, 8<<10)
 	o.GroupPageCount = cmp.Or(o.GroupPageCount, 64)
 	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, 1<<20), 1<<segmentOffsetBits)

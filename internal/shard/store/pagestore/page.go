@@ -67,19 +67,18 @@ func (s *Store) setData(p *page, data []byte) (old []byte) {
 // evictPage frees the buffer of a clean page. The caller holds p.mutex.
 func (s *Store) evictPage(p *page) { s.buffers.releaseBuffer(s.setData(p, nil)) }
 
-// replaceImage changes the state of p. The caller is the writer.
-func (s *Store) replaceImage(p *page, image pageImage, isRetired bool) {
+// replaceImage changes the state of p, and returns its old buffer unless a checkpoint needs that.
+// The caller is the writer.
+func (s *Store) replaceImage(p *page, image pageImage, isRetired bool) (old []byte) {
 	p.mutex.Lock()
-	if p.epoch < s.epoch {
-		captured := p.pageImage
-		p.captured, p.epoch = &captured, s.epoch
-		s.setData(p, image.data)
-	} else {
-		s.buffers.releaseBuffer(s.setData(p, image.data))
+	defer p.mutex.Unlock()
+	previous := p.pageImage
+	if old = s.setData(p, image.data); p.epoch < s.epoch {
+		p.captured, p.epoch, old = new(previous), s.epoch, nil
 	}
 	p.pageImage, p.isRetired, p.isReferenced = image, isRetired, true
 	p.revision++
-	p.mutex.Unlock()
+	return old
 }
 
 // getContent returns the content of p, which it reads into buffer if p is evicted. The caller holds
@@ -100,11 +99,11 @@ func (s *Store) getContent(p *page, buffer *[]byte) ([]byte, error) {
 	return p.data, nil
 }
 
-// useContent calls use with the content of p, under its mutex. The caller is the writer.
-func (s *Store) useContent(p *page, use func(data []byte)) error {
+// useContent calls use with the content of p, under its mutex.
+func (w *worker) useContent(p *page, use func(data []byte)) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	data, err := s.getContent(p, &s.loadBuffer)
+	data, err := w.getContent(p, &w.loadBuffer)
 	if err == nil {
 		use(data)
 	}

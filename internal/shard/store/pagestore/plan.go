@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// planCommitCount is the number of commits whose directory lookups overlap.
-	planCommitCount  = 16
+	// planUpdateCount is the number of group updates whose lookups overlap.
+	planUpdateCount  = 32
 	maxPrefetchBytes = 16 << 10
+	// maxPrefetchCount bounds the keys whose pages a read prefetches.
+	maxPrefetchCount = 16
 )
 
 // update is the mutations of one commit that fall into one group, or into one page.
@@ -21,42 +23,41 @@ type update struct {
 	page      *page
 }
 
-// planner divides commits by page. A lookup is a chain of cache misses, so it takes each step for
-// all commits, and prefetches what the next step needs.
-type planner struct {
-	groupUpdates, pageUpdates []update
-}
-
 func prefetchSlice[T any](items []T) {
 	prefetchMemory(unsafe.Pointer(unsafe.SliceData(items)), len(items)*int(unsafe.Sizeof(items[0])))
 }
 
-// planUpdates returns the updates of pages in commit order. They are valid until the next call.
-func (p *planner) planUpdates(root *directoryRoot, commits []object.Commit) []update {
-	p.groupUpdates, p.pageUpdates = p.groupUpdates[:0], p.pageUpdates[:0]
+// assignUpdates divides commits by group, and gives all updates of a group to the same worker.
+func assignUpdates(root *directoryRoot, commits []object.Commit, workers []worker) {
 	for _, commit := range commits {
 		for mutations := commit.Mutations; len(mutations) > 0; {
 			index, count := root.starts.findRun(mutations, 0)
-			found := root.groups[index].Load()
-			prefetchMemory(unsafe.Pointer(found), int(unsafe.Sizeof(*found)))
-			p.groupUpdates = append(p.groupUpdates, update{version: commit.Version, mutations: mutations[:count], group: found})
+			found, assigned := root.groups[index].Load(), &workers[index%len(workers)]
+			assigned.groupUpdates = append(assigned.groupUpdates, update{version: commit.Version, mutations: mutations[:count], group: found})
 			mutations = mutations[count:]
 		}
 	}
-	for _, next := range p.groupUpdates {
+}
+
+// appendPageUpdates divides groupUpdates by page. A lookup is a chain of cache misses, so it takes
+// each step for all updates, and prefetches what the next step needs.
+func appendPageUpdates(pageUpdates, groupUpdates []update) []update {
+	for _, next := range groupUpdates {
+		prefetchMemory(unsafe.Pointer(next.group), int(unsafe.Sizeof(*next.group)))
+	}
+	for _, next := range groupUpdates {
 		next.group.prefetchTables()
 	}
-	for _, next := range p.groupUpdates {
+	for _, next := range groupUpdates {
 		for mutations, minIndex := next.mutations, 0; len(mutations) > 0; {
 			index, count := next.group.starts.findRun(mutations, minIndex)
 			found := next.group.pages[index]
-			prefetchMemory(unsafe.Pointer(found), int(unsafe.Offsetof(found.keyRange)))
-			p.pageUpdates = append(p.pageUpdates, update{version: next.version, mutations: mutations[:count], page: found})
+			prefetchMemory(unsafe.Pointer(found), int(unsafe.Sizeof(*found)))
+			pageUpdates = append(pageUpdates, update{version: next.version, mutations: mutations[:count], page: found})
 			mutations, minIndex = mutations[count:], index+1
 		}
 	}
-	clear(p.groupUpdates)
-	return p.pageUpdates
+	return pageUpdates
 }
 
 // findRun returns the index of the first mutation's key, which is at least minIndex, and the number
@@ -77,5 +78,20 @@ func (p *page) prefetchContent() {
 		data := p.data
 		p.mutex.Unlock()
 		prefetchSlice(data[:min(len(data), maxPrefetchBytes)])
+	}
+}
+
+// prefetchPages overlaps the cache misses of reading the pages of sorted keys, which are
+// given as mutations.
+func (d *directory) prefetchPages(keys []object.Mutation) {
+	var groupUpdates, pageUpdates [maxPrefetchCount]update
+	root, updates := d.root.Load(), groupUpdates[:0]
+	for rest := keys; len(rest) > 0; {
+		index, count := root.starts.findRun(rest, 0)
+		updates, rest = append(updates, update{mutations: rest[:count], group: root.groups[index].Load()}), rest[count:]
+	}
+	for _, next := range appendPageUpdates(pageUpdates[:0], updates) {
+		next.page.prefetchContent()
+		prefetchMemory(unsafe.Pointer(unsafe.StringData(next.page.keyRange.End)), len(next.page.keyRange.End))
 	}
 }

@@ -131,6 +131,14 @@ func (s *Store) Get(version keyspace.Version, entries []object.Entry) error {
 		}
 	}
 	slices.SortFunc(r.indexes, func(a, b int) int { return strings.Compare(entries[a].Key, entries[b].Key) })
+	if len(entries) > 1 {
+		var keys [maxPrefetchCount]object.Mutation
+		count := min(len(r.indexes), len(keys))
+		for position, index := range r.indexes[:count] {
+			keys[position].Key = entries[index].Key
+		}
+		s.directory.prefetchPages(keys[:count])
+	}
 	for indexes := r.indexes; len(indexes) > 0; {
 		if err := s.copyPage(&r.copy, entries[indexes[0]].Key, true); err != nil {
 			return err
@@ -171,7 +179,11 @@ func (r *reader) getFromHistory(s *Store, version keyspace.Version, entries []ob
 func (s *Store) Scan(version keyspace.Version, keyRange keyspace.Range, visit store.Visitor) error {
 	r := acquireReader()
 	defer r.release()
-	for keyRange = keyRange.Intersect(keyspace.FullRange); !keyRange.IsEmpty(); {
+	if keyRange = keyRange.Intersect(keyspace.FullRange); !keyRange.IsEmpty() {
+		// Most folders lie in one or two pages.
+		s.directory.prefetchPages([]object.Mutation{{Key: keyRange.Start}, {Key: keyRange.End}})
+	}
+	for !keyRange.IsEmpty() {
 		if err := s.copyPage(&r.copy, keyRange.Start, true); err != nil {
 			return err
 		}

@@ -149,7 +149,7 @@ func (s *Store) mergePages(key string) error {
 	}
 	var merged editor
 	for _, p := range pages {
-		err := s.useContent(p, func(data []byte) {
+		err := s.workers[0].useContent(p, func(data []byte) {
 			visitEntries(data, func(_ int, key []byte, current entry) {
 				merged.removeKey(string(key))
 				merged.putEntry(current.getVersion(), current.getDescriptor())

@@ -41,8 +41,9 @@ func (s *Store) writeSegment(target stream, records []byte) (storedSegment, erro
 		output, records = output[:len(output)+len(block)], records[length:]
 	}
 	blocksBytes := len(output)
-	s.ioBuffer = append(output, table...)
-	written, err := s.files.write(target, s.ioBuffer)
+	output = append(output, table...)
+	s.ioBuffer = output
+	written, err := s.files.write(target, output)
 	return storedSegment{table: written.locatePart(blocksBytes, table), blocksBytes: uint32(blocksBytes)}, err
 }
 
@@ -127,9 +128,10 @@ func (r *chainReader) visitRecord(s *Store, current link, visit func(oldValue)) 
 		}
 		stored := source.stored
 		source.mutex.RUnlock()
-		if stored == (storedSegment{}) {
+		switch stored {
+		case storedSegment{}:
 			return link{}, nil
-		} else if stored == failed {
+		case failed:
 			return link{}, err
 		}
 		var records []byte

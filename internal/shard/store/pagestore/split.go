@@ -16,7 +16,7 @@ func (s *Store) newEmptyPage(keyRange keyspace.Range) *page {
 // that finds a retired page looks it up again.
 func (s *Store) replacePages(added ...*page) {
 	for _, removed := range s.directory.replacePages(added) {
-		s.replaceImage(removed, pageImage{}, true)
+		s.buffers.releaseBuffer(s.replaceImage(removed, pageImage{}, true))
 	}
 }
 
@@ -71,20 +71,20 @@ func (s *Store) dividePage(p *page, image pageImage, bounds []string) []*page {
 }
 
 // splitAt makes bound the start of a page, unless it is the end of the key space.
-func (s *Store) splitAt(bound string) error {
-	p := s.directory.findPage(bound)
+func (w *worker) splitAt(bound string) error {
+	p := w.directory.findPage(bound)
 	if bound == p.keyRange.Start || bound >= p.keyRange.End {
 		return nil
 	}
 	var parts []*page
 	bounds := []string{strings.Clone(bound)}
-	err := s.useContent(p, func(data []byte) { parts = s.dividePage(p, pageImage{data: data, head: p.head}, bounds) })
+	err := w.useContent(p, func(data []byte) { parts = w.dividePage(p, pageImage{data: data, head: p.head}, bounds) })
 	if err != nil {
-		if err := s.reportCorruption(err); err != nil {
+		if err := w.reportCorruption(err); err != nil {
 			return err
 		}
-		parts = s.dividePage(p, pageImage{size: p.size, head: p.head, location: damagedLocation}, bounds)
+		parts = w.dividePage(p, pageImage{size: p.size, head: p.head, location: damagedLocation}, bounds)
 	}
-	s.replacePages(parts...)
+	w.replacePages(parts...)
 	return nil
 }

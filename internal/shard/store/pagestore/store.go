@@ -3,6 +3,8 @@ package pagestore
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/durable"
@@ -48,10 +50,8 @@ type Store struct {
 	// epoch numbers the last checkpoint that began.
 	epoch          uint64
 	lastGeneration uint64
-	planner        planner
-	records        recordBuilder
-	// loadBuffer receives the content of an evicted page.
-	loadBuffer []byte
+	workers        []worker
+	runningWorkers sync.WaitGroup
 	// lastImported is the position of the last entry of Import.
 	lastImported store.Cursor
 
@@ -81,6 +81,7 @@ func (o Options) Open(config store.Config) (store.Store, error) {
 		buffers:     bufferPool{bufferBytes: o.PageBytes},
 		flushSignal: make(chan struct{}, 1), tasks: lifetime.NewGroup(),
 	}
+	s.workers = slices.Repeat([]worker{{Store: s}}, o.WorkerCount)
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open shard store %s: %w", config.Directory, err), s.Close())
 	}
@@ -144,6 +145,9 @@ func (s *Store) Close() error {
 	}
 	if s.directory.root.Load() != nil {
 		s.replacePages(s.newPage(keyspace.FullRange, 0, pageImage{size: 1, location: damagedLocation}))
+	}
+	for index := range s.workers {
+		s.workers[index].spareBuffer = nil
 	}
 	s.buffers.freeSlabs()
 	return nil

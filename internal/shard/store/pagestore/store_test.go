@@ -25,9 +25,9 @@ import (
 
 var (
 	// tinyOptions make every few commits split pages and groups, evict, seal segments and fill files.
-	tinyOptions = Options{CacheBytes: 1 << 10, HistoryBytes: 1 << 10, PageBytes: 128, GroupPageCount: 4, SegmentBytes: 512, FileBytes: 2 << 10}
+	tinyOptions = Options{WorkerCount: 3, CacheBytes: 1 << 10, HistoryBytes: 1 << 10, PageBytes: 128, GroupPageCount: 4, SegmentBytes: 512, FileBytes: 2 << 10}
 	// smallOptions hold about a quarter of 10,000 objects in memory.
-	smallOptions = Options{CacheBytes: 384 << 10, HistoryBytes: 256 << 10, SegmentBytes: 64 << 10, FileBytes: 256 << 10}
+	smallOptions = Options{WorkerCount: 3, GroupPageCount: 16, CacheBytes: 384 << 10, HistoryBytes: 256 << 10, SegmentBytes: 64 << 10, FileBytes: 256 << 10}
 )
 
 func TestConformance(t *testing.T) {
@@ -206,8 +206,8 @@ func TestReadsDuringCheckpointsEvictionAndReclamation(t *testing.T) {
 		}
 		return err
 	})
-	for range 400 {
-		requireNoError(t, subject.Apply(w.drawMoves(10)))
+	for index := range 200 {
+		requireNoError(t, subject.Apply(w.drawMoves(1+index%80)))
 		applied.Store(w.version)
 		floor.Store(max(floor.Load()+1500, w.version) - 1500)
 		requireNoError(t, subject.RaiseFloors(versionmap.New(floor.Load())))

@@ -1,4 +1,5 @@
-// Package pebblestore implements store.Store with one Pebble key per object version.
+// Package pebblestore implements store.Store with one Pebble key per object version. It is the
+// reference for the differential tests of package pagestore.
 //
 // Pebble's write-ahead log is disabled. Memtables are flushed in order, so a crash leaves a prefix
 // of the write batches, and a checkpoint is a metadata write followed by a flush.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,8 +23,6 @@ type reader struct {
 	arena    arena
 	// target is the key of the last seek, and keyPrefix that of the current object key.
 	target, keyPrefix []byte
-	// stepCount is the number of Pebble keys that scans have passed.
-	stepCount int
 }
 
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
@@ -46,7 +43,7 @@ func (s *Store) newReader(keyRange keyspace.Range) (*reader, error) {
 // close returns the first error of the iterator.
 func (r *reader) close() error {
 	err := r.iterator.Close()
-	r.iterator, r.stepCount = nil, 0
+	r.iterator = nil
 	readerPool.Put(r)
 	return classifyError(err)
 }
@@ -85,7 +82,6 @@ func (r *reader) skipVersionsAbove(limit keyspace.Version) bool {
 	keyPrefix, _ := splitVersionKey(r.iterator.Key())
 	r.keyPrefix = append(r.keyPrefix[:0], keyPrefix...)
 	for range maxStepsBeforeSeek {
-		r.stepCount++
 		if !r.iterator.Next() {
 			return false
 		}
@@ -124,9 +120,6 @@ func (s *Store) Get(version keyspace.Version, entries []object.Entry) error {
 		for index := range entries {
 			entry := &entries[index]
 			entry.Version, entry.Descriptor = 0, nil
-			if s.spans.lookUp(version, entry) {
-				continue
-			}
 			if r.seekVersion(entry.Key, version) {
 				descriptor, err := r.iterator.ValueAndErr()
 				if err != nil {
@@ -144,83 +137,27 @@ func (s *Store) Get(version keyspace.Version, entries []object.Entry) error {
 	})
 }
 
-// Scan implements store.Reader. It alternates between cached spans and the gaps between them.
+// Scan implements store.Reader.
 func (s *Store) Scan(version keyspace.Version, keyRange keyspace.Range, visit store.Visitor) error {
-	for !keyRange.IsEmpty() {
-		contents, end := s.spans.findSpan(version, keyRange)
-		part := keyspace.Range{Start: keyRange.Start, End: end}
-		if contents != nil {
-			keyRange.Start = contents.scan(version, part, visit)
-			continue
-		}
-		var err error
-		if keyRange.Start, err = s.scanDatabase(version, part, visit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// scanDatabase visits keyRange and returns the bound, at or above its end, at which the scan resumes.
-// It caches each contiguous run of keys in which it passed mostly dead versions.
-func (s *Store) scanDatabase(version keyspace.Version, keyRange keyspace.Range, visit store.Visitor) (resumeAt string, err error) {
-	var sparseRuns []keyspace.Range
-	err = s.readRange(keyRange, func(r *reader) error {
-		for resumeAt = keyRange.Start; resumeAt < keyRange.End; {
-			run := keyspace.Range{Start: resumeAt, End: keyRange.End}
-			r.stepCount, resumeAt = 0, keyRange.End
-			liveCount, lastKey := 0, ""
-			for isValid := r.seekBound(run.Start); ; isValid = r.skipVersionsAbove(0) {
-				entry, isFound, err := r.findLiveEntry(isValid, version)
-				if err != nil {
-					return err
-				} else if !isFound {
-					break
-				}
-				liveCount++
-				if bound := visit(entry); bound != "" {
-					resumeAt, lastKey = bound, entry.Key
-					break
-				}
-			}
-			if isWorthCaching(liveCount, r.stepCount) {
-				if lastKey != "" {
-					run.End = keyspace.GetSuccessor(lastKey)
-				}
-				sparseRuns = append(sparseRuns, run)
-			}
-		}
-		return nil
-	})
-	for _, run := range sparseRuns {
-		err = errors.Join(err, s.loadSpan(run))
-	}
-	return resumeAt, err
-}
-
-// loadSpan adds keyRange to the span cache, unless part of it is there already.
-func (s *Store) loadSpan(keyRange keyspace.Range) error {
-	loading, version := s.spans.beginLoad(keyRange)
-	if loading == nil {
+	if keyRange.IsEmpty() {
 		return nil
 	}
-	var entries []object.Entry
-	err := s.readRange(keyRange, func(r *reader) error {
-		for isValid := r.iterator.First(); len(entries) <= maxSpanEntryCount; isValid = r.skipVersionsAbove(0) {
+	return s.readRange(keyRange, func(r *reader) error {
+		for isValid := r.iterator.First(); ; {
 			entry, isFound, err := r.findLiveEntry(isValid, version)
 			if !isFound {
 				return err
 			}
-			// A copy keeps a long-lived span from retaining the arena's blocks.
-			entry.Key, entry.Descriptor = strings.Clone(entry.Key), bytes.Clone(entry.Descriptor)
-			entries = append(entries, entry)
+			switch resumeAt := visit(entry); {
+			case resumeAt == "":
+				isValid = r.skipVersionsAbove(0)
+			case resumeAt < keyRange.End:
+				isValid = r.seekBound(resumeAt)
+			default:
+				return nil
+			}
 		}
-		return nil
 	})
-	// A floor above version may have let reclamation remove entries before they were read.
-	isExact := err == nil && s.GetFloors().GetMax(keyRange) <= version
-	s.spans.finishLoad(loading, entries, isExact)
-	return err
 }
 
 // Export implements store.Reader.

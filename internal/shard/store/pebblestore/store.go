@@ -42,7 +42,6 @@ type Store struct {
 	database      *pebble.DB
 	floors        atomic.Pointer[versionmap.Map]
 	reclaimer     reclaimer
-	spans         spanCache
 	// keyBuffer and queueBuffer are scratch space of the Writer methods.
 	keyBuffer, queueBuffer []byte
 }
@@ -146,7 +145,7 @@ func (s *Store) Apply(commits []object.Commit) error {
 	if len(commits) == 0 {
 		return nil
 	}
-	err := s.writeBatch(func(batch *pebble.Batch) {
+	return s.writeBatch(func(batch *pebble.Batch) {
 		queued, previousKey := s.queueBuffer[:0], ""
 		for index, commit := range commits {
 			for _, mutation := range commit.Mutations {
@@ -162,10 +161,6 @@ func (s *Store) Apply(commits []object.Commit) error {
 		}
 		s.queueBuffer = queued
 	})
-	if err == nil {
-		s.spans.applyCommits(commits)
-	}
-	return err
 }
 
 // Import implements store.Writer.
@@ -173,12 +168,10 @@ func (s *Store) Import(through keyspace.Version, entries []object.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	first, last := entries[0], entries[len(entries)-1]
+	first := entries[0]
 	s.reclaimer.mutex.Lock()
 	defer s.reclaimer.mutex.Unlock()
 	s.reclaimer.nextQueued = min(s.reclaimer.nextQueued, through)
-	s.spans.raiseAppliedVersion(through)
-	defer s.spans.dropRange(keyspace.Range{Start: first.Key, End: keyspace.GetSuccessor(last.Key)})
 	return s.writeBatch(func(batch *pebble.Batch) {
 		var queued []byte
 		previousKey := ""
@@ -198,7 +191,6 @@ func (s *Store) Import(through keyspace.Version, entries []object.Entry) error {
 func (s *Store) DropRange(keyRange keyspace.Range) error {
 	s.reclaimer.mutex.Lock()
 	defer s.reclaimer.mutex.Unlock()
-	defer s.spans.dropRange(keyRange)
 	floors := s.GetFloors().Set(keyRange, 0)
 	s.floors.Store(&floors)
 	return s.writeBatch(func(batch *pebble.Batch) {
@@ -260,7 +252,6 @@ func (s *Store) Reset() error {
 	s.databaseMutex.Lock()
 	defer s.databaseMutex.Unlock()
 	s.reclaimer.progress = progress{}
-	s.spans.dropRange(keyspace.FullRange)
 	if err := s.closeDatabase(); err != nil {
 		s.config.Logger.Warn("closing the shard store before a reset failed", "error", err)
 	}
