@@ -1,0 +1,43 @@
+# Run with: promtool test rules deploy/prometheus-alerts.test.yml
+rule_files: [prometheus-alerts.yml]
+tests:
+  # The job "quire-healthy" must raise no alert, and "quire-failing" must raise every one.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="quire-healthy"}', values: 1+0x40}
+      - {series: 'up{job="quire-failing"}', values: 0+0x40}
+      - {series: 'quire_node_is_leader{job="quire-healthy", instance="a"}', values: 1+0x40}
+      - {series: 'quire_node_is_leader{job="quire-healthy", instance="b"}', values: 0+0x40}
+      - {series: 'quire_node_is_leader{job="quire-failing"}', values: 0+0x40}
+      - {series: 'quire_cluster_nodes{job="quire-healthy", state="down"}', values: 0+0x40}
+      - {series: 'quire_cluster_nodes{job="quire-failing", state="down"}', values: 2+0x40}
+      - {series: 'quire_cluster_fault_tolerance{job="quire-healthy"}', values: 1+0x40}
+      - {series: 'quire_cluster_fault_tolerance{job="quire-failing"}', values: 1+0x40}
+      - {series: 'quire_cluster_tolerated_failures{job="quire-healthy"}', values: 1+0x40}
+      - {series: 'quire_cluster_tolerated_failures{job="quire-failing"}', values: -1+0x40}
+      - {series: 'quire_cluster_problems{job="quire-healthy"}', values: 0+0x40}
+      - {series: 'quire_cluster_problems{job="quire-failing"}', values: 3+0x40}
+      - {series: 'quire_gateway_stage_seconds_bucket{job="quire-healthy", stage="commit", le="0.0128"}', values: 0+600x40}
+      - {series: 'quire_gateway_stage_seconds_bucket{job="quire-healthy", stage="commit", le="+Inf"}', values: 0+600x40}
+      - {series: 'quire_gateway_stage_seconds_bucket{job="quire-failing", stage="commit", le="0.8192"}', values: 0+300x40}
+      - {series: 'quire_gateway_stage_seconds_bucket{job="quire-failing", stage="commit", le="+Inf"}', values: 0+600x40}
+      - {series: 'quire_gateway_commit_requests_total{job="quire-healthy", result="committed"}', values: 0+5x40}
+      - {series: 'quire_gateway_commit_requests_total{job="quire-healthy", result="aborted"}', values: 0+5x40}
+      - {series: 'quire_gateway_commit_requests_total{job="quire-failing", result="committed"}', values: 0+300x40}
+      - {series: 'quire_gateway_commit_requests_total{job="quire-failing", result="aborted"}', values: 0+300x40}
+      - {series: 'quire_builder_lag_seconds{job="quire-healthy"}', values: 1+0x40}
+      - {series: 'quire_builder_lag_seconds{job="quire-failing"}', values: 60+0x40}
+      - {series: 'quire_disk_total_bytes{job="quire-healthy"}', values: 2000000000+0x40}
+      - {series: 'quire_disk_total_bytes{job="quire-failing"}', values: 100000000000+0x40}
+      - {series: 'quire_disk_available_bytes{job="quire-healthy"}', values: 900000000+0x40}
+      - {series: 'quire_disk_available_bytes{job="quire-failing"}', values: 900000000+0x40}
+      - {series: 'process_start_time_seconds{job="quire-healthy"}', values: 0+0x40}
+      - {series: 'process_start_time_seconds{job="quire-failing"}', values: 0+0x40}
+      - {series: 'quire_node_logged_errors_total{job="quire-healthy"}', values: 0+0x40}
+      - {series: 'quire_node_logged_errors_total{job="quire-failing"}', values: 1+0x40}
+      - {series: 'quire_consensus_elections_total{job="quire-healthy"}', values: 1+0x40}
+      - {series: 'quire_consensus_elections_total{job="quire-failing"}', values: 0+1x40}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{labels: '{job="quire-failing"}', value: 13}]
