@@ -1,0 +1,87 @@
+package s3gateway
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+)
+
+const (
+	defaultRegion = "us-east-1"
+	// emptyCRC32 is the CRC-32 of no bytes.
+	emptyCRC32 = "AAAAAA=="
+)
+
+// accountSource gives versitygw the secret of one request's access key. Verifying a signature calls
+// no other method of auth.IAMService.
+type accountSource struct {
+	auth.IAMService
+	request *request
+}
+
+// GetUserAccount implements auth.IAMService.
+func (a accountSource) GetUserAccount(accessKeyID string) (auth.Account, error) {
+	r := a.request
+	acquired, err := r.server.callers.acquireCaller(r.ctx, accessKeyID)
+	if err != nil {
+		return auth.Account{}, err
+	}
+	r.resources.caller = acquired
+	return auth.Account{Access: accessKeyID, Secret: acquired.token.Secret, Role: auth.RoleUser}, nil
+}
+
+// authenticateCaller verifies the signature, and sets r.client and r.tokenPrefix. It reads none of
+// the body.
+func (r *request) authenticateCaller() (err error) {
+	accounts, root, hasBody := accountSource{request: r}, r.server.unusedRoot, r.wire.remainingBytes != 0
+	isStreaming := utils.IsStreamingPayload(r.getHeader(payloadHashHeader))
+	switch authorization := r.getHeader("Authorization"); {
+	case utils.IsPresignedURLAuth(r.exchange):
+		r.region = parseRegion(r.getQuery("X-Amz-Credential"))
+		if err = middlewares.VerifyPresignedV4Signature(root, accounts, r.region, hasBody)(r.exchange); err == nil {
+			r.copyQueryToHeaders()
+		}
+	case authorization != "":
+		r.region = parseRegion(authorization)
+		r.framing.wire = &r.wire
+		utils.ContextKeyBodyReader.Set(r.exchange, &r.framing)
+		err = middlewares.VerifyV4Signature(root, accounts, r.region, hasBody, true, false)(r.exchange)
+		if err == nil && isStreaming {
+			r.decoder, _ = utils.ContextKeyBodyReader.Get(r.exchange).(middlewares.ChecksumReader)
+		}
+	default:
+		err = s3err.GetAPIError(s3err.ErrAccessDenied)
+	}
+	if err != nil {
+		return err
+	}
+	r.tokenPrefix = r.resources.caller.token.Prefix
+	r.client, err = r.server.callers.getClient(r.ctx, r.resources.caller)
+	return err
+}
+
+// parseRegion returns the region of a credential scope, ACCESS_KEY/DATE/REGION/..., which may be
+// part of an Authorization header. A cluster has no region, so every region is accepted.
+func parseRegion(scope string) string {
+	if fields := strings.SplitN(scope, "/", 4); len(fields) == 4 {
+		return cmp.Or(fields[2], defaultRegion)
+	}
+	return defaultRegion
+}
+
+// copyQueryToHeaders restores the headers that an SDK moved into a presigned URL.
+func (r *request) copyQueryToHeaders() {
+	for name, value := range r.exchange.Request().URI().QueryArgs().All() {
+		switch header := strings.ToLower(string(name)); {
+		case !strings.HasPrefix(header, "x-amz-"), header == "x-amz-sdk-checksum-algorithm":
+		case header == "x-amz-checksum-crc32" && string(value) == emptyCRC32:
+			// An SDK that presigns a put without its body adds the checksum of an empty one.
+		default:
+			r.exchange.Request().Header.SetBytesV(header, value)
+		}
+	}
+}

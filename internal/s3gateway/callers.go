@@ -1,0 +1,149 @@
+package s3gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/versity/versitygw/auth"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/palisade-docs/quire"
+)
+
+const (
+	// tokenCacheDuration bounds the time for which a revoked token still signs requests.
+	tokenCacheDuration = time.Second
+	callerIdleTimeout  = time.Minute
+	// probeAccessKeyID is looked up to test the gateway's own credential.
+	probeAccessKeyID = "QKAAAAAAAAAAAAAAAAAA"
+)
+
+// caller is one token and the client that uses it.
+type caller struct {
+	token quire.Token
+	// callerCache.mutex guards the remaining fields.
+	lookupTime     time.Time
+	referenceCount int
+	// client is nil until a request has proved that it has the token's secret.
+	client *quire.Client
+}
+
+// callerCache holds the tokens in recent use. It has no entries for unknown access keys, so the
+// cluster's token count bounds it.
+type callerCache struct {
+	config         quire.Config
+	root           *quire.Client
+	lookups, dials singleflight.Group
+
+	mutex   sync.Mutex
+	callers map[string]*caller
+}
+
+func connectCallerCache(ctx context.Context, config quire.Config) (*callerCache, error) {
+	root, err := quire.Connect(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := root.LookupToken(ctx, probeAccessKeyID); err != nil && !errors.Is(err, quire.ErrNotFound) {
+		_ = root.Close()
+		return nil, fmt.Errorf("cannot look tokens up, which requires the root credential: %w", err)
+	}
+	return &callerCache{config: config, root: root, callers: map[string]*caller{}}, nil
+}
+
+// acquireCaller returns a reference that the caller must release, or auth.ErrNoSuchUser.
+func (c *callerCache) acquireCaller(ctx context.Context, accessKeyID string) (*caller, error) {
+	c.mutex.Lock()
+	found := c.callers[accessKeyID]
+	if found != nil && time.Since(found.lookupTime) < tokenCacheDuration {
+		found.referenceCount++
+		c.mutex.Unlock()
+		return found, nil
+	}
+	c.mutex.Unlock()
+
+	result, err, _ := c.lookups.Do(accessKeyID, func() (any, error) { return c.root.LookupToken(ctx, accessKeyID) })
+	switch {
+	case errors.Is(err, quire.ErrNotFound), errors.Is(err, quire.ErrInvalidArgument):
+		return nil, auth.ErrNoSuchUser
+	case errors.Is(err, quire.ErrUnauthenticated), errors.Is(err, quire.ErrPermissionDenied):
+		return nil, errors.New("the cluster refused the gateway's root credential: " + err.Error())
+	case err != nil:
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if found = c.callers[accessKeyID]; found == nil {
+		found = &caller{token: result.(quire.Token)}
+		c.callers[accessKeyID] = found
+	}
+	found.lookupTime = time.Now()
+	found.referenceCount++
+	return found, nil
+}
+
+func (c *callerCache) releaseCaller(released *caller) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	released.referenceCount--
+}
+
+// getClient returns the client of an acquired caller, and connects it on first use.
+func (c *callerCache) getClient(ctx context.Context, acquired *caller) (*quire.Client, error) {
+	if client := c.loadClient(acquired); client != nil {
+		return client, nil
+	}
+	_, err, _ := c.dials.Do(acquired.token.AccessKeyID, func() (any, error) {
+		if c.loadClient(acquired) != nil {
+			return nil, nil
+		}
+		config := c.config
+		config.Token = acquired.token.GetCredential()
+		client, err := quire.Connect(ctx, config)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		acquired.client = client
+		return nil, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.loadClient(acquired), nil
+}
+
+func (c *callerCache) loadClient(acquired *caller) *quire.Client {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return acquired.client
+}
+
+func (c *callerCache) evictIdleCallers() {
+	c.evictCallers(func(candidate *caller) bool {
+		return candidate.referenceCount == 0 && time.Since(candidate.lookupTime) > callerIdleTimeout
+	})
+}
+
+func (c *callerCache) closeClients() {
+	c.evictCallers(func(*caller) bool { return true })
+	_ = c.root.Close()
+}
+
+func (c *callerCache) evictCallers(shouldEvict func(*caller) bool) {
+	var clients []*quire.Client
+	c.mutex.Lock()
+	for accessKeyID, candidate := range c.callers {
+		if shouldEvict(candidate) {
+			delete(c.callers, accessKeyID)
+			if candidate.client != nil {
+				clients = append(clients, candidate.client)
+			}
+		}
+	}
+	c.mutex.Unlock()
+	for _, client := range clients {
+		_ = client.Close()
+	}
+}

@@ -1,0 +1,120 @@
+package s3gateway
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/palisade-docs/quire"
+)
+
+const maxDeleteCount = 1000
+
+func (r *request) deleteObject() error {
+	object := deletedObject{
+		Key: r.key, ETag: r.getHeader("If-Match"),
+		Size: r.getHeader("X-Amz-If-Match-Size"), LastModifiedTime: r.getHeader("X-Amz-If-Match-Last-Modified-Time"),
+	}
+	failures, err := r.deleteBatch([]deletedObject{object})
+	if err != nil {
+		return err
+	}
+	r.exchange.Status(http.StatusNoContent)
+	return failures[0]
+}
+
+func (r *request) deleteObjects() error {
+	source, err := r.openChecksummedPayload("")
+	if err != nil {
+		return err
+	}
+	var document struct {
+		Quiet   bool
+		Objects []deletedObject `xml:"Object"`
+	}
+	if err := r.readDocument(source, &document); err != nil {
+		return err
+	}
+	if len(document.Objects) == 0 || len(document.Objects) > maxDeleteCount {
+		return s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
+	failures, err := r.deleteBatch(document.Objects)
+	if err != nil {
+		return err
+	}
+	var result deleteResult
+	for index, object := range document.Objects {
+		entry := deletedObject{Key: object.Key, VersionID: object.VersionID}
+		if failures[index] != nil {
+			failure := r.convertError(failures[index]).BaseError()
+			entry.Code, entry.Message = failure.Code, failure.Description
+			result.Error = append(result.Error, entry)
+		} else if !document.Quiet {
+			result.Deleted = append(result.Deleted, entry)
+		}
+	}
+	return r.sendXML(result)
+}
+
+// deleteBatch deletes, in one transaction, each of objects whose element of failures is nil.
+func (r *request) deleteBatch(objects []deletedObject) (failures []error, err error) {
+	failures = make([]error, len(objects))
+	return failures, r.commitDeletes(func(ctx context.Context, tx *quire.Tx) error {
+		var conditionalKeys []string
+		for index, object := range objects {
+			if failures[index] = r.validateDeletedObject(object); failures[index] == nil && object.hasCondition() {
+				conditionalKeys = append(conditionalKeys, r.getBucketPrefix()+object.Key)
+			}
+		}
+		var infos []*quire.ObjectInfo
+		if len(conditionalKeys) > 0 {
+			results, err := tx.Read(ctx, quire.Reads{Stats: conditionalKeys})
+			if err != nil {
+				return err
+			}
+			infos = results.Stats
+		}
+		for index, object := range objects {
+			if failures[index] == nil && object.hasCondition() {
+				failures[index], infos = object.evaluateConditions(infos[0]), infos[1:]
+			}
+			if failures[index] == nil {
+				tx.Delete(r.getBucketPrefix() + object.Key)
+			}
+		}
+		return nil
+	})
+}
+
+// validateDeletedObject finds the errors for which the cluster would refuse the whole batch.
+func (r *request) validateDeletedObject(object deletedObject) error {
+	if err := validateObjectName(r.bucket, object.Key); err != nil {
+		return err
+	}
+	if !strings.HasPrefix(r.getBucketPrefix()+object.Key, r.tokenPrefix) {
+		return s3err.GetAPIError(s3err.ErrAccessDenied)
+	}
+	return validateVersionID(object.Key, object.VersionID)
+}
+
+func (o deletedObject) hasCondition() bool {
+	return o.ETag != "" || o.Size != "" || o.LastModifiedTime != ""
+}
+
+// evaluateConditions takes nil for an absent object.
+func (o deletedObject) evaluateConditions(info *quire.ObjectInfo) error {
+	switch {
+	case info == nil:
+		return s3err.GetAPIError(s3err.ErrNoSuchKey)
+	case o.ETag != "" && !matchesETag(o.ETag, info, false):
+		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
+	case o.Size != "" && o.Size != strconv.FormatInt(info.Size, 10):
+		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatchSize)
+	case o.LastModifiedTime != "" && !parseHTTPTime(o.LastModifiedTime).Equal(truncateTime(info.WriteTime)):
+		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatchLastModTime)
+	}
+	return nil
+}

@@ -1,0 +1,11 @@
+// Package s3gateway serves the S3 protocol on top of the public Go client. versitygw supplies the
+// verification of signatures, the decoding of streaming payloads, the errors and most XML schemas.
+//
+// Invariants:
+//   - Object KEY of bucket NAME is the Quire key NAME/KEY, with the same body.
+//   - The root credential only looks tokens up. Every other call carries the caller's own token, so
+//     the cluster decides what a caller may do.
+//   - Each request commits at most one transaction, after its whole body has been verified. Its
+//     conditions are reads of that transaction.
+//   - All state is in the cluster, under the caller's prefix. Any gateway can serve any request.
+package s3gateway

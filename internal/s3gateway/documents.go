@@ -1,0 +1,104 @@
+package s3gateway
+
+import (
+	"encoding/xml"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+)
+
+// These XML documents differ from versitygw's, which have a field for each checksum algorithm.
+
+const (
+	xmlNamespace  = "http://s3.amazonaws.com/doc/2006-03-01/"
+	xmlTimeLayout = "2006-01-02T15:04:05.000Z"
+	storageClass  = "STANDARD"
+)
+
+// element is an XML element with a variable name, such as ChecksumCRC32.
+type element struct {
+	XMLName xml.Name
+	Value   string `xml:",chardata"`
+}
+
+// digestElements is the XML form of digests.
+type digestElements struct {
+	ETag     string
+	Checksum *element
+}
+
+// writeResult is the result of a copy, a part copy or a completion.
+type writeResult struct {
+	XMLName      xml.Name
+	Location     string `xml:",omitempty"`
+	Bucket       string `xml:",omitempty"`
+	Key          string `xml:",omitempty"`
+	LastModified string `xml:",omitempty"`
+	digestElements
+	ChecksumType types.ChecksumType `xml:",omitempty"`
+}
+
+type listedPart struct {
+	PartNumber   int
+	LastModified string
+	Size         int64
+	digestElements
+}
+
+type listPartsResult struct {
+	XMLName              xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListPartsResult"`
+	Bucket, Key          string
+	UploadID             string `xml:"UploadId"`
+	StorageClass         string
+	ChecksumAlgorithm    types.ChecksumAlgorithm `xml:",omitempty"`
+	ChecksumType         types.ChecksumType      `xml:",omitempty"`
+	PartNumberMarker     int
+	NextPartNumberMarker int
+	MaxParts             int
+	IsTruncated          bool
+	Parts                []listedPart `xml:"Part"`
+}
+
+// completedPart is a part that a completion names.
+type completedPart struct {
+	PartNumber int
+	ETag       string
+	Checksums  []element `xml:",any"`
+}
+
+// deletedObject is an object in the request or the result of a batch delete.
+type deletedObject struct {
+	Key       string
+	VersionID string `xml:"VersionId,omitempty"`
+	// ETag, Size and LastModifiedTime are the conditions of a request.
+	ETag             string `xml:",omitempty"`
+	Size             string `xml:",omitempty"`
+	LastModifiedTime string `xml:",omitempty"`
+	// Code and Message describe an error.
+	Code    string `xml:",omitempty"`
+	Message string `xml:",omitempty"`
+}
+
+type deleteResult struct {
+	XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ DeleteResult"`
+	Deleted []deletedObject
+	Error   []deletedObject
+}
+
+func (d digests) buildElements() digestElements {
+	elements := digestElements{ETag: d.quoteETag()}
+	if d.algorithm != "" {
+		elements.Checksum = &element{XMLName: xml.Name{Local: "Checksum" + string(d.algorithm)}, Value: d.checksum}
+	}
+	return elements
+}
+
+func newWriteResult(name string, d digests) *writeResult {
+	return &writeResult{XMLName: xml.Name{Space: xmlNamespace, Local: name}, digestElements: d.buildElements()}
+}
+
+// truncateTime returns a time at the precision of the Last-Modified header. Listings use it too, so
+// that both state the same time.
+func truncateTime(instant time.Time) time.Time { return instant.UTC().Truncate(time.Second) }
+
+func formatXMLTime(instant time.Time) string { return truncateTime(instant).Format(xmlTimeLayout) }

@@ -1,0 +1,158 @@
+package s3gateway
+
+import (
+	"encoding/base64"
+	"encoding/xml"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/versity/versitygw/s3api/utils"
+
+	"github.com/palisade-docs/quire"
+)
+
+// listedObjectBytes is the usual size of an object's element, without its key.
+const listedObjectBytes = 240
+
+func (r *request) listObjectsV1() error {
+	query, err := r.parseListQuery(utils.LimiterTypeMaxKeys, "marker")
+	if err != nil {
+		return err
+	}
+	return r.sendListing(query, "ListBucketResult", "Contents", "", func(writer *listWriter, result *listResult) {
+		writer.writeKey("Marker", query.marker)
+		if result.isTruncated {
+			writer.writeKey("NextMarker", result.lastKey)
+		}
+	})
+}
+
+func (r *request) listObjectsV2() error {
+	query, err := r.parseListQuery(utils.LimiterTypeMaxKeys, "start-after")
+	if err != nil {
+		return err
+	}
+	startAfter, token := query.marker, r.getQuery("continuation-token")
+	if token != "" {
+		marker, err := base64.RawURLEncoding.DecodeString(token)
+		if err != nil {
+			return newInvalidArgumentError("The continuation token %q was not returned by a listing.", token)
+		}
+		query.marker = string(marker)
+	}
+	return r.sendListing(query, "ListBucketResult", "Contents", "", func(writer *listWriter, result *listResult) {
+		writer.writeText("KeyCount", strconv.Itoa(result.countItems()))
+		if startAfter != "" {
+			writer.writeKey("StartAfter", startAfter)
+		}
+		if token != "" {
+			writer.writeText("ContinuationToken", token)
+		}
+		if result.isTruncated {
+			writer.writeText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(result.lastKey)))
+		}
+	})
+}
+
+func (r *request) listObjectVersions() error {
+	query, err := r.parseListQuery(utils.LimiterTypeMaxKeys, "key-marker")
+	if err != nil {
+		return err
+	}
+	const versionElements = "<VersionId>" + nullVersionID + "</VersionId><IsLatest>true</IsLatest>"
+	return r.sendListing(query, "ListVersionsResult", "Version", versionElements, func(writer *listWriter, result *listResult) {
+		writer.writeKey("KeyMarker", query.marker)
+		writer.writeText("VersionIdMarker", r.getQuery("version-id-marker"))
+		if result.isTruncated {
+			writer.writeKey("NextKeyMarker", result.lastKey)
+			writer.writeText("NextVersionIdMarker", nullVersionID)
+		}
+	})
+}
+
+// sendListing answers with a rootName element. Each object is an objectName element that ends with
+// objectSuffix, and writePaging adds the elements that differ between the listing versions.
+func (r *request) sendListing(query listQuery, rootName, objectName, objectSuffix string, writePaging func(*listWriter, *listResult)) error {
+	result, err := r.listKeys(query)
+	if err != nil {
+		return err
+	}
+	writer := &listWriter{isURLEncoded: query.isURLEncoded}
+	writer.buffer = make([]byte, 0, (result.countItems()+2)*(listedObjectBytes+len(objectSuffix)+len(result.lastKey)))
+	writer.writeMarkup(xml.Header, "<", rootName, ` xmlns="`+xmlNamespace+`">`)
+	writer.writeText("Name", r.bucket)
+	writer.writeKey("Prefix", query.prefix)
+	if query.delimiter != "" {
+		writer.writeKey("Delimiter", query.delimiter)
+	}
+	if query.isURLEncoded {
+		writer.writeText("EncodingType", "url")
+	}
+	writer.writeText("MaxKeys", strconv.Itoa(query.limit))
+	writer.writeText("IsTruncated", strconv.FormatBool(result.isTruncated))
+	writePaging(writer, result)
+	for _, info := range result.objects {
+		writer.writeObject(objectName, info, objectSuffix)
+	}
+	for _, prefix := range result.commonPrefixes {
+		writer.writeMarkup("<CommonPrefixes>")
+		writer.writeKey("Prefix", prefix)
+		writer.writeMarkup("</CommonPrefixes>")
+	}
+	writer.writeMarkup("</", rootName, ">")
+	r.exchange.Response().Header.SetContentType(xmlContentType)
+	r.exchange.Response().SetBodyRaw(writer.buffer)
+	return nil
+}
+
+// listWriter encodes a listing. encoding/xml would replace the control characters of a key, and its
+// reflection would cost more than the listing itself.
+type listWriter struct {
+	buffer       []byte
+	isURLEncoded bool
+}
+
+func (w *listWriter) writeMarkup(fragments ...string) {
+	for _, fragment := range fragments {
+		w.buffer = append(w.buffer, fragment...)
+	}
+}
+
+func (w *listWriter) writeText(name, text string) {
+	w.writeMarkup("<", name, ">")
+	copiedBytes := 0
+	for index, character := range []byte(text) {
+		if character < ' ' || character == '<' || character == '>' || character == '&' {
+			w.buffer = fmt.Appendf(append(w.buffer, text[copiedBytes:index]...), "&#x%X;", character)
+			copiedBytes = index + 1
+		}
+	}
+	w.writeMarkup(text[copiedBytes:], "</", name, ">")
+}
+
+func (w *listWriter) writeKey(name, key string) {
+	if w.isURLEncoded {
+		key = escapeURLText(key)
+	}
+	w.writeText(name, key)
+}
+
+func (w *listWriter) writeObject(name string, info *quire.ObjectInfo, suffix string) {
+	w.writeMarkup("<", name, ">")
+	w.writeKey("Key", info.Key)
+	w.writeMarkup("<LastModified>")
+	// This layout has a fast path, and gives xmlTimeLayout without its milliseconds.
+	w.buffer = info.WriteTime.AppendFormat(w.buffer, time.RFC3339)
+	w.buffer = w.buffer[:len(w.buffer)-len("Z")]
+	w.writeMarkup(`.000Z</LastModified><ETag>"`, getDigests(info).etag, `"</ETag><Size>`)
+	w.buffer = strconv.AppendInt(w.buffer, info.Size, 10)
+	w.writeMarkup("</Size><StorageClass>"+storageClass+"</StorageClass>", suffix, "</", name, ">")
+}
+
+var urlTextReplacer = strings.NewReplacer("%2F", "/", "+", "%20")
+
+// escapeURLText gives the same text whether a client decodes it as a path or as a query.
+func escapeURLText(text string) string { return urlTextReplacer.Replace(url.QueryEscape(text)) }

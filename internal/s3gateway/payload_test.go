@@ -1,0 +1,131 @@
+package s3gateway_test
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/xml"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+)
+
+const (
+	signingRegion   = "us-east-1"
+	unsignedPayload = "UNSIGNED-PAYLOAD"
+	signedChunks    = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
+	unsignedChunks  = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
+	chunkBytes      = 64 << 10
+)
+
+func (f *fixture) getCredentials() aws.Credentials {
+	return aws.Credentials{AccessKeyID: f.token.AccessKeyID, SecretAccessKey: f.token.Secret}
+}
+
+// signPut returns a put of "key" without a body. Content-Length is not signed.
+func (f *fixture) signPut(payloadHash string, header http.Header) *http.Request {
+	request, err := http.NewRequest(http.MethodPut, f.url+"/acme/key", nil)
+	f.requireNoError(err)
+	request.Header = header
+	header.Set("X-Amz-Content-Sha256", payloadHash)
+	f.requireNoError(v4.NewSigner().SignHTTP(f.ctx, f.getCredentials(), request, payloadHash, "s3", signingRegion, time.Now()))
+	return request
+}
+
+// sendPut sends all of body but its last omittedBytes, closes its side, and returns the error code.
+func (f *fixture) sendPut(request *http.Request, body []byte, omittedBytes int) string {
+	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	var encoded bytes.Buffer
+	f.requireNoError(request.Write(&encoded))
+	connection, err := net.Dial("tcp", f.address)
+	f.requireNoError(err)
+	defer connection.Close()
+	_, err = connection.Write(encoded.Bytes()[:encoded.Len()-omittedBytes])
+	f.requireNoError(err)
+	f.requireNoError(connection.(*net.TCPConn).CloseWrite())
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	if err != nil {
+		return "no response"
+	}
+	defer response.Body.Close()
+	var failure struct{ Code string }
+	if response.StatusCode != http.StatusOK {
+		f.requireNoError(xml.NewDecoder(response.Body).Decode(&failure))
+	}
+	return failure.Code
+}
+
+// encodeSignedChunks returns a put and its payload, in which each chunk has a signature.
+func (f *fixture) encodeSignedChunks(body []byte) (*http.Request, []byte) {
+	request := f.signPut(signedChunks, http.Header{"X-Amz-Decoded-Content-Length": {strconv.Itoa(len(body))}, "Content-Encoding": {"aws-chunked"}})
+	_, signatureText, _ := strings.Cut(request.Header.Get("Authorization"), "Signature=")
+	seed, err := hex.DecodeString(signatureText)
+	f.requireNoError(err)
+	signingTime, err := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
+	f.requireNoError(err)
+	signer := v4.NewStreamSigner(f.getCredentials(), "s3", signingRegion, seed)
+	var encoded []byte
+	for _, chunk := range append(slices.Collect(slices.Chunk(body, chunkBytes)), nil) {
+		signature, err := signer.GetSignature(f.ctx, nil, chunk, signingTime)
+		f.requireNoError(err)
+		encoded = fmt.Appendf(encoded, "%x;chunk-signature=%x\r\n%s\r\n", len(chunk), signature, chunk)
+	}
+	return request, encoded
+}
+
+func (f *fixture) encodeUnsignedChunks(body []byte, trailer string) (*http.Request, []byte) {
+	request := f.signPut(unsignedChunks, http.Header{"X-Amz-Decoded-Content-Length": {strconv.Itoa(len(body))}, "X-Amz-Trailer": {"x-amz-checksum-crc32"}})
+	return request, fmt.Appendf(nil, "%x\r\n%s\r\n0\r\n%s\r\n\r\n", len(body), body, trailer)
+}
+
+func TestDamagedBodiesChangeNothing(t *testing.T) {
+	f := startFixture(t)
+	for _, size := range []int{20 << 10, 300 << 10, 4<<20 + 1} {
+		f.putObject("key", []byte("old"))
+		body := createRandomBody(size)
+		requireCode := func(name, actual, expected string) {
+			t.Helper()
+			f.requireEqual(fmt.Sprintf("error for %d bytes with %s", size, name), actual, expected)
+		}
+		requireCode("a short body", f.sendPut(f.signPut(unsignedPayload, http.Header{}), body, 1), "IncompleteBody")
+		requireCode("a wrong SHA-256", f.sendPut(f.signPut(fmt.Sprintf("%x", sha256.Sum256(nil)), http.Header{}), body, 0), "XAmzContentSHA256Mismatch")
+		requireCode("a wrong MD5", f.sendPut(f.signPut(unsignedPayload, http.Header{"Content-Md5": {"1B2M2Y8AsgTpgAmY7PhCfg=="}}), body, 0), "BadDigest")
+		requireCode("a wrong CRC-32", f.sendPut(f.signPut(unsignedPayload, http.Header{"X-Amz-Checksum-Crc32": {"AAAAAA=="}}), body, 0), "BadDigest")
+
+		request, encoded := f.encodeUnsignedChunks(body, "x-amz-checksum-crc32:AAAAAA==")
+		requireCode("a wrong trailer", f.sendPut(request, encoded, 0), "BadDigest")
+		requireCode("a short trailer", f.sendPut(request, encoded, 10), "IncompleteBody")
+		requireCode("undeclared framing", f.sendPut(f.signPut(unsignedPayload, request.Header), encoded, 0), "NotImplemented")
+		request, encoded = f.encodeUnsignedChunks(body, strings.Repeat("x", 1<<20))
+		requireCode("an oversized trailer", f.sendPut(request, encoded, 0), "IncompleteBody")
+
+		request, encoded = f.encodeSignedChunks(body)
+		lastChunkEnd := bytes.LastIndex(encoded, []byte("\r\n0;chunk-signature="))
+		requireCode("no final chunk", f.sendPut(request, encoded[:lastChunkEnd], 0), "IncompleteBody")
+		requireCode("a negative chunk size", f.sendPut(request, slices.Concat([]byte("-f"), encoded), 0), "IncompleteBody")
+		encoded[lastChunkEnd-1]++
+		requireCode("a changed chunk", f.sendPut(request, encoded, 0), "SignatureDoesNotMatch")
+		f.requireBody(newGetInput("key"), []byte("old"))
+
+		encoded[lastChunkEnd-1]--
+		requireCode("intact signed chunks", f.sendPut(request, encoded, 0), "")
+		f.requireBody(newGetInput("key"), body)
+		checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)))
+		request, encoded = f.encodeUnsignedChunks(body, "x-amz-checksum-crc32:"+checksum)
+		requireCode("an intact trailer", f.sendPut(request, encoded, 0), "")
+		f.requireEqual("checksum", *f.requireBody(newGetInput("key"), body).ChecksumCRC32, checksum)
+	}
+}

@@ -1,0 +1,132 @@
+package s3gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"io"
+	"net"
+	"time"
+)
+
+// maxWriteBytes is the most that one write must send within idleTimeout.
+const maxWriteBytes = 1 << 20
+
+// responseStream is a response body that outlives its handler, and so owns the request's resources.
+type responseStream struct {
+	source     io.ReadCloser
+	connection net.Conn
+	resources  resources
+}
+
+// sendStream takes ownership of source. A negative size is unknown.
+func (r *request) sendStream(source io.ReadCloser, size int64) {
+	stream := &responseStream{source: source, connection: r.wire.connection, resources: r.resources}
+	r.resources = resources{server: r.server}
+	r.exchange.Response().SetBodyStream(stream, int(size))
+}
+
+// Read implements io.Reader.
+func (s *responseStream) Read(buffer []byte) (int, error) {
+	count, err := s.source.Read(buffer)
+	_ = s.connection.SetWriteDeadline(time.Now().Add(idleTimeout))
+	return count, err
+}
+
+// WriteTo implements io.WriterTo, so that a source that implements it too is not copied.
+func (s *responseStream) WriteTo(writer io.Writer) (int64, error) {
+	return io.Copy(deadlineWriter{writer: writer, connection: s.connection}, s.source)
+}
+
+// Close implements io.Closer.
+func (s *responseStream) Close() error {
+	defer s.resources.releaseAll()
+	return s.source.Close()
+}
+
+// deadlineWriter extends the deadline of a connection while writes make progress.
+type deadlineWriter struct {
+	writer     io.Writer
+	connection net.Conn
+}
+
+func (w deadlineWriter) Write(data []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(data) && err == nil {
+		_ = w.connection.SetWriteDeadline(time.Now().Add(idleTimeout))
+		var count int
+		count, err = w.writer.Write(data[writtenBytes:min(len(data), writtenBytes+maxWriteBytes)])
+		writtenBytes += count
+	}
+	return writtenBytes, err
+}
+
+// pendingResult is the body of a response whose operation is still running. Closing done publishes
+// document and err.
+type pendingResult struct {
+	request  *request
+	cancel   context.CancelFunc
+	done     chan struct{}
+	document any
+	err      error
+	// encoded is nil until the result has been read.
+	encoded *bytes.Reader
+}
+
+// sendSlowResult answers with the result of operation, which must not use r.exchange. If that takes
+// long, it does as S3 does: it sends status 200 and whitespace until the result or the error follows.
+func (r *request) sendSlowResult(operation func() (document any, err error)) error {
+	result := &pendingResult{request: r, done: make(chan struct{})}
+	r.ctx, result.cancel = context.WithCancel(r.ctx)
+	go func() {
+		defer close(result.done)
+		result.document, result.err = operation()
+	}()
+	if !result.waitUntilDone() {
+		r.exchange.Response().Header.SetContentType(xmlContentType)
+		r.sendStream(struct {
+			io.Reader
+			io.Closer
+		}{io.MultiReader(bytes.NewReader([]byte(xml.Header)), result), result}, -1)
+		return nil
+	}
+	result.cancel()
+	if result.err != nil {
+		return result.err
+	}
+	return r.sendXML(result.document)
+}
+
+// waitUntilDone returns false after one heartbeat interval.
+func (p *pendingResult) waitUntilDone() bool {
+	select {
+	case <-p.done:
+		return true
+	case <-time.After(p.request.server.heartbeatInterval):
+		return false
+	}
+}
+
+// Read implements io.Reader.
+func (p *pendingResult) Read(buffer []byte) (int, error) {
+	if p.encoded == nil {
+		if !p.waitUntilDone() {
+			return copy(buffer, " "), nil
+		}
+		var encoded []byte
+		if p.err == nil {
+			encoded, p.err = xml.Marshal(p.document)
+		}
+		if p.err != nil {
+			encoded = bytes.TrimPrefix(p.request.convertError(p.err).XMLBody(p.request.id, ""), []byte(xml.Header))
+		}
+		p.encoded = bytes.NewReader(encoded)
+	}
+	return p.encoded.Read(buffer)
+}
+
+// Close cancels the operation and waits for it.
+func (p *pendingResult) Close() error {
+	p.cancel()
+	<-p.done
+	return nil
+}

@@ -1,0 +1,119 @@
+package s3gateway
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/s3err"
+)
+
+const (
+	// chunkedLength is the content length of a body with Transfer-Encoding: chunked.
+	chunkedLength = -1
+	// discardTimeout bounds reading the body of a refused request. A client that is still sending
+	// when the connection closes reports a reset instead of the error.
+	discardTimeout = 2 * time.Second
+	// maxFramingBytes bounds the chunk headers and the trailer around one read of a streaming payload.
+	maxFramingBytes = 64 << 10
+)
+
+var errIncompleteBody error = s3err.GetAPIError(s3err.ErrIncompleteBody)
+
+// wireReader reads the HTTP body. Unlike the stream under it, it returns io.EOF only after all of
+// Content-Length, and stays at its end.
+type wireReader struct {
+	stream     io.Reader
+	connection net.Conn
+	// remainingBytes is negative for a chunked body.
+	remainingBytes int64
+	// deadline, if set, replaces the idle timeout.
+	deadline time.Time
+	err      error
+}
+
+func newWireReader(exchange fiber.Ctx) wireReader {
+	reader := wireReader{stream: exchange.Request().BodyStream(), connection: exchange.RequestCtx().Conn(), err: io.EOF}
+	if length := exchange.Request().Header.ContentLength(); reader.stream != nil && (length > 0 || length == chunkedLength) {
+		reader.remainingBytes, reader.err = int64(length), nil
+	}
+	return reader
+}
+
+func (w *wireReader) Read(buffer []byte) (int, error) {
+	if w.err != nil {
+		return 0, w.err
+	}
+	deadline := w.deadline
+	if deadline.IsZero() {
+		deadline = time.Now().Add(idleTimeout)
+	}
+	_ = w.connection.SetReadDeadline(deadline)
+	count, err := w.stream.Read(buffer)
+	switch w.remainingBytes -= int64(count); {
+	case w.remainingBytes == 0, err == io.EOF && w.remainingBytes < 0:
+		w.err = io.EOF
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		w.err = newError(http.StatusBadRequest, "RequestTimeout", "No byte of the body arrived for %v.", idleTimeout)
+	case err != nil:
+		w.err = errIncompleteBody
+	}
+	return count, w.err
+}
+
+// discardRemainder reads the rest of the body, and reports whether the connection can be reused.
+func (w *wireReader) discardRemainder() bool {
+	if w.err == nil {
+		w.deadline = time.Now().Add(discardTimeout)
+		_, _ = io.Copy(io.Discard, w)
+	}
+	return errors.Is(w.err, io.EOF)
+}
+
+// framingReader feeds versitygw's decoders of streaming payloads. It never returns io.EOF, because
+// the signed decoder would then accept a payload without its final chunk, and leave the signature
+// of the chunk before it unverified. The budget exists because a trailer is buffered without a limit.
+type framingReader struct {
+	wire        *wireReader
+	budgetBytes int
+}
+
+func (f *framingReader) Read(buffer []byte) (int, error) {
+	if f.budgetBytes <= 0 {
+		return 0, s3err.GetAPIError(s3err.ErrMalformedTrailer)
+	}
+	count, err := f.wire.Read(buffer)
+	f.budgetBytes -= count
+	switch {
+	case count > 0:
+		return count, nil
+	case errors.Is(err, io.EOF):
+		return 0, errIncompleteBody
+	}
+	return 0, err
+}
+
+// decodedReader reads a streaming payload. Its errors are all S3 errors.
+type decodedReader struct {
+	decoder io.Reader
+	framing *framingReader
+	err     error
+}
+
+func (d *decodedReader) Read(buffer []byte) (count int, err error) {
+	defer func() {
+		// The signed decoder panics on a negative chunk size.
+		if recover() != nil {
+			count, err, d.err = 0, errIncompleteBody, errIncompleteBody
+		}
+	}()
+	d.framing.budgetBytes = len(buffer) + maxFramingBytes
+	for count == 0 && d.err == nil && len(buffer) > 0 {
+		count, d.err = d.decoder.Read(buffer)
+	}
+	return count, d.err
+}
