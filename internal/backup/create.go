@@ -36,7 +36,7 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 		} else if err != nil {
 			return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
 		}
-		w := &writer{store: files, options: options, snapshot: snapshot, transferredBytes: &transferredBytes}
+		w := &writer{store: files, options: options, snapshot: snapshot, streamLimit: options.newStreamLimit(), transferredBytes: &transferredBytes}
 		err = errors.Join(w.writeBackup(ctx), snapshot.Close())
 		if err == nil {
 			summary := w.manifest.buildSummary()

@@ -81,7 +81,7 @@ func TestBackupResumesAfterAPowerLossAtAnyStep(t *testing.T) {
 		expected, err := Create(t.Context(), source, newOptions(observeOperations(fs, func(op errorfs.Op) error {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemove {
+			if op.Kind == errorfs.OpRename || !testing.Short() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpRemove) {
 				images = append(images, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
 			}
 			return nil

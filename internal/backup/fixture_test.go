@@ -19,7 +19,7 @@ import (
 const (
 	testDirectory  = "/backups/first"
 	noteCount      = 2500
-	largeBodyBytes = 9 << 20
+	largeBodyBytes = 4<<20 + 1000
 )
 
 func requireNoError(t testing.TB, err error) {

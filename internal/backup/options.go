@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/errcode"
@@ -16,8 +17,10 @@ import (
 
 const (
 	// DefaultWorkerCount applies if Options.WorkerCount is 0.
-	DefaultWorkerCount = 8
+	DefaultWorkerCount = 32
 	maxWorkerCount     = 256
+	// workersPerStream limits the large bodies in flight, each of which buffers several chunks.
+	workersPerStream = 4
 )
 
 // These errors are returned before anything is written, unless ErrUnfinished is wrapped too.
@@ -41,7 +44,7 @@ type Options struct {
 	// FS has the backup at Directory. Required.
 	FS        vfs.FS
 	Directory string
-	// WorkerCount is the number of packs and large bodies in flight.
+	// WorkerCount is the number of packs in flight. A quarter as many large bodies are.
 	WorkerCount uint
 	// CanReplace lets Create update a complete backup to the latest version.
 	CanReplace bool
@@ -66,11 +69,19 @@ type Summary struct {
 	TransferredByteCount int64 `json:"transferred_byte_count"`
 }
 
+func (o Options) getWorkerCount() int {
+	return int(min(cmp.Or(o.WorkerCount, DefaultWorkerCount), maxWorkerCount))
+}
+
+func (o Options) newStreamLimit() *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(max(1, o.getWorkerCount()/workersPerStream)))
+}
+
 // runWorkers calls dispatch, whose submit function blocks while all workers are busy. Tasks start in
 // the order of submission. It returns the first error.
 func (o Options) runWorkers(ctx context.Context, dispatch func(ctx context.Context, submit func(task func() error)) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(1 + int(min(cmp.Or(o.WorkerCount, DefaultWorkerCount), maxWorkerCount)))
+	group.SetLimit(1 + o.getWorkerCount())
 	group.Go(func() error { return dispatch(ctx, group.Go) })
 	return group.Wait()
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/palisade-docs/quire"
 )
 
@@ -21,13 +23,14 @@ type restorer struct {
 	client           *quire.Client
 	manifest         *manifest
 	markerKey        string
+	streamLimit      *semaphore.Weighted
 	transferredBytes atomic.Int64
 }
 
 // Restore writes every object of the backup to an empty cluster, or resumes an unfinished restore of
 // the same backup.
 func Restore(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
-	r := &restorer{store: store{options.FS, options.Directory}, options: options, client: client}
+	r := &restorer{store: store{options.FS, options.Directory}, options: options, client: client, streamLimit: options.newStreamLimit()}
 	var err error
 	if r.manifest, err = r.readManifest(options.Warn); err != nil {
 		return Summary{}, err
@@ -191,6 +194,10 @@ func (r *restorer) uploadLargeObject(ctx context.Context, info *quire.ObjectInfo
 		r.options.Progress.AddDone(0, info.Size)
 		return err
 	}
+	if err := r.streamLimit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.streamLimit.Release(1)
 	file, _, err := r.openFile(r.getFilePath(bodiesName, info.SHA256))
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/progress"
@@ -19,6 +20,7 @@ type writer struct {
 	store
 	options          Options
 	snapshot         *quire.Snapshot
+	streamLimit      *semaphore.Weighted
 	transferredBytes *atomic.Int64
 
 	// Only the goroutine that lists the snapshot writes these.
@@ -145,6 +147,10 @@ func (w *writer) savePack(ctx context.Context, objects table, encodedTable []byt
 
 // saveLargeBody keeps an intact file, and continues a partial one.
 func (w *writer) saveLargeBody(ctx context.Context, info *quire.ObjectInfo) error {
+	if err := w.streamLimit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.streamLimit.Release(1)
 	defer w.options.Progress.AddDone(1, 0)
 	path := w.getFilePath(bodiesName, info.SHA256)
 	if w.hasFile(path) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -89,7 +90,7 @@ func checkDirectoryArgument(directory string) error {
 
 func registerBackupFlags(command *cobra.Command) *backup.Options {
 	options := &backup.Options{FS: vfs.Default}
-	command.Flags().UintVar(&options.WorkerCount, "parallel", backup.DefaultWorkerCount, "transfer `N` packs or large bodies at once")
+	command.Flags().UintVar(&options.WorkerCount, "parallel", backup.DefaultWorkerCount, "transfer `N` packs, or a quarter as many large bodies, at once")
 	return options
 }
 
@@ -106,8 +107,10 @@ func annotateBackupError(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrClusterChanged):
 		annotated.hint = "Stop the other clients, remove the key with `quire rm`, and run the same command again."
+	case errors.Is(err, quire.ErrPermissionDenied):
+		annotated.hint = "Use a token without a prefix. A restore also needs the right to write."
 	case annotated.hasManyRequests:
-		annotated.hint = "Run the same command again to finish it."
+		annotated.hint = strings.TrimSpace(defaultHints[getErrorCode(err)] + " Run the same command again to finish it.")
 	case errors.Is(err, backup.ErrNotBackup):
 		annotated.hint = "Give the directory that `quire backup` wrote."
 	case errors.Is(err, backup.ErrIncomplete):
