@@ -5,6 +5,9 @@ average near 25), three runs unless stated. They rank options; they are not capa
 Commands: `go test -run '^$' -bench . ./internal/shard/store/pebblestore ./internal/changejournal`,
 with `-benchtime 50000x` for the apply benchmark.
 
+The default store is now the one in [page-store.md](page-store.md). The Pebble store remains as the
+reference of its differential test. Its span cache and benchmarks were removed; commit e033c17 has them.
+
 ## One replica per node
 
 A store, journal and feed poll per shard would cost one sync and one poll per shard, and a split
@@ -70,6 +73,20 @@ later on another goroutine, or after 1 s for progress without commits.
 
 With three replicas that saves about 1 KB of the 7 KB disk budget per commit, so blocks are
 compressed. The synthetic names share more text than real ones may.
+
+With the benchmark's names, and manifests of Zipf text, S2 shrinks 1,440 bytes to 1,100.
+
+A commit that lies wholly in the node's ranges is now journaled by copying its bundle. Encoding it
+again took 2.4 µs per commit in a cluster profile, and the copy about 0.3 µs in a later, noisier one.
+Segments are recycled. The commits kept in memory rose from 32 to 64 MiB, because an index that lagged
+spent 5 µs per commit decoding blocks from disk; the gain of that was not measured.
+
+## Long feed pages
+
+Polling, loading and applying took 26 µs per commit on one goroutine in a cluster profile, which would
+limit a node to 38,000 commits/s. For a page of over 96 commits, a second goroutine loads the next block
+during each apply, and blocks grow from 96 to 512 commits. Shorter pages have no handoff. The gain was
+not measured: the machine was too busy to reach that rate.
 
 ## Waiting reads
 
