@@ -61,3 +61,7 @@ Peak bytes over three simulated nodes in each 70 s, with 100 KB of abandoned upl
 
 Bundles (9 MB), the log (6 MB) and outcomes (60 KB) were level from the first. The test first compared the second period
 with the third, which is before the load has filled its key space and the stores have passed three checkpoints.
+
+The stores then failed the limit of 25% once, at 139 and 183 MB. A run of 14 periods showed no leak: from the sixth on they
+stayed between 149 and 175 MiB. A store keeps two checkpoint intervals of history and up to two more as spare files, so
+its size varies by a third. The test now bounds it by 4.5 intervals of writes, where a leak would reach 7.

@@ -14,6 +14,8 @@ import (
 	"github.com/palisade-docs/quire/internal/scenario"
 )
 
+const manifestCount, manifestBytes = 8, 30 << 10
+
 // measureServerHeap returns the live bytes that nodes have allocated, apart from their in-memory disks.
 func measureServerHeap() (byteCount int64) {
 	// A profile describes the heap as of the cycle before the last.
@@ -51,7 +53,10 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 		// constant rate would make the last phase 1.5 times that one.
 		phaseCount, baselinePhase = 6, 3
 		maxGrowthPercent          = 25
-		heapName                  = "heap"
+		// A store varies between three and four minutes of writes: those of two checkpoints, and up to two
+		// more as spare files. The test writes for seven.
+		maxStoreSeconds = 270
+		heapName        = "heap"
 	)
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	runtime.MemProfileRate = 64 << 10
@@ -84,7 +89,11 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 		}
 		for _, name := range append(directories, heapName) {
 			baseline, last := peaks[baselinePhase][name], peaks[phaseCount-1][name]
-			if t.Logf("peak bytes of %s: %d, and then %d", name, baseline, last); baseline == 0 || 100*last > (100+maxGrowthPercent)*baseline {
+			limit := baseline * (100 + maxGrowthPercent) / 100
+			if name == "shard/store" {
+				limit = maxStoreSeconds * manifestCount * manifestBytes * int64(options.NodeCount)
+			}
+			if t.Logf("peak bytes of %s: %d, and then %d", name, baseline, last); baseline == 0 || last > limit {
 				t.Errorf("%s has not leveled off", name)
 			}
 		}
@@ -95,8 +104,8 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 func (f *fixture) rewriteManifest(client *chaos.Client, key string) {
 	var queries []history.Query
 	var puts []chaos.Write
-	for index := range 8 {
-		put := chaos.NewPut(fmt.Sprint(key, index), f.GenerateBody(30<<10))
+	for index := range manifestCount {
+		put := chaos.NewPut(fmt.Sprint(key, index), f.GenerateBody(manifestBytes))
 		queries, puts = append(queries, history.Query{Key: put.Key}), append(puts, put)
 	}
 	for range 40 {
