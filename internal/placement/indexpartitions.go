@@ -13,10 +13,17 @@ const (
 	// builderFailoverDelay is the silence after which a partition gets another builder. It is short,
 	// because a partition answers no query without one.
 	builderFailoverDelay = 4 * time.Second
-	// A partition splits above a node's share of the objects divided by indexPartitionsPerNode, but not
-	// below the maximum size divided by indexSplitRatio.
+	// A partition may split for balance above a node's share of the objects divided by
+	// indexPartitionsPerNode, but not below the maximum size divided by indexSplitRatio.
 	indexPartitionsPerNode = 2
 	indexSplitRatio        = 100
+	// Splits for balance happen only while some node is outside these multiples of the mean object count.
+	minIndexLoadRatio, maxIndexLoadRatio = 0.6, 1.3
+	// While reports show growth above the total divided by indexGrowthDivisor, the final distribution is
+	// unknown. A node is then relieved only if it exceeds the mean by the maximum size divided by
+	// urgentExcessDivisor.
+	indexGrowthDivisor  = 50
+	urgentExcessDivisor = 4
 	// These replace minImbalance and minGainFactor, and are lower because object counts have no noise.
 	minIndexImbalance  = 0.15
 	minIndexGainFactor = 1.2
@@ -32,8 +39,9 @@ type partitionState struct {
 	isCurrent bool
 }
 
-// indexPlanner places index partitions. Indexes are disposable, so a change takes effect at once, and
-// the new builder loads the standby's copy or rebuilds.
+// indexPlanner places index partitions. A failover takes effect at once, and the new builder loads the
+// standby's copy or rebuilds. A split, a merge or a move for balance creates partitions with new ids,
+// whose predecessors answer until they have caught up.
 type indexPlanner struct {
 	*planner
 	partitions []*partitionState
@@ -42,9 +50,10 @@ type indexPlanner struct {
 	// objectCounts and standbyCounts are by member index.
 	objectCounts  []uint64
 	standbyCounts []int
-	// splitCount is the object count above which a partition splits.
-	splitCount uint64
-	totalCount uint64
+	// A partition always splits above maxCount objects, and for balance above splitCount.
+	maxCount, splitCount uint64
+	// addedCount is the recent growth of totalCount.
+	totalCount, addedCount uint64
 }
 
 func (p *planner) planIndexPartitions() {
@@ -69,23 +78,69 @@ func (p *planner) planIndexPartitions() {
 func (p *indexPlanner) collectPartitions() {
 	for _, partition := range p.next.IndexPartitions {
 		state := &partitionState{IndexPartition: partition, builder: p.getMember(partition.Builder), objectCount: partition.InheritedObjectCount}
-		for _, report := range state.builder.Report.GetIndexPartitions() {
-			if report.Id != partition.Id {
-				continue
-			}
-			if state.isCurrent = report.IsCurrent && state.builder.IsUp; report.IsCurrent || report.ObjectCount >= state.objectCount {
-				state.objectCount, state.splitKey = report.ObjectCount, report.SplitKey
-			}
+		report := p.findReport(partition)
+		if state.isCurrent = report.GetIsCurrent() && state.builder.IsUp; report.GetIsCurrent() || report.GetObjectCount() >= state.objectCount {
+			state.objectCount, state.splitKey = report.GetObjectCount(), report.GetSplitKey()
+		}
+		if state.builder.IsUp {
+			p.addedCount += report.GetAddedObjectCount()
+		}
+		if state.isCurrent || !p.needsPredecessors(partition, report) {
+			partition.Predecessors = nil
 		}
 		p.partitions = append(p.partitions, state)
 		p.objectCounts[state.builder.index] += state.objectCount + 1
 		p.totalCount += state.objectCount
 	}
-	maxCount := getSettings(p.next).MaxIndexPartitionObjects
-	p.splitCount = maxCount
+	p.maxCount = getSettings(p.next).MaxIndexPartitionObjects
+	p.splitCount = p.maxCount
 	if p.storageCount > 1 {
-		p.splitCount = min(maxCount, max(maxCount/indexSplitRatio, p.totalCount/uint64(indexPartitionsPerNode*p.storageCount)))
+		p.splitCount = min(p.maxCount, max(p.maxCount/indexSplitRatio, p.totalCount/uint64(indexPartitionsPerNode*p.storageCount)))
 	}
+}
+
+// findReport returns the last report of partition from its builder, or nil.
+func (p *indexPlanner) findReport(partition *topologypb.IndexPartition) *topologypb.IndexPartitionReport {
+	for _, report := range p.getMember(partition.Builder).Report.GetIndexPartitions() {
+		if report.Id == partition.Id {
+			return report
+		}
+	}
+	return nil
+}
+
+// needsPredecessors reports whether the predecessors of a partition that is not current answer better
+// than it does: all are available, and they are current unless it has not loaded its keys yet.
+func (p *indexPlanner) needsPredecessors(partition *topologypb.IndexPartition, report *topologypb.IndexPartitionReport) bool {
+	return isEvery(partition.Predecessors, func(predecessor *topologypb.IndexPartition) bool {
+		builder := p.getMember(predecessor.Builder)
+		return builder.IsUp && p.shardPool.hasCandidate(builder) && (report.GetObjectCount() == 0 || p.findReport(predecessor).GetIsCurrent())
+	})
+}
+
+func (p *indexPlanner) getMeanCount() float64 {
+	return float64(p.totalCount) / float64(len(p.builders))
+}
+
+// canRebalance reports whether partition may be split or moved for balance now.
+func (p *indexPlanner) canRebalance(partition *partitionState) bool {
+	excessCount := float64(p.objectCounts[partition.builder.index]) - p.getMeanCount()
+	return partition.isCurrent && p.addedCount <= p.totalCount/indexGrowthDivisor || excessCount > float64(p.maxCount/urgentExcessDivisor)
+}
+
+func (p *indexPlanner) shouldSplit(partition *partitionState) bool {
+	if partition.objectCount <= p.splitCount || !partition.builder.IsUp || len(partition.Predecessors) > 0 ||
+		bytes.Compare(partition.Range.Start, partition.splitKey) >= 0 || bytes.Compare(partition.splitKey, partition.Range.End) >= 0 {
+		return false
+	}
+	if partition.objectCount > p.maxCount {
+		return true
+	}
+	getLoadRatio := func(builder *member) float64 { return float64(p.objectCounts[builder.index]) / p.getMeanCount() }
+	ratio := getLoadRatio(partition.builder)
+	// Only the most loaded node splits for an underloaded one, since one split may be enough.
+	return p.canRebalance(partition) && (ratio > maxIndexLoadRatio ||
+		ratio >= getLoadRatio(slices.MaxFunc(p.builders, p.compareLoads)) && getLoadRatio(slices.MinFunc(p.builders, p.compareLoads)) < minIndexLoadRatio)
 }
 
 func (p *indexPlanner) compareLoads(a, b *member) int {
@@ -126,8 +181,7 @@ func (p *indexPlanner) resizePartitions() {
 	for _, partition := range p.partitions {
 		keyRange, last := partition.Range, len(resized)-1
 		switch {
-		case partition.objectCount > p.splitCount && partition.builder.IsUp &&
-			bytes.Compare(keyRange.Start, partition.splitKey) < 0 && bytes.Compare(partition.splitKey, keyRange.End) < 0:
+		case p.shouldSplit(partition):
 			p.objectCounts[partition.builder.index] -= partition.objectCount + 1
 			lower := p.derivePartition(partition, keyRange.Start, partition.splitKey, partition.objectCount/2)
 			upper := p.derivePartition(partition, partition.splitKey, keyRange.End, partition.objectCount/2)
@@ -141,6 +195,7 @@ func (p *indexPlanner) resizePartitions() {
 			p.objectCounts[lower.builder.index] -= lower.objectCount + 1
 			p.objectCounts[partition.builder.index] -= partition.objectCount + 1
 			resized[last] = p.derivePartition(larger, lower.Range.Start, keyRange.End, lower.objectCount+partition.objectCount)
+			resized[last].Predecessors = []*topologypb.IndexPartition{describePredecessor(lower), describePredecessor(partition)}
 			surplusCount--
 		default:
 			resized = append(resized, partition)
@@ -150,18 +205,23 @@ func (p *indexPlanner) resizePartitions() {
 }
 
 // shouldMerge reports whether two adjacent partitions are both small. A large partition does not
-// absorb an empty one, because a merged partition answers no query until it has scanned its keys.
+// absorb an empty one, because a merged partition scans all of its keys.
 func (p *indexPlanner) shouldMerge(lower, upper *partitionState) bool {
 	return lower.isCurrent && upper.isCurrent && lower.objectCount+upper.objectCount <= p.splitCount/mergeRatio
 }
 
-// derivePartition returns a partition with a new id on the nodes of parent.
+func describePredecessor(partition *partitionState) *topologypb.IndexPartition {
+	return &topologypb.IndexPartition{Id: partition.Id, Range: partition.Range.CloneVT(), Builder: partition.Builder}
+}
+
+// derivePartition returns a successor of parent with a new id, on the same nodes.
 func (p *indexPlanner) derivePartition(parent *partitionState, start, end []byte, objectCount uint64) *partitionState {
 	p.next.NextIndexPartitionId++
 	p.objectCounts[parent.builder.index] += objectCount + 1
 	return &partitionState{builder: parent.builder, objectCount: objectCount, IndexPartition: &topologypb.IndexPartition{
 		Id: p.next.NextIndexPartitionId - 1, Range: &topologypb.KeyRange{Start: start, End: end},
 		Builder: parent.Builder, Standby: parent.Standby, InheritedObjectCount: objectCount,
+		Predecessors: []*topologypb.IndexPartition{describePredecessor(parent)},
 	}}
 }
 
@@ -169,7 +229,7 @@ func (p *indexPlanner) derivePartition(parent *partitionState, start, end []byte
 // or 0 if that is not worth a move.
 func (p *indexPlanner) getGain(partition *partitionState, target *member) float64 {
 	gap, weight := float64(p.objectCounts[partition.builder.index])-float64(p.objectCounts[target.index]), float64(partition.objectCount+1)
-	minGap := max(minIndexImbalance*float64(p.totalCount)/float64(len(p.builders)), float64(p.splitCount)/mergeRatio, minIndexGainFactor*weight)
+	minGap := max(minIndexImbalance*p.getMeanCount(), float64(p.splitCount)/mergeRatio, minIndexGainFactor*weight)
 	if gap <= minGap || target.isFull || partition.objectCount == 0 {
 		return 0
 	}
@@ -195,11 +255,14 @@ func (p *indexPlanner) balancePartitions() {
 		bestGain := 0.0
 		for _, partition := range p.partitions {
 			// The standby has a copy already.
-			if gain := p.getGain(partition, target) * float64(1+convertBool(partition.Standby == target.Id)); gain > bestGain && partition.isCurrent {
+			if gain := p.getGain(partition, target) * float64(1+convertBool(partition.Standby == target.Id)); gain > bestGain && partition.isCurrent && p.canRebalance(partition) {
 				best, bestGain = partition, gain
 			}
 		}
 		if best != nil {
+			best.Predecessors = []*topologypb.IndexPartition{describePredecessor(best)}
+			best.Id = p.next.NextIndexPartitionId
+			p.next.NextIndexPartitionId++
 			p.setBuilder(best, target)
 		}
 	}

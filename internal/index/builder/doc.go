@@ -11,6 +11,9 @@
 //	merge.go     merges the segments in memory; sweep.go forgets unbound content
 //	persist.go   writes segments and manifests, and merges files; scrub.go checks them
 //
+// After a split, a merge or a move, handover.go keeps the old partition answering until the new
+// ones have caught up.
+//
 // Invariants:
 //   - A generation equals the store at every version of its interval. Package coverage decides the
 //     interval of text generations.

@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-docs/quire/internal/sequencer"
 	"github.com/palisade-docs/quire/internal/shard"
 	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
 
 const (
@@ -49,6 +50,10 @@ type assignment struct {
 	builder topology.NodeID
 }
 
+func newAssignment(clusterMap *topology.Map, entry *topologypb.IndexPartition) assignment {
+	return assignment{id: entry.Id, keyRange: topology.DecodeRange(entry.Range), dropCount: clusterMap.IndexDropCount, builder: entry.Builder}
+}
+
 // worker is a partition or a standby.
 type worker interface {
 	// stop ends the worker's goroutines. If shouldPersist, it saves recent work when that is cheap.
@@ -65,9 +70,11 @@ type Host struct {
 	// backfillSlots bounds the batches that all partitions tokenize in bulk at a time.
 	backfillSlots semaphore
 
-	// workers and unassignedSince belong to the goroutine of followView.
+	// workers, unassignedSince and retireTimes belong to the goroutine of followView.
 	workers         map[assignment]worker
 	unassignedSince map[uint64]time.Time
+	// retireTimes holds the end of each predecessor that still runs although the map has dropped it.
+	retireTimes map[assignment]time.Time
 
 	mutex      sync.Mutex
 	partitions map[uint64]*partition
@@ -81,7 +88,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config: config, store: generationstore.NewStore(config.Environment, config.Directory), tasks: lifetime.NewGroup(),
 		backfillSlots: make(semaphore, min(max(2, runtime.GOMAXPROCS(0)/coresPerTokenizer), maxTokenizerCount)),
-		workers:       map[assignment]worker{}, unassignedSince: map[uint64]time.Time{},
+		workers:       map[assignment]worker{}, unassignedSince: map[uint64]time.Time{}, retireTimes: map[assignment]time.Time{},
 		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}),
 	}
 	h.metrics = newMetrics(config.Metrics, h)
@@ -93,6 +100,7 @@ func Open(config Config) (*Host, error) {
 	getStatusMethod.Handle(config.Server, h.handleGetStatus)
 	waitForMapMethod.Handle(config.Server, h.handleWaitForMap)
 	pollMethod.Handle(config.Server, h.handlePoll)
+	handoverMethod.Handle(config.Server, h.handleHandover)
 	h.tasks.Start(h.followView)
 	return h, nil
 }
@@ -121,6 +129,7 @@ func (h *Host) followView(ctx context.Context) {
 			h.removeUnassignedFiles(state.Map)
 		}
 		select {
+		case <-h.retirePredecessors():
 		case <-state.Superseded:
 		case <-ctx.Done():
 		}
@@ -129,20 +138,29 @@ func (h *Host) followView(ctx context.Context) {
 
 // reconcileWorkers makes the workers match next. previous is nil at the start.
 func (h *Host) reconcileWorkers(previous, next *topology.Map) {
-	var assignments []assignment
+	assignments := h.listPredecessors(next)
+	predecessors := map[uint64][]*topologypb.IndexPartition{}
 	for _, entry := range next.IndexPartitions {
 		if entry.Builder == h.config.NodeID || entry.Standby == h.config.NodeID {
-			assignments = append(assignments, assignment{id: entry.Id, keyRange: topology.DecodeRange(entry.Range), dropCount: next.IndexDropCount, builder: entry.Builder})
+			assignments, predecessors[entry.Id] = append(assignments, newAssignment(next, entry)), entry.Predecessors
 		}
 	}
-	h.stopWorkers(func(running assignment) bool { return !slices.Contains(assignments, running) }, next.IndexDropCount)
+	for _, predecessor := range h.listPredecessors(previous) {
+		if !slices.Contains(assignments, predecessor) {
+			h.retireTimes[predecessor] = time.Now().Add(retireDelay)
+		}
+	}
+	h.stopWorkers(func(running assignment) bool {
+		_, isRetiring := h.retireTimes[running]
+		return !slices.Contains(assignments, running) && (!isRetiring || running.dropCount != next.IndexDropCount)
+	}, next.IndexDropCount)
 	for _, assigned := range assignments {
 		switch {
 		case h.workers[assigned] != nil:
 		case assigned.builder != h.config.NodeID:
 			h.workers[assigned] = startStandby(h, assigned)
 		default:
-			started := startPartition(h, assigned, h.listCopyHolders(assigned.keyRange, next, previous))
+			started := startPartition(h, assigned, predecessors[assigned.id], h.listCopyHolders(assigned.keyRange, next, previous))
 			h.workers[assigned] = started
 			h.mutex.Lock()
 			h.partitions[assigned.id] = started

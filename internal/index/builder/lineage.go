@@ -77,6 +77,7 @@ type lineage struct {
 	manifest             *builderpb.Manifest
 	persistedChangeCount uint64
 	isPersistUrgent      bool
+	handover             handoverState
 }
 
 func newLineage(owner *partition, directory *generationstore.Directory) *lineage {
@@ -103,7 +104,7 @@ func (l *lineage) start() {
 // close stops the lineage and releases its segments.
 func (l *lineage) close(shouldPersist bool) {
 	l.tasks.Stop()
-	if shouldPersist && l.hasUnpersistedState() {
+	if shouldPersist && l.getHandoverState() != handoverReady && l.hasUnpersistedState() {
 		ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 		defer cancel()
 		if err := l.persistGeneration(ctx, nil); err != nil {

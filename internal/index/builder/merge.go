@@ -30,7 +30,7 @@ const (
 func (l *lineage) maintainMemory(ctx context.Context) {
 	var sweeps sweepSchedule
 	var splits splitKeySchedule
-	for l.mergeSignal.waitWithTimeout(ctx, minSweepDelay) {
+	for l.mergeSignal.waitWithTimeout(ctx, growthWindow) {
 		l.sweepIfDue(&sweeps)
 		l.updateSplitKeyIfDue(&splits)
 		if l.memoryMergeSlot.acquire(ctx) != nil {

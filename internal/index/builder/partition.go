@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
 
 const replacementPollInterval = 100 * time.Millisecond
@@ -26,6 +27,7 @@ type partition struct {
 	summary        atomic.Pointer[partitionSummary]
 	tokenizedCount atomic.Uint64
 	standbyVersion atomic.Uint64
+	growth         growthMeter
 	// publishedCounts numbers the generations of each kind.
 	publishedCounts [2]atomic.Uint64
 
@@ -35,13 +37,16 @@ type partition struct {
 }
 
 // startPartition starts building. copyHolders are the nodes that may have a generation of the range.
-func startPartition(host *Host, assigned assignment, copyHolders []topology.NodeID) *partition {
+func startPartition(host *Host, assigned assignment, predecessors []*topologypb.IndexPartition, copyHolders []topology.NodeID) *partition {
 	p := &partition{
 		assignment: assigned, host: host, logger: host.config.Logger.With("index_partition", assigned.id),
 		tasks: lifetime.NewGroup(), rebuildSignal: newSignal(), startTime: time.Now(),
 	}
 	p.tasks.Start(func(ctx context.Context) {
-		current := p.recoverLineage(ctx, copyHolders)
+		current := p.loadBestSource(ctx, p.requestHandovers(ctx, predecessors), true)
+		if current == nil {
+			current = p.recoverLineage(ctx, copyHolders)
+		}
 		p.setLineages(current, nil)
 		if ctx.Err() != nil {
 			return

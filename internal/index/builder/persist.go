@@ -33,14 +33,17 @@ func (l *lineage) maintainDisk(ctx context.Context) {
 			scrubbedAt = time.Now()
 		}
 		var err error
-		if l.isPersistDue(time.Since(persistedAt)) {
+		handover := l.getHandoverState()
+		if handover == handoverRequested {
+			err = l.prepareHandover(ctx)
+		} else if handover == handoverNone && l.isPersistDue(time.Since(persistedAt)) {
 			if err = l.persistGeneration(ctx, l.host.config.Background); err == nil {
 				persistedAt = time.Now()
 			}
 		} else if l.isFlushDue() {
 			err = l.flushSegments(ctx, l.host.config.Background, func() {})
 		}
-		if err == nil {
+		if err == nil && l.getHandoverState() == handoverNone {
 			err = l.mergeFiles(ctx)
 		}
 		if err == nil {

@@ -158,11 +158,15 @@ func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manife
 		if set, err = l.loadBindings(ctx, manifest); err != nil {
 			return err
 		}
-		if storedRange != l.keyRange {
+		isClipped := storedRange != l.keyRange
+		if isClipped {
 			set = clipBindings(set, l.keyRange).Finish()
 			l.changeCount++
 		}
-		bound = set.CollectDocuments()
+		if bound = set.CollectDocuments(); isClipped {
+			// The documents of the other keys are dead, so the first merge reclaims them.
+			indexed.And(bound)
+		}
 	}
 	var encoded bytes.Buffer
 	err := l.directory.ReadFile(ctx, nil, manifest.ContentTable, &encoded)

@@ -2,6 +2,7 @@ package builder
 
 import (
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/index/bindings"
@@ -10,27 +11,54 @@ import (
 
 const (
 	// The split key is found again after splitKeyInterval, if there has been one change for every
-	// splitKeyChangeDivisor keys.
+	// splitKeyChangeDivisor keys, and after growthWindow if the key count has changed by as much.
 	splitKeyInterval      = 10 * time.Second
+	growthWindow          = 2 * time.Second
 	splitKeyChangeDivisor = 16
 	// minSplitPercent of the keys lie on each side of a split.
 	minSplitPercent = 35
 )
 
 type splitKeySchedule struct {
-	lastTime    time.Time
-	changeCount uint64
+	lastTime              time.Time
+	changeCount, keyCount uint64
+}
+
+func (s *splitKeySchedule) isDue(changeCount, keyCount uint64) bool {
+	age, threshold := time.Since(s.lastTime), keyCount/splitKeyChangeDivisor
+	return s.lastTime.IsZero() || age >= splitKeyInterval && changeCount-s.changeCount > threshold ||
+		age >= growthWindow && max(keyCount, s.keyCount)-min(keyCount, s.keyCount) > threshold
+}
+
+// growthMeter measures the rise of a partition's object count. It is safe for concurrent use.
+type growthMeter struct {
+	mutex sync.Mutex
+	// newerCount was sampled at sampledAt, and olderCount at least growthWindow before.
+	olderCount, newerCount uint64
+	sampledAt              time.Time
+}
+
+// measureGrowth returns the rise to objectCount over the last one to two times growthWindow.
+func (m *growthMeter) measureGrowth(objectCount uint64, now time.Time) uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.sampledAt.IsZero() {
+		m.newerCount = objectCount
+	}
+	if now.Sub(m.sampledAt) >= growthWindow {
+		m.olderCount, m.newerCount, m.sampledAt = m.newerCount, objectCount, now
+	}
+	return objectCount - min(objectCount, m.olderCount)
 }
 
 func (l *lineage) updateSplitKeyIfDue(schedule *splitKeySchedule) {
 	l.mutex.Lock()
 	set, changeCount := l.tracker.GetNewestCheckpoint().Bindings, l.changeCount
 	l.mutex.Unlock()
-	if set == nil || time.Since(schedule.lastTime) < splitKeyInterval ||
-		!schedule.lastTime.IsZero() && changeCount-schedule.changeCount <= set.GetCount()/splitKeyChangeDivisor {
+	if set == nil || !schedule.isDue(changeCount, set.GetCount()) {
 		return
 	}
-	*schedule = splitKeySchedule{lastTime: time.Now(), changeCount: changeCount}
+	*schedule = splitKeySchedule{lastTime: time.Now(), changeCount: changeCount, keyCount: set.GetCount()}
 	splitKey := findSplitKey(set)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/transport"
 )
 
@@ -51,8 +52,7 @@ func (s *standby) refreshCopy(ctx context.Context) error {
 	defer cancel()
 	request := &builderpb.PollGenerationRequest{PartitionId: s.id, CopiedVersion: s.copiedVersion, HasFoundDamage: s.hasFoundDamage}
 	response, err := pollMethod.Call(pollContext, s.host.config.Peers.GetPeer(s.builder), request)
-	stored := response.GetGeneration()
-	source := generationstore.Source{Node: s.builder, Location: generationstore.DecodeLocation(stored.GetLocation()), Manifest: stored.GetManifest()}
+	source := decodeSource(s.builder, response)
 	if err != nil || source.Manifest == nil || source.Location.DropCount != s.dropCount {
 		return err
 	}
@@ -78,9 +78,25 @@ func (h *Host) handlePoll(_ context.Context, request *builderpb.PollGenerationRe
 		if request.HasFoundDamage {
 			current.reportCorruption(generationstore.ErrDamaged)
 		}
-		if manifest := current.getManifest(); manifest != nil {
-			response.Generation = &builderpb.StoredGeneration{Location: current.directory.Location.Encode(), Manifest: manifest}
-		}
+		response.Generation = current.describeStoredGeneration()
 	}
 	return response, nil
+}
+
+// describeStoredGeneration returns nil if l is nil or has no manifest.
+func (l *lineage) describeStoredGeneration() *builderpb.StoredGeneration {
+	if l == nil {
+		return nil
+	}
+	manifest := l.getManifest()
+	if manifest == nil {
+		return nil
+	}
+	return &builderpb.StoredGeneration{Location: l.directory.Location.Encode(), Manifest: manifest}
+}
+
+// decodeSource returns a Source without a manifest if response is nil or has no generation.
+func decodeSource(node topology.NodeID, response *builderpb.PollGenerationResponse) generationstore.Source {
+	stored := response.GetGeneration()
+	return generationstore.Source{Node: node, Location: generationstore.DecodeLocation(stored.GetLocation()), Manifest: stored.GetManifest()}
 }

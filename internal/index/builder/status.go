@@ -139,6 +139,7 @@ func (h *Host) FillReport(report *topologypb.NodeReport) {
 		entry := &topologypb.IndexPartitionReport{Id: running.id}
 		if summary := running.summary.Load(); summary != nil {
 			entry.ObjectCount, entry.SplitKey = summary.objectCount, []byte(summary.splitKey)
+			entry.AddedObjectCount = running.growth.measureGrowth(summary.objectCount, time.Now())
 			entry.IsCurrent = summary.textThrough > 0 && h.timeline.getLag(summary.textThrough, time.Now()) <= maxCurrentLag
 		}
 		report.IndexPartitions = append(report.IndexPartitions, entry)

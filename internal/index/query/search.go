@@ -52,23 +52,40 @@ func newSearch(env environment.Environment, p *plan) (*search, error) {
 		s.state = &querypb.PageToken{}
 	}
 	coveredEnd := p.keyRange.Start
-	for _, partition := range env.View.GetState().Map.IndexPartitions {
-		keyRange := topology.DecodeRange(partition.Range).Intersect(p.keyRange)
-		if keyRange.IsEmpty() {
-			continue
-		}
-		if keyRange.Start != coveredEnd {
+	for _, serving := range listServingParts(env.View.GetState().Map, p.keyRange) {
+		if serving.keyRange.Start != coveredEnd {
 			break
 		}
-		coveredEnd = keyRange.End
-		if isFinished := p.token != nil && p.textQuery == nil && keyRange.End <= p.token.LastHit.Key; !isFinished {
-			s.parts = append(s.parts, &part{partitionID: partition.Id, builder: partition.Builder, keyRange: keyRange})
+		coveredEnd = serving.keyRange.End
+		if isFinished := p.token != nil && p.textQuery == nil && coveredEnd <= p.token.LastHit.Key; !isFinished {
+			s.parts = append(s.parts, serving)
 		}
 	}
 	if coveredEnd != p.keyRange.End {
 		return nil, errcode.New(errcode.IndexUnavailable, "no index partition starts at key %q; see `quire index status`", coveredEnd)
 	}
 	return s, nil
+}
+
+// listServingParts divides keyRange over the partitions that answer for it, in key order. The
+// predecessors of a partition answer instead of it.
+func listServingParts(clusterMap *topology.Map, keyRange keyspace.Range) []*part {
+	var parts []*part
+	for _, partition := range clusterMap.IndexPartitions {
+		overlap := topology.DecodeRange(partition.Range).Intersect(keyRange)
+		if overlap.IsEmpty() {
+			continue
+		}
+		if len(partition.Predecessors) == 0 {
+			parts = append(parts, &part{partitionID: partition.Id, builder: partition.Builder, keyRange: overlap})
+		}
+		for _, predecessor := range partition.Predecessors {
+			if inherited := topology.DecodeRange(predecessor.Range).Intersect(overlap); !inherited.IsEmpty() {
+				parts = append(parts, &part{partitionID: predecessor.Id, builder: predecessor.Builder, keyRange: inherited})
+			}
+		}
+	}
+	return parts
 }
 
 func (s *search) collectPage(ctx context.Context) ([]*querypb.Hit, error) {

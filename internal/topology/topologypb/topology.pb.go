@@ -822,8 +822,11 @@ type IndexPartition struct {
 	Standby uint64 `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
 	// The estimate that applies until the builder has caught up after a split, a merge or a move.
 	InheritedObjectCount uint64 `protobuf:"varint,5,opt,name=inherited_object_count,json=inheritedObjectCount,proto3" json:"inherited_object_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The partitions that this one replaces, in key order, with only id, range and builder. Together they
+	// cover its range. They keep following and answer its queries until its builder has caught up.
+	Predecessors  []*IndexPartition `protobuf:"bytes,6,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexPartition) Reset() {
@@ -889,6 +892,13 @@ func (x *IndexPartition) GetInheritedObjectCount() uint64 {
 		return x.InheritedObjectCount
 	}
 	return 0
+}
+
+func (x *IndexPartition) GetPredecessors() []*IndexPartition {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
 }
 
 // Pin keeps the versions from `version` onward readable in a key range.
@@ -1267,9 +1277,11 @@ type IndexPartitionReport struct {
 	// halves. Empty if the partition has fewer than two objects.
 	SplitKey []byte `protobuf:"bytes,3,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
 	// Both the path and the text generation follow the journal with little lag.
-	IsCurrent     bool `protobuf:"varint,4,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCurrent bool `protobuf:"varint,4,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// How much object_count has risen in the last 2 to 4 s.
+	AddedObjectCount uint64 `protobuf:"varint,5,opt,name=added_object_count,json=addedObjectCount,proto3" json:"added_object_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *IndexPartitionReport) Reset() {
@@ -1328,6 +1340,13 @@ func (x *IndexPartitionReport) GetIsCurrent() bool {
 		return x.IsCurrent
 	}
 	return false
+}
+
+func (x *IndexPartitionReport) GetAddedObjectCount() uint64 {
+	if x != nil {
+		return x.AddedObjectCount
+	}
+	return 0
 }
 
 type GroupEpoch struct {
@@ -1592,13 +1611,14 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\n" +
 	"move_epoch\x18\a \x01(\x04R\tmoveEpoch\x12$\n" +
 	"\x0eis_for_bundles\x18\b \x01(\bR\fisForBundles\x12!\n" +
-	"\favoided_zone\x18\t \x01(\tR\vavoidedZone\"\xc3\x01\n" +
+	"\favoided_zone\x18\t \x01(\tR\vavoidedZone\"\x90\x02\n" +
 	"\x0eIndexPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\abuilder\x18\x03 \x01(\x04R\abuilder\x12\x18\n" +
 	"\astandby\x18\x04 \x01(\x04R\astandby\x124\n" +
-	"\x16inherited_object_count\x18\x05 \x01(\x04R\x14inheritedObjectCount\"\x8c\x01\n" +
+	"\x16inherited_object_count\x18\x05 \x01(\x04R\x14inheritedObjectCount\x12K\n" +
+	"\fpredecessors\x18\x06 \x03(\v2'.quire.internal.topology.IndexPartitionR\fpredecessors\"\x8c\x01\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
@@ -1640,13 +1660,14 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\f \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12=\n" +
 	"\x06shards\x18\x0e \x01(\v2%.quire.internal.topology.ShardReportsR\x06shards\x12X\n" +
-	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\"\x85\x01\n" +
+	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\"\xb3\x01\n" +
 	"\x14IndexPartitionReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x1b\n" +
 	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x04 \x01(\bR\tisCurrent\"=\n" +
+	"is_current\x18\x04 \x01(\bR\tisCurrent\x12,\n" +
+	"\x12added_object_count\x18\x05 \x01(\x04R\x10addedObjectCount\"=\n" +
 	"\n" +
 	"GroupEpoch\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x14\n" +
@@ -1700,18 +1721,19 @@ var file_internal_topology_topologypb_topology_proto_depIdxs = []int32{
 	2,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
 	0,  // 6: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
 	0,  // 7: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	0,  // 8: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	8,  // 9: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	0,  // 10: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	12, // 11: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	13, // 12: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	11, // 13: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	14, // 14: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 8: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	0,  // 9: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	8,  // 10: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	0,  // 11: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	12, // 12: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	13, // 13: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	11, // 14: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	14, // 15: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topologypb_topology_proto_init() }

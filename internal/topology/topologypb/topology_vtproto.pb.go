@@ -271,6 +271,13 @@ func (m *IndexPartition) CloneVT() *IndexPartition {
 	r.Builder = m.Builder
 	r.Standby = m.Standby
 	r.InheritedObjectCount = m.InheritedObjectCount
+	if rhs := m.Predecessors; rhs != nil {
+		tmpContainer := make([]*IndexPartition, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Predecessors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -396,6 +403,7 @@ func (m *IndexPartitionReport) CloneVT() *IndexPartitionReport {
 	r.Id = m.Id
 	r.ObjectCount = m.ObjectCount
 	r.IsCurrent = m.IsCurrent
+	r.AddedObjectCount = m.AddedObjectCount
 	if rhs := m.SplitKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1250,6 +1258,18 @@ func (m *IndexPartition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Predecessors) > 0 {
+		for iNdEx := len(m.Predecessors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Predecessors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.InheritedObjectCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedObjectCount))
 		i--
@@ -1619,6 +1639,11 @@ func (m *IndexPartitionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AddedObjectCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedObjectCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsCurrent {
 		i--
@@ -2132,6 +2157,12 @@ func (m *IndexPartition) SizeVT() (n int) {
 	if m.InheritedObjectCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedObjectCount))
 	}
+	if len(m.Predecessors) > 0 {
+		for _, e := range m.Predecessors {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2293,6 +2324,9 @@ func (m *IndexPartitionReport) SizeVT() (n int) {
 	}
 	if m.IsCurrent {
 		n += 2
+	}
+	if m.AddedObjectCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedObjectCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4664,6 +4698,40 @@ func (m *IndexPartition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Predecessors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Predecessors = append(m.Predecessors, &IndexPartition{})
+			if err := m.Predecessors[len(m.Predecessors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5686,6 +5754,25 @@ func (m *IndexPartitionReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCurrent = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedObjectCount", wireType)
+			}
+			m.AddedObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddedObjectCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8403,6 +8490,40 @@ func (m *IndexPartition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Predecessors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Predecessors = append(m.Predecessors, &IndexPartition{})
+			if err := m.Predecessors[len(m.Predecessors)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9426,6 +9547,25 @@ func (m *IndexPartitionReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCurrent = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedObjectCount", wireType)
+			}
+			m.AddedObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddedObjectCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+	"github.com/palisade-docs/quire/internal/throttle"
 )
 
 const (
@@ -70,7 +71,7 @@ func (d *Directory) CopyGeneration(ctx context.Context, source Source, trusted [
 			return err
 		}
 		isTrusted := slices.ContainsFunc(trusted, func(other *builderpb.File) bool { return other.Name == file.Name })
-		if d.HasFile(file) && (isTrusted || d.verifyAndSyncFile(ctx, file) == nil) {
+		if d.HasFile(file) && (isTrusted || d.verifyAndSyncFile(ctx, d.store.env.Background, file) == nil) {
 			continue
 		}
 		hasChanged = true
@@ -90,8 +91,8 @@ func (d *Directory) CopyGeneration(ctx context.Context, source Source, trusted [
 }
 
 // verifyAndSyncFile accepts a file that a killed process may have written without a sync.
-func (d *Directory) verifyAndSyncFile(ctx context.Context, file *builderpb.File) error {
-	if err := d.ReadFile(ctx, d.store.env.Background, file, io.Discard); err != nil {
+func (d *Directory) verifyAndSyncFile(ctx context.Context, limiter *throttle.Limiter, file *builderpb.File) error {
+	if err := d.ReadFile(ctx, limiter, file, io.Discard); err != nil {
 		return err
 	}
 	input, err := d.fs.Open(d.GetPath(file.Name))
@@ -101,10 +102,22 @@ func (d *Directory) verifyAndSyncFile(ctx context.Context, file *builderpb.File)
 	return errors.Join(input.Sync(), input.Close())
 }
 
+// linkLocalCopy reports whether it could link an intact copy of file from another directory of the
+// node, such as that of a partition which was split or moved. File names are unique in the cluster.
+func (d *Directory) linkLocalCopy(ctx context.Context, file *builderpb.File) bool {
+	for _, location := range d.store.ListLocations() {
+		other := d.store.GetDirectory(location)
+		if other.HasFile(file) && other.verifyAndSyncFile(ctx, nil, file) == nil && d.fs.Link(other.GetPath(file.Name), d.GetPath(file.Name)) == nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (d *Directory) copyFile(ctx context.Context, source Source, expected *builderpb.File) error {
 	env, path := d.store.env, d.GetPath(expected.Name)
 	_ = d.fs.Remove(path)
-	if source.Node == env.NodeID && d.fs.Link(d.store.GetDirectory(source.Location).GetPath(expected.Name), path) == nil {
+	if source.Node == env.NodeID && d.fs.Link(d.store.GetDirectory(source.Location).GetPath(expected.Name), path) == nil || d.linkLocalCopy(ctx, expected) {
 		return nil
 	}
 	actual, err := d.WriteFile(ctx, env.Background, expected.Name, func(output io.Writer) error {

@@ -1,0 +1,121 @@
+package builder
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/transport"
+)
+
+const (
+	// handoverTimeout bounds the wait for a predecessor's persist. After it, older files are used.
+	handoverTimeout      = 30 * time.Second
+	handoverPollInterval = 20 * time.Millisecond
+	// retireDelay is how long a predecessor still answers coordinators that have an older map.
+	retireDelay = 3 * time.Second
+)
+
+var handoverMethod = transport.NewMethod[builderpb.PollGenerationRequest, builderpb.PollGenerationResponse]("index.PrepareHandover", transport.LaneRead)
+
+// handoverState only advances, since a predecessor never becomes a regular partition again.
+type handoverState uint8
+
+const (
+	handoverNone handoverState = iota
+	// handoverRequested means that a successor waits for one more persist.
+	handoverRequested
+	// handoverReady means that the manifest is final, so that successors can copy its files.
+	handoverReady
+)
+
+func (l *lineage) getHandoverState() handoverState {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.handover
+}
+
+func (l *lineage) advanceHandover(state handoverState) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.handover = max(l.handover, state)
+}
+
+// prepareHandover makes one attempt at the final persist. If it fails, the previous manifest is final.
+func (l *lineage) prepareHandover(ctx context.Context) error {
+	defer l.advanceHandover(handoverReady)
+	if !l.hasUnpersistedState() {
+		return nil
+	}
+	return l.persistGeneration(ctx, l.host.config.Background)
+}
+
+// handleHandover returns the final generation of a predecessor, or none if it is not running.
+func (h *Host) handleHandover(ctx context.Context, request *builderpb.PollGenerationRequest) (*builderpb.PollGenerationResponse, error) {
+	for {
+		current := h.findPartition(request.PartitionId).getCurrent()
+		if current == nil || current.getHandoverState() == handoverReady {
+			return &builderpb.PollGenerationResponse{Generation: current.describeStoredGeneration()}, nil
+		}
+		current.advanceHandover(handoverRequested)
+		if current.diskSignal.send(); !lifetime.Sleep(ctx, handoverPollInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// requestHandovers returns the final generations of the predecessors that supply one.
+func (p *partition) requestHandovers(ctx context.Context, predecessors []*topologypb.IndexPartition) []generationstore.Source {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	var sources []generationstore.Source
+	for _, predecessor := range predecessors {
+		request := &builderpb.PollGenerationRequest{PartitionId: predecessor.Id}
+		response, err := handoverMethod.Call(ctx, p.host.config.Peers.GetPeer(predecessor.Builder), request)
+		if source := decodeSource(predecessor.Builder, response); source.Manifest != nil && source.Location.DropCount == p.dropCount {
+			sources = append(sources, source)
+		} else {
+			p.logger.Debug("a predecessor handed over no generation", "predecessor", predecessor.Id, "error", err)
+		}
+	}
+	return sources
+}
+
+// listPredecessors returns the predecessors that this node builds in clusterMap, which may be nil.
+func (h *Host) listPredecessors(clusterMap *topology.Map) []assignment {
+	if clusterMap == nil {
+		return nil
+	}
+	var assignments []assignment
+	for _, entry := range clusterMap.IndexPartitions {
+		for _, predecessor := range entry.Predecessors {
+			if assigned := newAssignment(clusterMap, predecessor); assigned.builder == h.config.NodeID && !slices.Contains(assignments, assigned) {
+				assignments = append(assignments, assigned)
+			}
+		}
+	}
+	return assignments
+}
+
+// retirePredecessors stops those whose time has come. The result fires when the next one is due, and
+// is nil if none remains.
+func (h *Host) retirePredecessors() <-chan time.Time {
+	var nextTime time.Time
+	for retiring, retireTime := range h.retireTimes {
+		if time.Until(retireTime) <= 0 {
+			delete(h.retireTimes, retiring)
+			h.stopWorkers(func(running assignment) bool { return running == retiring }, retiring.dropCount)
+		} else if nextTime.IsZero() || retireTime.Before(nextTime) {
+			nextTime = retireTime
+		}
+	}
+	if nextTime.IsZero() {
+		return nil
+	}
+	return time.After(time.Until(nextTime))
+}

@@ -1,0 +1,53 @@
+package builder_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testcluster"
+)
+
+// TestRebalancingKeepsAnswering lets the controller split and move a partition that was never
+// persisted, while a client moves a key and searches for the result.
+func TestRebalancingKeepsAnswering(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options := testcluster.Options{NodeCount: 3, LogLevel: slog.LevelWarn, Init: quire.InitOptions{MaxIndexPartitionObjects: 10_000}}
+		f := &fixture{Cluster: testcluster.Start(t, options), t: t, random: rand.New(rand.NewPCG(1, 1))}
+		f.client = f.Connect()
+		f.Network.SetDelay(5*time.Millisecond, 5*time.Millisecond)
+		const noteCount = 600
+		f.putNotes("acme/", noteCount)
+		f.checkIndexes()
+		key := "acme/note00000.txt"
+		for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); {
+			previous := key
+			key = fmt.Sprint("acme/note00000.", time.Now().UnixNano())
+			version := f.commit(func(tx *quire.Tx) { tx.Move(previous, key) })
+			for _, query := range []quire.Query{quire.MatchPrefix("acme/"), quire.MatchText("id*")} {
+				result, err := f.client.Search(t.Context(), query, quire.WithMinVersion(version), quire.WithMaxWait(200*time.Millisecond))
+				if f.requireNoError(err); result.Total != noteCount {
+					t.Fatalf("the search has %d matches, expected %d", result.Total, noteCount)
+				}
+			}
+		}
+		f.checkIndexes()
+		isBuilder := map[uint64]bool{}
+		for _, status := range f.getStatus() {
+			if status.ObjectCount > 0 {
+				isBuilder[status.Builder] = true
+			}
+			if status.TokenizedCount > 0 {
+				t.Errorf("partition %d tokenized %d bodies again", status.ID, status.TokenizedCount)
+			}
+		}
+		if len(isBuilder) != 3 {
+			t.Errorf("the notes are indexed by nodes %v, expected all three", isBuilder)
+		}
+	})
+}
