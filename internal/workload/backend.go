@@ -139,6 +139,12 @@ type Searcher interface {
 	WaitForIndexes(ctx context.Context) error
 }
 
+// Rebalancer is the optional interface of a Backend that redistributes its indexes after a load.
+type Rebalancer interface {
+	// WaitForRebalancing returns once the placement of the indexes has stopped changing.
+	WaitForRebalancing(ctx context.Context) error
+}
+
 // SearchKind is the meaning of Search.Pattern.
 type SearchKind int
 

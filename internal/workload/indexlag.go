@@ -111,3 +111,17 @@ func waitForIndexes(ctx context.Context, backend Backend) error {
 	}
 	return nil
 }
+
+// waitForRebalancing returns once backend, if it rebalances its indexes, has finished doing so.
+func waitForRebalancing(ctx context.Context, backend Backend) error {
+	rebalancer, canRebalance := backend.(Rebalancer)
+	if !canRebalance {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, indexCatchUpTimeout)
+	defer cancel()
+	if err := rebalancer.WaitForRebalancing(ctx); err != nil {
+		return fmt.Errorf("wait for the rebalancing of the indexes: %w", err)
+	}
+	return nil
+}

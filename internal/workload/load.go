@@ -56,7 +56,7 @@ type LoadReport struct {
 	WrittenCount     int64   `json:"written_count"`
 	DurationSeconds  float64 `json:"duration_seconds"`
 	ObjectsPerSecond float64 `json:"objects_per_second"`
-	// IndexWaitSeconds is the time after the last write until the indexes had caught up.
+	// IndexWaitSeconds is the time after the last write until the indexes had caught up and were rebalanced.
 	IndexWaitSeconds float64 `json:"index_wait_seconds"`
 }
 
@@ -104,6 +104,9 @@ func Load(ctx context.Context, backend Backend, options LoadOptions) (*LoadRepor
 	report.DurationSeconds = time.Since(start).Seconds()
 	report.ObjectsPerSecond = divide(float64(report.WrittenCount), report.DurationSeconds)
 	if err := waitForIndexes(ctx, backend); err != nil {
+		return nil, err
+	}
+	if err := waitForRebalancing(ctx, backend); err != nil {
 		return nil, err
 	}
 	report.IndexWaitSeconds = time.Since(start).Seconds() - report.DurationSeconds

@@ -10,7 +10,12 @@ import (
 	"github.com/palisade-docs/quire/internal/workload"
 )
 
-const indexPollInterval = 200 * time.Millisecond
+const (
+	indexPollInterval = 200 * time.Millisecond
+	// partitionQuietDuration exceeds the time from the end of a load to the controller's first change of
+	// the index partitions: up to 4 s in which reports still show growth, a heartbeat and a pass.
+	partitionQuietDuration = 6 * time.Second
+)
 
 // Search implements workload.Searcher.
 func (b *Backend) Search(ctx context.Context, search workload.Search) (workload.SearchAnswer, error) {
@@ -54,4 +59,24 @@ func (b *Backend) WaitForIndexes(ctx context.Context) error {
 		}
 		lifetime.Sleep(ctx, indexPollInterval)
 	}
+}
+
+// WaitForRebalancing implements workload.Rebalancer. It returns when every reachable index partition
+// has been following on the same builder for partitionQuietDuration.
+func (b *Backend) WaitForRebalancing(ctx context.Context) error {
+	isUnchanged := func(previous, current quire.IndexPartitionStatus) bool {
+		return previous.ID == current.ID && previous.Builder == current.Builder && (current.State == "following" || current.State == "unreachable")
+	}
+	var previous []quire.IndexPartitionStatus
+	for changedAt := time.Now(); time.Since(changedAt) < partitionQuietDuration; lifetime.Sleep(ctx, indexPollInterval) {
+		status, err := b.client.GetIndexStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.EqualFunc(previous, status.Partitions, isUnchanged) {
+			changedAt = time.Now()
+		}
+		previous = status.Partitions
+	}
+	return nil
 }
