@@ -12,10 +12,14 @@ import (
 )
 
 const (
-	// roundInterval is the shortest time between two generations of a builder that has caught up.
-	roundInterval   = 50 * time.Millisecond
-	idlePollTimeout = 2 * time.Second
-	maxPageBytes    = 16 << 20
+	// The time between two generations of a builder that has caught up is at least roundInterval. It
+	// rises with the cluster's commit rate to maxRoundInterval at fullLoadCommitRate commits per second,
+	// since larger rounds share more terms and page copies. See journal/index-tuning.md.
+	roundInterval      = 50 * time.Millisecond
+	maxRoundInterval   = 300 * time.Millisecond
+	fullLoadCommitRate = 6000
+	idlePollTimeout    = 2 * time.Second
+	maxPageBytes       = 16 << 20
 )
 
 // followJournal keeps the bindings current until ctx ends.
@@ -65,10 +69,18 @@ func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bin
 	}
 	startTime := time.Now()
 	l.host.timeline.recordVersion(page.Through, startTime)
+	interval := computeRoundInterval(page.Through-previous.Through, startTime.Sub(l.roundStartTime))
+	l.roundStartTime = startTime
 	if buffer, err = l.applyPage(buffer, previous.Bindings, page); err == nil && page.Through >= knownVersion {
-		lifetime.Sleep(ctx, roundInterval-time.Since(startTime))
+		lifetime.Sleep(ctx, interval-time.Since(startTime))
 	}
 	return buffer, err
+}
+
+// computeRoundInterval returns the interval after a round that covered commitCount commits in elapsed.
+func computeRoundInterval(commitCount uint64, elapsed time.Duration) time.Duration {
+	commitRate := float64(commitCount) / max(elapsed, roundInterval).Seconds()
+	return max(roundInterval, time.Duration(min(1, commitRate/fullLoadCommitRate)*float64(maxRoundInterval)))
 }
 
 // applyPage publishes the successor of set.

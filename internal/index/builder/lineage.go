@@ -55,6 +55,8 @@ type lineage struct {
 	// memoryMergeSlot is held during a merge in memory, and while a flush selects its inputs.
 	memoryMergeSlot       semaphore
 	isCorruptionSuspected atomic.Bool
+	// roundStartTime belongs to the goroutine of followJournal.
+	roundStartTime time.Time
 
 	mutex   sync.Mutex
 	tracker *coverage.Tracker
