@@ -37,9 +37,9 @@ type worker struct {
 	idCount int
 
 	nextMultiChunkTime time.Time
-	// sampledVersions are the newest versions at the last two samples, the later one at sampledAt.
-	sampledVersions [2]uint64
-	sampledAt       time.Time
+	// resolvableVersion was the newest version at resolvableSince.
+	resolvableVersion uint64
+	resolvableSince   time.Time
 	// longSnapshot stays open until longSnapshotEndTime, or is nil.
 	longSnapshot        *quire.Snapshot
 	longSnapshotEndTime time.Time
@@ -96,14 +96,14 @@ func (w *worker) generateID() string {
 	return fmt.Sprintf("%s-%d-%d", w.load.runID, w.index, w.idCount)
 }
 
-// getResolvableVersion returns a version that was the newest about half of the outcome retention ago, or 0.
+// getResolvableVersion returns a version that was the newest within half of the outcome retention.
 // A commit at an older one may get outcome_expired, and its effect could never be learned.
 func (w *worker) getResolvableVersion() uint64 {
-	if retention := cmp.Or(w.load.options.OutcomeRetention, minOutcomeRetention); time.Since(w.sampledAt) >= retention/4 {
-		newestVersion, _ := w.load.recorder.getProgress()
-		w.sampledVersions, w.sampledAt = [2]uint64{w.sampledVersions[1], newestVersion}, time.Now()
+	if time.Since(w.resolvableSince) >= cmp.Or(w.load.options.OutcomeRetention, minOutcomeRetention)/2 {
+		w.resolvableVersion, _ = w.load.recorder.getProgress()
+		w.resolvableSince = time.Now()
 	}
-	return w.sampledVersions[0]
+	return w.resolvableVersion
 }
 
 // chooseOldVersion returns a version whose distance from the newest is log-uniform.
