@@ -47,6 +47,7 @@ func (l *lineage) readBodies(ctx context.Context, jobs []tokenizerJob, limiter *
 	if err := limiter.WaitForBytes(ctx, byteCount); err != nil {
 		return nil, err
 	}
+	unread = l.readSingleChunkBodies(ctx, unread)
 	var nextIndex, failureCount atomic.Int64
 	var readers sync.WaitGroup
 	for range min(len(unread), parallelReadCount) {
@@ -64,6 +65,26 @@ func (l *lineage) readBodies(ctx context.Context, jobs []tokenizerJob, limiter *
 	}
 	readers.Wait()
 	return bodies, ctx.Err()
+}
+
+// readSingleChunkBodies reads the bodies that have one chunk with a few calls for all of them, and
+// returns the bodies that are still unread.
+func (l *lineage) readSingleChunkBodies(ctx context.Context, bodies []*documentBody) (unread []*documentBody) {
+	var requested []*documentBody
+	var refs []object.ChunkRef
+	for _, body := range bodies {
+		if chunks := body.descriptor.Chunks; len(chunks) == 1 {
+			requested, refs = append(requested, body), append(refs, chunks[0])
+		} else {
+			unread = append(unread, body)
+		}
+	}
+	for index, content := range l.host.config.Blobs.TryGetChunks(ctx, refs) {
+		if requested[index].content = content; content == nil {
+			unread = append(unread, requested[index])
+		}
+	}
+	return unread
 }
 
 // chunkReader streams a body with one chunk in memory.
