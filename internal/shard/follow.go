@@ -18,6 +18,9 @@ import (
 
 const (
 	idlePollTimeout = time.Second
+	// minPollInterval spaces the polls of a replica that holds part of the key space while no read
+	// waits. Without it every commit costs each of its replicas a call to a voter.
+	minPollInterval = 20 * time.Millisecond
 	minRetryDelay   = 5 * time.Millisecond
 	maxRetryDelay   = 250 * time.Millisecond
 	// stallWarningDelay is the duration of failures after which the replica logs one warning.
@@ -133,6 +136,10 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 		<-pollContext.Done()
 		return block, feed.Page{}, errPollSuperseded
 	}
+	if pause := time.Until(r.progress.nextPollTime); !isUrgent && pause > 0 && !lifetime.Sleep(pollContext, pause) {
+		return block, feed.Page{}, errPollSuperseded
+	}
+	pollTime := time.Now()
 	// Asking for the very next version serves every waiter: the page ends at the feed's newest.
 	var wanted keyspace.Version
 	if isUrgent {
@@ -142,6 +149,10 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 	switch {
 	case err == nil:
 		r.feedFloor.Store(0)
+		// A long page means that the replica is catching up.
+		if len(page.Commits) <= minApplyCommitCount && !block.Ranges.Covers(keyspace.FullRange) {
+			r.progress.nextPollTime = pollTime.Add(minPollInterval)
+		}
 		return block, page, nil
 	case pollContext.Err() != nil:
 		return block, page, errPollSuperseded

@@ -13,6 +13,8 @@ import (
 // progress publishes the applied version to waiting reads, and their demand to the feed poll.
 type progress struct {
 	applied atomic.Uint64
+	// nextPollTime is the earliest start of a poll that is not urgent. It belongs to the polling goroutine.
+	nextPollTime time.Time
 
 	mutex   sync.Mutex
 	waiters []*waiter

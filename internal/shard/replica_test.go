@@ -223,3 +223,25 @@ func FuzzDecodeEntries(f *testing.F) {
 		}
 	})
 }
+
+func TestPartialReplicaSpacesItsPollsUntilAReadWaits(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1), newShard("m")}, func(t *testing.T, c *testCluster) {
+		const intervalCount, commitsPerInterval = 5, 10
+		synctest.Wait()
+		fetchCount := c.log.fetchCount
+		for range intervalCount * commitsPerInterval {
+			c.put("a", "old")
+			time.Sleep(minPollInterval / commitsPerInterval)
+		}
+		synctest.Wait()
+		if added := c.log.fetchCount - fetchCount; added > intervalCount+1 {
+			t.Errorf("%d poll intervals had %d polls", intervalCount, added)
+		}
+		for range 3 {
+			startTime := time.Now()
+			if _, err := c.routers[1].Get(t.Context(), c.put("a", "new"), []string{"a"}); err != nil || time.Since(startTime) > 0 {
+				t.Errorf("the read returned %v after %v, expected no error and no wait", err, time.Since(startTime))
+			}
+		}
+	})
+}
