@@ -31,7 +31,11 @@ type textSegment struct {
 	file *builderpb.File
 	// isFlushing keeps merges in memory away from the segment.
 	isFlushing bool
+	// youngSince is when a tokenizer made the segment, until promoteSegments clears it.
+	youngSince time.Time
 }
+
+func (s *textSegment) isYoung() bool { return !s.youngSince.IsZero() }
 
 // publication describes a published generation. Its number is 0 if there is none.
 type publication struct {

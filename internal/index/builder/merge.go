@@ -24,6 +24,10 @@ const (
 	// are merged only if there are many.
 	maxBulkMergeInputBytes = 512 << 10
 	maxBulkFileCount       = 64
+	// A new segment is not merged in memory until a sweep has examined its documents at an age of
+	// minSurvivalAge, so that short-lived ones are never copied. At most maxYoungCount segments wait.
+	minSurvivalAge = 2 * time.Second
+	maxYoungCount  = 64
 )
 
 // maintainMemory merges the segments in memory, sweeps unbound content and updates the split key.
@@ -32,12 +36,13 @@ func (l *lineage) maintainMemory(ctx context.Context) {
 	var splits splitKeySchedule
 	for l.mergeSignal.waitWithTimeout(ctx, growthWindow) {
 		l.sweepIfDue(&sweeps)
+		l.promoteSegments(sweeps.sweptTime.Add(-minSurvivalAge))
 		l.updateSplitKeyIfDue(&splits)
 		if l.memoryMergeSlot.acquire(ctx) != nil {
 			return
 		}
 		inputs := l.planMerge(func(entry *textSegment, isBulk bool) bool {
-			return entry.IsInMemory() && !entry.isFlushing && (!isBulk || entry.GetByteCount() <= maxBulkMergeInputBytes)
+			return entry.IsInMemory() && !entry.isFlushing && !entry.isYoung() && (!isBulk || entry.GetByteCount() <= maxBulkMergeInputBytes)
 		})
 		if len(inputs) > 0 {
 			if err := l.mergeSegments(ctx, inputs, "", nil); err == nil {
@@ -47,6 +52,21 @@ func (l *lineage) maintainMemory(ctx context.Context) {
 			}
 		}
 		l.memoryMergeSlot.release()
+	}
+}
+
+// promoteSegments ends the wait of the young segments from before cutoffTime, and of all but the newest
+// maxYoungCount.
+func (l *lineage) promoteSegments(cutoffTime time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	youngCount := 0
+	for _, entry := range slices.Backward(l.segments) {
+		if entry.youngSince.After(cutoffTime) && entry.isYoung() && youngCount < maxYoungCount {
+			youngCount++
+		} else {
+			entry.youngSince = time.Time{}
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	// A sweep examines every key. It waits for quietSweepDelay unless the documents have grown by
 	// one part in sweepGrowthDivisor.
 	quietSweepDelay    = 30 * time.Second
-	sweepGrowthDivisor = 16
+	sweepGrowthDivisor = 32
 	// maxSweepDelay bounds the wait for a text generation that a sweep would make impossible.
 	maxSweepDelay = 2 * time.Minute
 	// sweepStepSlotCount bounds the time for which a sweep blocks the follower.
@@ -23,8 +23,9 @@ const (
 
 // sweepSchedule holds the checkpoint on which the next sweep relies.
 type sweepSchedule struct {
-	base     coverage.Checkpoint
-	baseTime time.Time
+	base coverage.Checkpoint
+	// sweptTime is the baseTime of the last sweep.
+	baseTime, sweptTime time.Time
 	// changeCount and documentCount are the lineage's counters at base.
 	changeCount, documentCount uint64
 }
@@ -41,12 +42,13 @@ func (l *lineage) sweepIfDue(schedule *sweepSchedule) {
 			hasMore = l.tracker.ContinueSweep(sweep, sweepStepSlotCount)
 			l.mutex.Unlock()
 		}
-		schedule.base = coverage.Checkpoint{}
+		schedule.base, schedule.sweptTime = coverage.Checkpoint{}, schedule.baseTime
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if schedule.base.Bindings == nil && schedule.changeCount != l.changeCount && !l.progress.isScanning {
-		*schedule = sweepSchedule{base: l.tracker.GetNewestCheckpoint(), baseTime: time.Now(), changeCount: l.changeCount, documentCount: l.documentCount}
+		schedule.base, schedule.baseTime = l.tracker.GetNewestCheckpoint(), time.Now()
+		schedule.changeCount, schedule.documentCount = l.changeCount, l.documentCount
 	}
 }
 

@@ -116,7 +116,7 @@ func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, limite
 	}
 	if built != nil {
 		l.tracker.MarkIndexed(built.GetDocuments())
-		l.replaceSegmentsLocked(nil, &textSegment{Segment: built})
+		l.replaceSegmentsLocked(nil, &textSegment{Segment: built, youngSince: time.Now()})
 		l.mergeSignal.send()
 		if l.getSegmentMemoryBytesLocked() >= flushThresholdBytes {
 			l.diskSignal.send()
