@@ -109,3 +109,24 @@ func (n *Node) ReadEntry(index uint64) ([]byte, error) {
 	}
 	return n.loadData(entry)
 }
+
+// VisitProposals calls visit with the data of each proposal in the log above index after, committed
+// or not. It returns ErrCompacted if the log loses one of them meanwhile.
+func (n *Node) VisitProposals(after uint64, visit func(data []byte)) error {
+	var proposals []*raftpb.Entry
+	n.mutex.Lock()
+	for index := max(after, n.log.GetBaseIndex()) + 1; index <= n.log.GetLastIndex(); index++ {
+		if entry := n.log.GetEntry(index); isProposal(entry) {
+			proposals = append(proposals, entry)
+		}
+	}
+	n.mutex.Unlock()
+	for _, entry := range proposals {
+		data, err := n.loadData(entry)
+		if err != nil {
+			return err
+		}
+		visit(data)
+	}
+	return nil
+}

@@ -241,8 +241,7 @@ func (n *Node) describeWait() string {
 	}
 	missingVoters := r.answers.listMissingVoters()
 	if !r.isAdmitted && r.answers.hasDamagedQuorum() {
-		return "the files of a majority of the voters are damaged, so commits may be lost. Restore a backup, " +
-			"or accept the loss with `quire cluster recover`"
+		return "the files of a majority of the voters are damaged, so commits may be lost. Restore a backup into a new cluster"
 	}
 	if n.leaderID != 0 || len(missingVoters) == 0 {
 		return reason

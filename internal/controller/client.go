@@ -13,12 +13,13 @@ import (
 
 // Every method is idempotent.
 var (
-	admitMethod         = transport.NewMethod[controllerpb.AdmitRequest, controllerpb.AdmitResponse]("controller.Admit", transport.LaneRead)
-	getStatusMethod     = transport.NewMethod[quirev1.GetClusterStatusRequest, quirev1.GetClusterStatusResponse]("controller.GetStatus", transport.LaneRead)
-	configureMethod     = transport.NewMethod[quirev1.ConfigureClusterRequest, quirev1.ConfigureClusterResponse]("controller.Configure", transport.LaneRead)
-	drainMethod         = transport.NewMethod[quirev1.DrainNodeRequest, quirev1.DrainNodeResponse]("controller.Drain", transport.LaneRead)
-	removeMethod        = transport.NewMethod[quirev1.RemoveNodeRequest, quirev1.RemoveNodeResponse]("controller.Remove", transport.LaneRead)
-	describeVoterMethod = transport.NewMethod[controllerpb.DescribeVoterRequest, controllerpb.DescribeVoterResponse]("controller.DescribeVoter", transport.LaneRead)
+	admitMethod          = transport.NewMethod[controllerpb.AdmitRequest, controllerpb.AdmitResponse]("controller.Admit", transport.LaneRead)
+	getStatusMethod      = transport.NewMethod[quirev1.GetClusterStatusRequest, quirev1.GetClusterStatusResponse]("controller.GetStatus", transport.LaneRead)
+	configureMethod      = transport.NewMethod[quirev1.ConfigureClusterRequest, quirev1.ConfigureClusterResponse]("controller.Configure", transport.LaneRead)
+	drainMethod          = transport.NewMethod[quirev1.DrainNodeRequest, quirev1.DrainNodeResponse]("controller.Drain", transport.LaneRead)
+	removeMethod         = transport.NewMethod[quirev1.RemoveNodeRequest, quirev1.RemoveNodeResponse]("controller.Remove", transport.LaneRead)
+	describeVoterMethod  = transport.NewMethod[controllerpb.DescribeVoterRequest, controllerpb.DescribeVoterResponse]("controller.DescribeVoter", transport.LaneRead)
+	describeMemberMethod = transport.NewMethod[controllerpb.DescribeMemberRequest, controllerpb.DescribeMemberResponse]("controller.DescribeMember", transport.LaneRead)
 )
 
 // Client calls the leader's controller from any node.

@@ -7,8 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/topology"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -30,7 +32,25 @@ func (c *Controller) describeVoter(_ context.Context, request *controllerpb.Desc
 			response.LastLogIndex = replica.LastPosition.Index
 		}
 	}
-	return response, nil
+	watermarks := c.config.Machine.GetWatermarks()
+	response.MaxVersion = watermarks.Version
+	err := c.config.Log.VisitProposals(watermarks.LogIndex, func(entry []byte) {
+		// An entry that is not a batch commits nothing.
+		if batch, err := certifier.DecodeEntry(entry); err == nil {
+			response.MaxVersion += uint64(len(batch.Records))
+		}
+	})
+	return response, err
+}
+
+// ServeMemberState makes the node report the newest committed state that it has seen, which a forced
+// recovery must retain. getAppliedVersion returns the version of the node's shard replica.
+func (c *Client) ServeMemberState(getAppliedVersion func() keyspace.Version) {
+	describeMemberMethod.Handle(c.env.Server, func(context.Context, *controllerpb.DescribeMemberRequest) (*controllerpb.DescribeMemberResponse, error) {
+		return &controllerpb.DescribeMemberResponse{
+			Version: max(getAppliedVersion(), c.leader.GetKnownVersion()), LogIndex: c.env.View.GetState().Watermarks.LogIndex,
+		}, nil
+	})
 }
 
 // RecoverCluster describes the voters, and forces their recovery if request abandons every voter that
@@ -56,7 +76,15 @@ func (c *Client) describeVoters(ctx context.Context, shouldForceRecovery bool) *
 	clusterMap := c.env.View.GetState().Map
 	ids := clusterMap.GetVoterIDs()
 	answers := make([]*controllerpb.DescribeVoterResponse, len(ids))
+	memberStates := make([]*controllerpb.DescribeMemberResponse, len(clusterMap.Nodes))
 	var calls sync.WaitGroup
+	for index, member := range clusterMap.Nodes {
+		calls.Go(func() {
+			if state, err := describeMemberMethod.Call(ctx, c.env.Peers.GetPeer(member.Id), &controllerpb.DescribeMemberRequest{}); err == nil {
+				memberStates[index] = state
+			}
+		})
+	}
 	for index, id := range ids {
 		calls.Go(func() {
 			if answer, err := describeVoterMethod.Call(ctx, c.env.Peers.GetPeer(id), &controllerpb.DescribeVoterRequest{ShouldForceRecovery: shouldForceRecovery}); err == nil {
@@ -69,6 +97,7 @@ func (c *Client) describeVoters(ctx context.Context, shouldForceRecovery bool) *
 	response := &quirev1.RecoverClusterResponse{}
 	var newest *controllerpb.DescribeVoterResponse
 	var reachableIDs []topology.NodeID
+	var maxVersion keyspace.Version
 	for index, id := range ids {
 		answer := answers[index]
 		response.Voters = append(response.Voters, &quirev1.VoterStatus{
@@ -77,7 +106,7 @@ func (c *Client) describeVoters(ctx context.Context, shouldForceRecovery bool) *
 		if answer == nil {
 			continue
 		}
-		reachableIDs = append(reachableIDs, id)
+		reachableIDs, maxVersion = append(reachableIDs, id), max(maxVersion, answer.MaxVersion)
 		if answer.LeaderId == id {
 			response.Leader = id
 		}
@@ -94,7 +123,21 @@ func (c *Client) describeVoters(ctx context.Context, shouldForceRecovery bool) *
 	if newest != nil {
 		ids = newest.Voters
 	}
-	response.Obstacle = findRecoveryObstacle(response, ids, reachableIDs)
+	if response.Obstacle = findRecoveryObstacle(response, ids, reachableIDs); response.Obstacle != "" {
+		return response
+	}
+	// A member that has seen a dropped entry would go on answering from it, at versions that the new
+	// leader assigns to other commits.
+	var divergentIDs []topology.NodeID
+	for index, state := range memberStates {
+		if state.GetVersion() > maxVersion || state.GetLogIndex() > newest.GetLastLogIndex() {
+			divergentIDs = append(divergentIDs, clusterMap.Nodes[index].Id)
+		}
+	}
+	if len(divergentIDs) > 0 {
+		response.Obstacle = fmt.Sprintf("nodes %v have seen committed entries that no reachable voter has, and would give wrong answers; "+
+			"start the voters %v, or restore a backup into a new cluster", divergentIDs, response.MissingVoters)
+	}
 	return response
 }
 

@@ -2,6 +2,7 @@ package healtest
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -85,6 +86,46 @@ func TestForcedRecoveryEndsTheWaitForADeadVoter(t *testing.T) {
 		f.requireMarker(failoverTimeout, m)
 		f.replaceNodes(2)
 	})
+}
+
+// Nodes that have applied a commit would answer from it after a forced recovery had dropped it.
+func TestForcedRecoveryRefusesToDropAppliedCommits(t *testing.T) {
+	for _, shouldRestartAll := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restart_all=%v", shouldRestartAll), func(t *testing.T) {
+			runScenario(t, scenarioOptions{nodeCount: 6, init: quire.InitOptions{FaultTolerance: new(1)}}, func(t *testing.T, f *fixture) {
+				status := f.waitUntilSettled()
+				voters := f.listNodes(func(index int) bool { return slices.Contains(f.findMember(status, index).Roles, "voter") })
+				keeper, reverted, lagging := voters[0], voters[1], voters[2]
+				f.Kill(lagging)
+				oldDisk := f.CopyDisk(reverted)
+				m := f.commitMarker(f.client, failoverTimeout, noteSize)
+				time.Sleep(2 * time.Second)
+				f.Kill(keeper)
+				f.Kill(reverted)
+				f.ReplaceDisk(reverted, oldDisk)
+				if shouldRestartAll {
+					for _, index := range f.listNodesExcept(voters...) {
+						f.Stop(index)
+						f.Restart(index)
+					}
+				}
+				f.Restart(reverted)
+				f.Restart(lagging)
+				f.requireRefusal(failoverTimeout, reverted, lagging)
+
+				plan, err := f.admin.PlanRecovery(t.Context())
+				if f.requireNoError(err); !strings.Contains(plan.Obstacle, "have seen committed entries") {
+					t.Errorf("got plan %+v, expected an obstacle that names the nodes with version %d", plan, m.version)
+				}
+				if err := f.admin.ForceRecovery(t.Context(), plan); !errors.Is(err, quire.ErrInvalidArgument) {
+					t.Fatalf("the forced recovery returned %v, expected a refusal", err)
+				}
+				f.Restart(keeper)
+				f.requireMarker(2*failoverTimeout, m)
+				f.waitForRedundancy("restarting the voter with the commit", func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 0 })
+			})
+		})
+	}
 }
 
 // A leader that has every voter but only a minority of the nodes refuses commits and moves nothing.

@@ -137,6 +137,7 @@ func (n *Node) startComponents(env environment.Environment) error {
 	n.deferClose(garbage.Close)
 
 	controllerClient := controller.NewClient(env, leader)
+	controllerClient.ServeMemberState(replica.GetAppliedVersion)
 	n.member.ServeJoins(controllerClient.AdmitNode)
 	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
 	tokens := tokenregistry.Start(env.View, leader, n.deriveSecret(env, "access tokens"))

@@ -175,6 +175,9 @@ func (r *Replica) closeFiles() (err error) {
 	return err
 }
 
+// GetAppliedVersion returns the version through which the replica is complete.
+func (r *Replica) GetAppliedVersion() keyspace.Version { return r.progress.getApplied() }
+
 // FillReport sets the applied version, the durable version, the held ranges and the shards' sizes and
 // loads. A replica whose store is damaged reports no ranges.
 func (r *Replica) FillReport(report *topologypb.NodeReport) {

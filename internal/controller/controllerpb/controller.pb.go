@@ -166,8 +166,10 @@ type DescribeVoterResponse struct {
 	MissingVoters    []uint64 `protobuf:"varint,4,rep,packed,name=missing_voters,json=missingVoters,proto3" json:"missing_voters,omitempty"`
 	LastLogIndex     uint64   `protobuf:"varint,5,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
 	RetainedLogIndex uint64   `protobuf:"varint,6,opt,name=retained_log_index,json=retainedLogIndex,proto3" json:"retained_log_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The version after the voter's whole log, if every record that it has not applied commits.
+	MaxVersion    uint64 `protobuf:"varint,7,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeVoterResponse) Reset() {
@@ -242,6 +244,102 @@ func (x *DescribeVoterResponse) GetRetainedLogIndex() uint64 {
 	return 0
 }
 
+func (x *DescribeVoterResponse) GetMaxVersion() uint64 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+type DescribeMemberRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeMemberRequest) Reset() {
+	*x = DescribeMemberRequest{}
+	mi := &file_internal_controller_controllerpb_controller_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeMemberRequest) ProtoMessage() {}
+
+func (x *DescribeMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controllerpb_controller_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeMemberRequest.ProtoReflect.Descriptor instead.
+func (*DescribeMemberRequest) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controllerpb_controller_proto_rawDescGZIP(), []int{4}
+}
+
+// DescribeMemberResponse has the newest committed state that a member has seen.
+type DescribeMemberResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	LogIndex      uint64                 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeMemberResponse) Reset() {
+	*x = DescribeMemberResponse{}
+	mi := &file_internal_controller_controllerpb_controller_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeMemberResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeMemberResponse) ProtoMessage() {}
+
+func (x *DescribeMemberResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controllerpb_controller_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeMemberResponse.ProtoReflect.Descriptor instead.
+func (*DescribeMemberResponse) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controllerpb_controller_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DescribeMemberResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DescribeMemberResponse) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 var File_internal_controller_controllerpb_controller_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controllerpb_controller_proto_rawDesc = "" +
@@ -252,7 +350,7 @@ const file_internal_controller_controllerpb_controller_proto_rawDesc = "" +
 	"\rAdmitResponse\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"J\n" +
 	"\x14DescribeVoterRequest\x122\n" +
-	"\x15should_force_recovery\x18\x01 \x01(\bR\x13shouldForceRecovery\"\xe8\x01\n" +
+	"\x15should_force_recovery\x18\x01 \x01(\bR\x13shouldForceRecovery\"\x89\x02\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -260,7 +358,13 @@ const file_internal_controller_controllerpb_controller_proto_rawDesc = "" +
 	"waitReason\x12%\n" +
 	"\x0emissing_voters\x18\x04 \x03(\x04R\rmissingVoters\x12$\n" +
 	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\x12,\n" +
-	"\x12retained_log_index\x18\x06 \x01(\x04R\x10retainedLogIndexBAZ?github.com/palisade-docs/quire/internal/controller/controllerpbb\x06proto3"
+	"\x12retained_log_index\x18\x06 \x01(\x04R\x10retainedLogIndex\x12\x1f\n" +
+	"\vmax_version\x18\a \x01(\x04R\n" +
+	"maxVersion\"\x17\n" +
+	"\x15DescribeMemberRequest\"O\n" +
+	"\x16DescribeMemberResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndexBAZ?github.com/palisade-docs/quire/internal/controller/controllerpbb\x06proto3"
 
 var (
 	file_internal_controller_controllerpb_controller_proto_rawDescOnce sync.Once
@@ -274,18 +378,20 @@ func file_internal_controller_controllerpb_controller_proto_rawDescGZIP() []byte
 	return file_internal_controller_controllerpb_controller_proto_rawDescData
 }
 
-var file_internal_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_controller_controllerpb_controller_proto_goTypes = []any{
-	(*AdmitRequest)(nil),          // 0: quire.internal.controller.AdmitRequest
-	(*AdmitResponse)(nil),         // 1: quire.internal.controller.AdmitResponse
-	(*DescribeVoterRequest)(nil),  // 2: quire.internal.controller.DescribeVoterRequest
-	(*DescribeVoterResponse)(nil), // 3: quire.internal.controller.DescribeVoterResponse
-	(*topologypb.Node)(nil),       // 4: quire.internal.topology.Node
-	(*topologypb.ClusterMap)(nil), // 5: quire.internal.topology.ClusterMap
+	(*AdmitRequest)(nil),           // 0: quire.internal.controller.AdmitRequest
+	(*AdmitResponse)(nil),          // 1: quire.internal.controller.AdmitResponse
+	(*DescribeVoterRequest)(nil),   // 2: quire.internal.controller.DescribeVoterRequest
+	(*DescribeVoterResponse)(nil),  // 3: quire.internal.controller.DescribeVoterResponse
+	(*DescribeMemberRequest)(nil),  // 4: quire.internal.controller.DescribeMemberRequest
+	(*DescribeMemberResponse)(nil), // 5: quire.internal.controller.DescribeMemberResponse
+	(*topologypb.Node)(nil),        // 6: quire.internal.topology.Node
+	(*topologypb.ClusterMap)(nil),  // 7: quire.internal.topology.ClusterMap
 }
 var file_internal_controller_controllerpb_controller_proto_depIdxs = []int32{
-	4, // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
-	5, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
+	6, // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
+	7, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -304,7 +410,7 @@ func file_internal_controller_controllerpb_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controllerpb_controller_proto_rawDesc), len(file_internal_controller_controllerpb_controller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
