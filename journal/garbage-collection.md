@@ -44,8 +44,9 @@ is lost with a gateway, or missed by the sample, waits for the next cycle or for
   The test first expected 99% of the deleted bytes, which no threshold below 99% can promise; it expects 88%.
 - **Tombstones lived for a day**, and the index grew through the whole churn test. They now live for one upload lease. A
   holder that missed a sweep gets another cycle when it returns, so they need not cover its absence.
-- A wrong guess: collection seemed stuck for a minute after a crash of all nodes. It resumed after 60 s, the lease of a pin
-  that nobody could remove any more.
+- Collection seemed stuck on full disks after a crash of all nodes. The first guess, a pin orphaned by the crash, was
+  wrong: with puts refused the version hardly advances, so the load's readers of old versions kept pinning those from
+  before the deletes. That test now stops the load before it waits for the space.
 
 ## Churn
 

@@ -112,7 +112,8 @@ func TestAllDisksFilledByAnotherProgram(t *testing.T) {
 		f.requireObjects(client, objects)
 		f.requireNoSpace(client)
 		f.deleteObjects(client, objects[8:])
-		// A pin that the crash has orphaned keeps the deleted objects until it expires.
+		// The load keeps pinning versions from before the deletes, and a pin may last for its whole lease.
+		f.Load.StopWorkers()
 		f.CommitPut(client, pinLease+collectionTimeout, chaos.NewPut(f.GenerateID(), f.GenerateBody(objectBytes)))
 		f.requireObjects(client, objects[:8])
 		for _, index := range nodes {
