@@ -12,7 +12,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
-const defaultCharset = "utf-8"
+// DefaultCharset decodes a body whose content type declares no other.
+const DefaultCharset = "utf-8"
 
 // GetCharset returns the canonical name of the encoding that decodes a body without a byte order
 // mark. It is "utf-8" unless contentType declares another charset of the WHATWG Encoding Standard.
@@ -20,32 +21,32 @@ const defaultCharset = "utf-8"
 func GetCharset(contentType string) string {
 	_, suffix, hasParameters := strings.Cut(contentType, ";")
 	if !hasParameters || suffix == " charset=utf-8" {
-		return defaultCharset
+		return DefaultCharset
 	}
 	_, parameters, err := mime.ParseMediaType(contentType)
 	if err != nil {
-		return defaultCharset
+		return DefaultCharset
 	}
 	declared, err := htmlindex.Get(parameters["charset"])
 	if err != nil {
-		return defaultCharset
+		return DefaultCharset
 	}
 	name, err := htmlindex.Name(declared)
 	if err != nil || name == "replacement" { // That decoder discards the whole body.
-		return defaultCharset
+		return DefaultCharset
 	}
 	return name
 }
 
 // isDecoded reports whether newDecodingReader would return body unchanged.
 func isDecoded(body []byte, charset string) bool {
-	return charset == defaultCharset && !bytes.HasPrefix(body, []byte("\ufeff")) && utf8.Valid(body)
+	return charset == DefaultCharset && !bytes.HasPrefix(body, []byte("\ufeff")) && utf8.Valid(body)
 }
 
 // newDecodingReader returns the text of body as valid UTF-8. A byte order mark overrides charset.
 func newDecodingReader(body io.Reader, charset string) io.Reader {
 	var fallback transform.Transformer = transform.Nop
-	if declared, err := htmlindex.Get(charset); err == nil && charset != defaultCharset {
+	if declared, err := htmlindex.Get(charset); err == nil && charset != DefaultCharset {
 		fallback = declared.NewDecoder()
 	}
 	// BOMOverride does not validate the bytes after a UTF-8 byte order mark.

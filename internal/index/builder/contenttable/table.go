@@ -9,24 +9,32 @@ import (
 	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/index/analysis"
 	"github.com/palisade-docs/quire/internal/object"
 )
 
 const (
 	minSlotCount = 64
 	// formatVersion also covers the derivation of a ContentID.
-	formatVersion     = 1
+	formatVersion     = 2
 	encodedEntryBytes = len(ContentID{}) + 4
 )
 
 // ContentID identifies everything that determines the tokens of a body.
 type ContentID [16]byte
 
-// ComputeContentID returns the id of the body that descriptor describes.
+// ComputeContentID returns the id of the body that descriptor describes: the start of its SHA-256,
+// which is masked with a digest of the charset unless that is the default. Hashing the two together
+// would give the same id to a body that consists of them.
 func ComputeContentID(descriptor *object.Descriptor) ContentID {
-	var buffer [128]byte
-	digest := sha256.Sum256(append(append(buffer[:0], descriptor.SHA256[:]...), descriptor.ContentType...))
-	return ContentID(digest[:])
+	id := ContentID(descriptor.SHA256[:])
+	if charset := analysis.GetCharset(descriptor.ContentType); charset != analysis.DefaultCharset {
+		mask := sha256.Sum256([]byte(charset))
+		for index := range id {
+			id[index] ^= mask[index]
+		}
+	}
+	return id
 }
 
 // Entry is one slot of a Table.
