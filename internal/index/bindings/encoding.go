@@ -54,7 +54,9 @@ func (e *editor) applyAndLog(changes []Change) redoLog {
 	}
 	pooled := logBufferPool.Get().(*[]byte)
 	defer logBufferPool.Put(pooled)
-	buffer, previousKey := (*pooled)[:0], ""
+	// The pool is often empty after a long round, and growing by appends copies the log several times.
+	const typicalChangeBytes = 64
+	buffer, previousKey := slices.Grow((*pooled)[:0], typicalChangeBytes*len(changes)), ""
 	for index := range changes {
 		if index%prefetchedKeyCount == 0 {
 			prefetchKeys(changes[index:min(index+prefetchedKeyCount, len(changes))])

@@ -69,6 +69,7 @@ type Host struct {
 	tasks    *lifetime.Group
 	// backfillSlots bounds the batches that all partitions tokenize in bulk at a time.
 	backfillSlots semaphore
+	writers       writerCache
 
 	// workers, unassignedSince and retireTimes belong to the goroutine of followView.
 	workers         map[assignment]worker

@@ -110,6 +110,7 @@ func (l *lineage) start() {
 // close stops the lineage and releases its segments.
 func (l *lineage) close(shouldPersist bool) {
 	l.tasks.Stop()
+	l.host.writers.dropWriters(0)
 	if shouldPersist && l.getHandoverState() != handoverReady && l.hasUnpersistedState() {
 		ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 		defer cancel()

@@ -35,6 +35,7 @@ func (l *lineage) maintainMemory(ctx context.Context) {
 	var sweeps sweepSchedule
 	var splits splitKeySchedule
 	for l.mergeSignal.waitWithTimeout(ctx, growthWindow) {
+		l.host.writers.dropWriters(maxWriterIdleTime)
 		l.sweepIfDue(&sweeps)
 		l.promoteSegments(sweeps.sweptTime.Add(-minSurvivalAge))
 		l.updateSplitKeyIfDue(&splits)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/index/segment"
@@ -21,9 +20,6 @@ const (
 	// jobOverheadBytes is what a document costs in a queue and at the throttle besides its bytes.
 	jobOverheadBytes = 128
 )
-
-// writerPool lets the collector take the buffers of idle tokenizers.
-var writerPool = sync.Pool{New: func() any { return segment.NewWriter() }}
 
 // tokenizerJob is a queued document.
 type tokenizerJob struct {
@@ -132,8 +128,8 @@ func (l *lineage) buildSegment(ctx context.Context, jobs []tokenizerJob, limiter
 	if err != nil {
 		return nil, err
 	}
-	writer := writerPool.Get().(*segment.Writer)
-	defer writerPool.Put(writer)
+	writer := l.host.writers.acquireWriter()
+	defer l.host.writers.releaseWriter(writer)
 	writer.SetSpill(l.host.config.FS, l.directory.GetSpillPath())
 	var failure error
 	addedCount := 0
