@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/errcode"
@@ -38,7 +37,7 @@ func evaluateText(
 		}
 		statistics = decodeStatistics(request.Statistics)
 	}
-	scores := newScoreTable(matches.Documents.GetCardinality())
+	scores := newScoreTable(matches.Documents.ToArray())
 	matches.VisitScores(statistics, scores.setScore)
 	if err := ctx.Err(); err != nil {
 		return err
@@ -52,10 +51,11 @@ func rankEntries(view *bindings.View, scores scoreTable, request *querypb.Partit
 	best := topEntries{limit: int(request.Limit), threshold: math.Inf(-1)}
 	after := request.After
 	view.VisitEntries("", func(entry bindings.Entry) bool {
-		score, isMatch := scores.findScore(entry.GetDocument())
-		if !isMatch {
+		found := scores.findScore(entry.GetDocument())
+		if found == nil {
 			return true
 		}
+		score := *found
 		response.Total++
 		response.TotalBytes += entry.GetSize()
 		if after == nil || score < after.Score || score == after.Score && entry.CompareKey(after.Key) > 0 {
@@ -98,42 +98,6 @@ func (t *topEntries) truncateEntries() {
 	if t.entries = t.entries[:min(len(t.entries), t.limit)]; t.limit > 0 && len(t.entries) == t.limit {
 		t.threshold = t.entries[t.limit-1].score
 	}
-}
-
-// scoreTable maps documents to scores by open addressing. It is probed once for every key in
-// scope, where a Go map would cost several times as much as the rest of the scan.
-type scoreTable struct {
-	// documents holds 0 in an unused slot.
-	documents []uint32
-	scores    []float64
-	shift     uint
-}
-
-func newScoreTable(documentCount uint64) scoreTable {
-	// A small table is kept very sparse, so that the branch on a probe is predictable.
-	const sparseSlotsPerDocument, maxSparseSlotCount = 64, 1<<13 - 1
-	slotBits := bits.Len64(max(documentCount+documentCount/2, min(sparseSlotsPerDocument*documentCount, maxSparseSlotCount)))
-	return scoreTable{documents: make([]uint32, 1<<slotBits), scores: make([]float64, 1<<slotBits), shift: uint(64 - slotBits)}
-}
-
-func (t *scoreTable) findSlot(document uint32) int {
-	slot := int(uint64(document) * 0x9e3779b97f4a7c15 >> t.shift)
-	for t.documents[slot] != 0 && t.documents[slot] != document {
-		slot = (slot + 1) & (len(t.documents) - 1)
-	}
-	return slot
-}
-
-func (t *scoreTable) setScore(document uint32, score float64) {
-	slot := t.findSlot(document)
-	t.documents[slot], t.scores[slot] = document, score
-}
-
-func (t *scoreTable) findScore(document uint32) (score float64, exists bool) {
-	if slot := t.findSlot(document); t.documents[slot] != 0 {
-		return t.scores[slot], true
-	}
-	return 0, false
 }
 
 func encodeStatistics(statistics textquery.Statistics) *querypb.Statistics {
