@@ -111,11 +111,7 @@ func (c *Client) GetLogTime(ctx context.Context) (time.Duration, error) {
 	return time.Duration(c.logTimeMs) * time.Millisecond, nil
 }
 
-// getSummaryAfter returns 0 on a node that holds every shard: its replica receives every commit anyway.
 func (c *Client) getSummaryAfter() keyspace.Version {
-	if c.leader.view.GetState().Map.HoldsEveryShard(c.nodeID) {
-		return 0
-	}
 	through, _ := c.RecentWrites.GetThrough()
 	return through
 }

@@ -45,6 +45,15 @@ func NewRouter(env environment.Environment, local *Replica) *Router {
 	return &Router{env: env, local: local}
 }
 
+// GetLocalVersion returns the version through which the local replica is complete at key, or 0 if
+// it does not hold key.
+func (r *Router) GetLocalVersion(key string) keyspace.Version {
+	if r.local == nil || !r.local.ranges.Load().held.Contains(key) {
+		return 0
+	}
+	return r.local.progress.getApplied()
+}
+
 // isLocalReady reports whether the local replica is complete through version, after a short wait
 // unless it is known to lag.
 func (r *Router) isLocalReady(ctx context.Context, version keyspace.Version) bool {
