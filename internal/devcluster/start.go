@@ -163,10 +163,11 @@ func buildCommand(binary string, nodes []NodeInfo, index int) []string {
 	if len(seeds) > 0 {
 		command = append(command, "--join", strings.Join(seeds, ","))
 	}
-	// Each Go process sizes its scheduler and garbage collector for the whole machine by default.
-	if len(nodes) > maxSmallClusterNodeCount && os.Getenv("GOMAXPROCS") == "" {
+	// Each Go process sizes its scheduler and garbage collector for the whole machine by default, and
+	// one node's collection then takes every core from the others.
+	if len(nodes) > 1 && os.Getenv("GOMAXPROCS") == "" {
 		processorCount := runtime.GOMAXPROCS(0)
-		limit := min(processorCount, max(minProcessorsPerNode, 2*processorCount/len(nodes)))
+		limit := min(processorCount, max(minProcessorsPerNode, 9*processorCount/(8*len(nodes))))
 		command = append(command, "--max-procs", strconv.Itoa(limit))
 	}
 	return command
