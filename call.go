@@ -133,6 +133,7 @@ func invoke[Request, Response any](ctx context.Context, client *Client, options 
 // ended or the client is closed.
 func (c *call[Request, Response]) runAttempts(target *gateway) {
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRetryBackoff), maxRetryBackoff) {
+		isStaying := false
 		if target != nil {
 			response, err := c.send(c.ctx, target.peer, c.request)
 			if isFinal := c.endAttempt(target, response, err); isFinal {
@@ -140,13 +141,19 @@ func (c *call[Request, Response]) runAttempts(target *gateway) {
 			}
 			if errcode.Has(err, errcode.Overloaded) {
 				backoff = max(backoff, minRetryBackoff)
+				// The other gateways would only pass the excess on to this node, at a higher cost.
+				isStaying = target == c.client.gateways.list.Load().forTransactions
 			}
 		}
 		if !lifetime.Sleep(c.ctx, addJitter(backoff)) || c.client.isClosed() {
 			return
 		}
 		c.mutex.Lock()
-		target = c.beginNextAttempt()
+		if isStaying && !c.records[c.findRecord(target)].isInFlight {
+			c.beginAttempt(target)
+		} else {
+			target = c.beginNextAttempt()
+		}
 		c.mutex.Unlock()
 	}
 }
