@@ -33,8 +33,10 @@ const (
 type payload struct {
 	source          io.Reader
 	size, readBytes int64
-	md5             hash.Hash
-	algorithm       types.ChecksumAlgorithm
+	// md5Input is md5, or a writer that feeds it.
+	md5       hash.Hash
+	md5Input  io.Writer
+	algorithm types.ChecksumAlgorithm
 	// The checksum is computed by checksumReader or verified by trailer. At most one is set.
 	checksumReader *utils.HashReader
 	trailer        middlewares.ChecksumReader
@@ -52,7 +54,8 @@ type receivedBody struct {
 }
 
 func newPayload(source io.Reader, size int64) *payload {
-	return &payload{source: source, size: size, md5: md5.New()}
+	digest := md5.New()
+	return &payload{source: source, size: size, md5: digest, md5Input: digest}
 }
 
 // openPayload returns the request's body, without its checksum.
@@ -119,7 +122,7 @@ func getHashType(algorithm types.ChecksumAlgorithm) utils.HashType {
 // Read returns io.EOF only after exactly p.size bytes.
 func (p *payload) Read(buffer []byte) (int, error) {
 	count, err := p.source.Read(buffer[:min(len(buffer), maxReadBytes)])
-	p.md5.Write(buffer[:count])
+	_, _ = p.md5Input.Write(buffer[:count])
 	if p.readBytes += int64(count); p.readBytes > p.size || errors.Is(err, io.EOF) && p.readBytes < p.size {
 		return 0, errIncompleteBody
 	}
@@ -165,7 +168,7 @@ func (r *request) receiveBody(source *payload) (*receivedBody, error) {
 	if source.size <= maxSmallBodyBytes {
 		return source.readContent()
 	}
-	upload, err := r.client.Upload(r.ctx, source, quire.ExpectSize(source.size))
+	upload, err := r.uploadPayload(source)
 	if err != nil {
 		return nil, err
 	}
@@ -175,6 +178,15 @@ func (r *request) receiveBody(source *payload) (*receivedBody, error) {
 		return nil, err
 	}
 	return body, nil
+}
+
+func (r *request) uploadPayload(source *payload) (*quire.Upload, error) {
+	if source.size > hashBufferBytes {
+		background := startBackgroundHash(source.md5)
+		defer background.finishHashing()
+		source.md5Input = background
+	}
+	return r.client.Upload(r.ctx, source, quire.ExpectSize(source.size))
 }
 
 // addPut writes the body at key, and adds its digests to stored.metadata.

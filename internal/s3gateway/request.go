@@ -16,8 +16,8 @@ import (
 
 const (
 	xmlContentType = "application/xml"
-	// streamBufferBytes is what the client buffers to upload or download one large body.
-	streamBufferBytes = 16 << 20
+	// streamBufferBytes is the most that the upload or download of one body buffers.
+	streamBufferBytes = 16<<20 + hashBufferBytes
 	// bufferTimeout bounds the wait for buffer memory, after which the answer is SlowDown.
 	bufferTimeout = 30 * time.Second
 	// transactionTimeout bounds the retries after conflicts.
@@ -112,6 +112,9 @@ func (r *request) runTransaction(function func(ctx context.Context, tx *quire.Tx
 func getBufferBytes(size int64) int64 {
 	if size <= maxSmallBodyBytes {
 		return 0
+	}
+	if size > hashBufferBytes {
+		size += hashBufferBytes
 	}
 	return min(size, streamBufferBytes)
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 
 	"github.com/spf13/pflag"
 
@@ -20,6 +21,8 @@ const (
 	exitFailure = 1
 	exitUsage   = 2
 )
+
+const ballastBytes = 64 << 20
 
 const usage = `Usage: quire-s3 [--endpoint HOST:PORT] [--listen HOST:PORT] [flags]
 
@@ -49,7 +52,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	flags.StringVar(&o.certificateFile, "tls-cert", "", "PEM certificate chain `FILE`; serves HTTPS")
 	flags.StringVar(&o.keyFile, "tls-key", "", "PEM private key `FILE` of --tls-cert")
 	flags.BoolVar(&o.isBehindProxy, "behind-tls-proxy", false, "allow plain HTTP beyond loopback, because a proxy terminates TLS")
-	flags.Uint32Var(&o.bufferMiB, "buffer-mib", s3gateway.DefaultBufferBytes>>20, "`MiB` of buffers for large bodies; one transfer takes up to 16")
+	flags.Uint32Var(&o.bufferMiB, "buffer-mib", s3gateway.DefaultBufferBytes>>20, "`MiB` of buffers for large bodies; one transfer takes up to 20")
 
 	err := flags.Parse(arguments)
 	switch {
@@ -103,6 +106,9 @@ func (o *options) runGateway(ctx context.Context, logger *slog.Logger) error {
 	if o.certificateFile != "" {
 		listener, scheme = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}), "https"
 	}
+	// Without this untouched allocation, the small live heap is collected every few hundred requests.
+	ballast := make([]byte, ballastBytes)
+	defer runtime.KeepAlive(ballast)
 	logger.Info("serving S3", "url", scheme+"://"+listener.Addr().String())
 	return server.Serve(ctx, listener)
 }

@@ -38,7 +38,7 @@ func TestInvalidFlagsAreRefusedBeforeAnyConnection(t *testing.T) {
 		"--listen 0.0.0.0:9000": "plain HTTP beyond loopback",
 		"--listen 9000":         "is not HOST:PORT",
 		"--tls-cert a.pem":      "require each other",
-		"--buffer-mib 1":        "the minimum is 32",
+		"--buffer-mib 1":        "the minimum is 40",
 		"--endpoint node":       "is not HOST:PORT",
 		"serve":                 "unexpected argument",
 	} {
