@@ -43,6 +43,11 @@ var defects = []defect{
 		"disktest", "TestReadWaitsForLaggingReplica", `read \[\] with body hash`,
 	},
 	{
+		"keep_stale_speculative_read",
+		"gateway/read.go", "FindEquivalentVersion(snapshot, keys...) > recent:", "FindEquivalentVersion(snapshot, keys...) > snapshot:",
+		"faulttest", "TestRandomFaults/^nodes=5,", `snapshot_read: line`,
+	},
+	{
 		"vote_at_once_after_restart",
 		"consensus/recovery.go", "case n.config.IsFirstStart && len(repairPeers) == 0:", "case len(repairPeers) == 0:",
 		"consensus", "TestOldImagesFormNoMajority", `became the leader`,

@@ -1,0 +1,100 @@
+# Independent check of the promises
+
+A model-made check, by a model that wrote none of the product. It ran real processes on loopback, on a shared 32-core
+machine with a load average of 20 to 50, so the times are not performance figures. The commits are in the tables.
+
+## Promises
+
+[Guarantees](../docs/guarantees.md#promises) lists them with their tests: durability, one outcome for an id or an
+idempotency key, snapshot reads, fresh snapshots, serializability, refusal by a minority, pins and collection, exact
+searches, index convergence, watch, and old or empty disks.
+
+## A 15-minute outage
+
+Commit a5c314e, 5 nodes, default windows, 100,000 objects. `quire-bench run --mix peak --rate 100` and
+`quire-chaos record --think-time 60ms` ran for 19 minutes. Node 4, the builder of 3 of 16 partitions, was killed after
+one minute and started 15 minutes later. A probe searched all partitions twice a second.
+
+| Check | Result |
+|---|---|
+| Benchmark | 113,793 folder transactions, none failed. Longest commit gap 148 ms |
+| Audit | Each of the 100,000 files exists once, also through node 4 |
+| History | 317,819 operations, 63,774 commits, no violation |
+| Searches after the kill | The probe waited 4.9 s and was answered |
+| Searches after the restart | It waited 3.7 s. Then it got no answer for 13.6 s, with two refusals |
+| The benchmark's searches | 5 of 5,661 refused |
+| Cluster | Healthy, with no move in progress, within 30 s of the restart |
+| Indexes | All 16 following, without lag. Node 4 recovered one partition by comparison and two from a standby. A search and a listing both counted 102,474 keys |
+| Disk | At most 964 MiB on a node, sampled each minute of the outage |
+
+## Own workloads
+
+A program that shares no code with the history checker checked these invariants. It is not in the repository, because
+it found nothing under load that the checker's rules do not cover.
+
+- 13 balances keep their total. Two reads at one version agree, through any nodes.
+- 1,300 files exist once each, and match their manifests, under moves and prefix moves. Two thirds use one hot folder.
+- At most one key exists among an absent key, a listing and a listing's child prefixes (write skew).
+- A register is never read below its acknowledged value through any node, by Go, the CLI, HTTP or JSON.
+- A counter rises once per idempotency key, although the calling process is killed during its call.
+- A snapshot that is pinned for 20 s keeps its listing and bodies across restarts and collections.
+- A paged prefix search, and a replayed watch, equal a listing at their version.
+
+The read window was 5 s, the upload lease and the repair delay 4 s, and the shard limit 64 KiB. The faults were kills,
+pauses and partitions of up to f nodes, emptied and old data directories, a kill of all nodes, and a join followed by a
+drain, during which another node restarts, and a removal.
+
+| Commit | Nodes | Faults | Last version | Register reads | Idempotency keys | Searches | Pinned snapshots | Shards | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| a5c314e | 5 | 20 | 26,859 | 61,396 | 748 | 415 | 18 | 6 to 18 | 0 |
+| 2a49157 | 12 | 21 | 17,908 | 45,813 | 708 | 380 | 18 | 16 to 50 | 0 |
+| 2a49157 | 3 | 16 | 23,315 | 51,598 | 585 | 363 | 15 | 4 to 11 | 0 |
+| e1c9e30 | 5 | 21 | 26,876 | 62,935 | 742 | 465 | 18 | 6 to 20 | 0 |
+
+With a planted defect, a gateway that keeps every speculative read, the program reported stale reads within seconds.
+So did `TestRandomFaults`, and the defect is now in `internal/plantedtest`.
+
+## quire-chaos run
+
+| Commit | Nodes | Seed | Faults | Operations | Commits | Violations |
+|---|---|---|---|---|---|---|
+| a5c314e | 3 | 880031 | 11 | 41,054 | 7,585 | 0 |
+| a5c314e | 5 | 880051 | 15 | 47,849 | 9,059 | 0 |
+| a5c314e | 5 | 880052 | 18 | 43,025 | 7,755 | 0 |
+| a5c314e | 12 | 880121 | 15 | 36,221 | 6,447 | 0 |
+| e1c9e30 | 5 | 880053 | 13 | 32,201 | 6,025 | 0 |
+
+## Findings
+
+1. **Wrong answers after `cluster recover`; fixed in c5efb4b for reachable nodes.** On 12 nodes, two voters were down,
+   one was on an old disk and two had missed six commits. The recovery dropped those, but the storage nodes had applied
+   them. At version 17 one gateway then returned the old value of a key and another the dropped one. For the first
+   seconds all agreed, because they read at an older equivalent version. The recovery now asks every member, and refuses
+   if one has seen a version or a log index beyond the reachable voters' logs.
+   `TestForcedRecoveryRefusesToDropAppliedCommits` fails without that.
+2. **Open: a node that does not answer during that recovery is not fenced.** Restarted voters with dropped entries
+   exited within 0.3 s, and no wrong answer from them was seen. By the code, a node that is no voter has no such check.
+   The version bound also counts each unapplied record as a commit, so it can miss a restarted node that is only a few
+   versions ahead. A complete fix needs a recovery number in the connection handshake. The command and the documents
+   now state that such a node must not run again on its disk.
+3. **Open, availability only: moving a partition refuses its searches until the new builder has loaded it.** That caused
+   the 13.6 s above, although the previous builder was running. The copy ran beside node 4's shard and blob group moves,
+   which share its rate limit. Keeping the previous builder until its successor has published would avoid the gap.
+4. The message for a damaged majority of voters recommended `cluster recover`, which refuses unless a voter is missing.
+   It now names only the backup.
+5. Corrected statements: the exceptions to "never a wrong answer", the 2 s in which a minority with a quorum of voters
+   still commits, the journal's bounds, why a page token expires, and how a transaction chooses its gateway.
+
+Reading the read rounds, `recency`, speculative reads, shard transfers and the collector gave no counterexample. The page
+store was checked through the workloads, and hardly read. Processes were killed, so no run here lost unsynced writes.
+
+## Changed tests
+
+- **`failover_test.go` in ba172eb is as strict as before.** No assertion, limit or count changed. The 12 folders reach
+  all three gateways, which both tests assert. With gateway avoidance disabled, `TestFailedGatewayIsAvoidedUntilItRecovers`
+  fails in its paused and stalled cases.
+- **`TestInterruptedRecovery` is as strict as before**, judged from [its journal entry](index-checking.md), since the
+  earlier forms were never committed. The longer outage and the partition make the required states occur, and it now
+  asserts that the recovery outlasted the retention. The second stall that was removed could not be observed. The killed
+  case still interrupts twice, and both cases require convergence and pass the history check. If the partition has moved,
+  the test interrupts a rebuild instead of a comparison.
