@@ -35,6 +35,8 @@ type Config struct {
 	Machine    *certifier.Machine
 	Sequencer  *sequencer.Server
 	Heartbeats *heartbeat.Tracker
+	// PlanNextMap defaults to placement.PlanNextMap.
+	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }
 
 // Controller runs on every voter, and acts while that voter leads.
@@ -49,6 +51,9 @@ type Controller struct {
 
 // Start registers the controller's calls and starts its passes.
 func Start(config Config) *Controller {
+	if config.PlanNextMap == nil {
+		config.PlanNextMap = placement.PlanNextMap
+	}
 	c := &Controller{config: config, tasks: lifetime.NewGroup(), mapSlot: make(chan struct{}, 1)}
 	admitMethod.Handle(config.Server, c.admitNode)
 	getStatusMethod.Handle(config.Server, c.getStatus)
@@ -83,7 +88,7 @@ func (c *Controller) runPass(ctx context.Context) error {
 	_, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
 		next := input.Map
 		if !time.Now().Before(c.nextPlanTime) {
-			if next = placement.PlanNextMap(input); next != input.Map {
+			if next = c.config.PlanNextMap(input); next != input.Map {
 				c.nextPlanTime = time.Now().Add(time.Duration(next.SizeVT()*len(next.Nodes)) * time.Second / maxMapBytesPerSecond)
 			}
 		}

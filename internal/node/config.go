@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/placement"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
 
 // Config configures a node.
@@ -34,6 +35,8 @@ type Config struct {
 	FS       vfs.FS
 	Listener net.Listener
 	Dial     func(ctx context.Context, address string) (net.Conn, error)
+	// PlanNextMap replaces placement.PlanNextMap, if set.
+	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }
 
 // openListener validates the configuration, fills in its defaults and sets Listener.

@@ -89,7 +89,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	sequencerServer := sequencer.NewServer(env, log, machine, feedServer, heartbeats.CheckMajority)
 	started.deferClose(sequencerServer.Close)
 	started.deferClose(controller.Start(controller.Config{
-		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Heartbeats: heartbeats,
+		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Heartbeats: heartbeats, PlanNextMap: n.config.PlanNextMap,
 	}).Close)
 	n.voter.Store(started)
 	return nil

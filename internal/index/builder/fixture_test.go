@@ -18,6 +18,8 @@ import (
 	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/heartbeat/heartbeatpb"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/placement"
 	"github.com/palisade-docs/quire/internal/sequencer"
 	"github.com/palisade-docs/quire/internal/testcluster"
 	"github.com/palisade-docs/quire/internal/topology"
@@ -55,6 +57,12 @@ func runClusterTest(t *testing.T, options testcluster.Options, test func(f *fixt
 		f.client = f.Connect()
 		test(f)
 	})
+}
+
+// disablePlacement keeps each partition on its builder. The controller would otherwise move it to the
+// standby during an outage, and would change the partitions that a test has set.
+func disablePlacement(_ int, config *node.Config) {
+	config.PlanNextMap = func(input placement.Input) *topologypb.ClusterMap { return input.Map }
 }
 
 func (f *fixture) requireNoError(err error) {

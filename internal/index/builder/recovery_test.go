@@ -85,7 +85,7 @@ func TestDamagedFilesAtStartComeFromStandby(t *testing.T) {
 }
 
 func TestJournalGapComparesWithSnapshot(t *testing.T) {
-	runClusterTest(t, testcluster.Options{}, func(f *fixture) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: disablePlacement}, func(f *fixture) {
 		f.waitForStandbys(f.populate())
 		f.Kill(0)
 		f.changeFirstTenant()
@@ -96,7 +96,7 @@ func TestJournalGapComparesWithSnapshot(t *testing.T) {
 }
 
 func TestRunningBuilderComparesAfterNetworkPartition(t *testing.T) {
-	runClusterTest(t, testcluster.Options{}, func(f *fixture) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: disablePlacement}, func(f *fixture) {
 		f.populate()
 		f.client = f.Connect(1, 2)
 		f.Partition([]int{0}, []int{1, 2})
@@ -213,7 +213,7 @@ func newPartition(id uint64, start, end string, builder, standby topology.NodeID
 }
 
 func TestPartitionChangesReuseTokenizedContent(t *testing.T) {
-	runClusterTest(t, testcluster.Options{}, func(f *fixture) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: disablePlacement}, func(f *fixture) {
 		f.waitForStandbys(f.populate())
 		// Partition 1 is split in three: a part keeps the id, one gets a new id, and one moves too.
 		boundary := f.getStatus()[0].End
