@@ -33,14 +33,14 @@ func (l *lineage) maintainDisk(ctx context.Context) {
 			scrubbedAt = time.Now()
 		}
 		var err error
-		handover := l.getHandoverState()
-		if handover == handoverRequested {
+		switch handover := l.getHandoverState(); {
+		case handover == handoverRequested:
 			err = l.prepareHandover(ctx)
-		} else if handover == handoverNone && l.isPersistDue(time.Since(persistedAt)) {
+		case handover == handoverNone && l.isPersistDue(time.Since(persistedAt)):
 			if err = l.persistGeneration(ctx, l.host.config.Background); err == nil {
 				persistedAt = time.Now()
 			}
-		} else if l.isFlushDue() {
+		case l.isFlushDue():
 			err = l.flushSegments(ctx, l.host.config.Background, func() {})
 		}
 		if err == nil && l.getHandoverState() == handoverNone {
