@@ -22,7 +22,8 @@ const (
 	multiChunkInterval = 10 * time.Second
 	// maxSnapshotLifetime exceeds the default read window.
 	maxSnapshotLifetime = 3 * time.Minute
-	// maxResendAge is far below any outcome retention, past which a request without a snapshot may run again.
+	// maxResendAge bounds resends, as does half of the outcome retention. Past the retention, a request
+	// without a snapshot may run again.
 	maxResendAge = 30 * time.Second
 	// idempotencyKeyInterval is the period in which all workers use the same idempotency key.
 	idempotencyKeyInterval = 250 * time.Millisecond
@@ -96,10 +97,14 @@ func (w *worker) generateID() string {
 	return fmt.Sprintf("%s-%d-%d", w.load.runID, w.index, w.idCount)
 }
 
+func (w *worker) getOutcomeRetention() time.Duration {
+	return cmp.Or(w.load.options.OutcomeRetention, minOutcomeRetention)
+}
+
 // getResolvableVersion returns a version that was the newest within half of the outcome retention.
 // A commit at an older one may get outcome_expired, and its effect could never be learned.
 func (w *worker) getResolvableVersion() uint64 {
-	if time.Since(w.resolvableSince) >= cmp.Or(w.load.options.OutcomeRetention, minOutcomeRetention)/2 {
+	if time.Since(w.resolvableSince) >= w.getOutcomeRetention()/2 {
 		w.resolvableVersion, _ = w.load.recorder.getProgress()
 		w.resolvableSince = time.Now()
 	}
@@ -243,7 +248,7 @@ func (w *worker) sendAndResend(ctx context.Context) {
 
 // resendEarlierRequest repeats a request that may have been decided before the latest faults.
 func (w *worker) resendEarlierRequest(ctx context.Context) {
-	if w.earlierRequest != nil && time.Since(w.earlierRequestTime) < maxResendAge {
+	if w.earlierRequest != nil && time.Since(w.earlierRequestTime) < min(maxResendAge, w.getOutcomeRetention()/2) {
 		w.sendToRandomNode(ctx, w.earlierRequest)()
 	}
 }
