@@ -43,9 +43,6 @@ func measureServerHeap() (byteCount int64) {
 
 // Under overwrites, deletes and abandoned uploads, each kind of file and the heap stop growing.
 func TestSteadyChurnLevelsOff(t *testing.T) {
-	if testing.Short() {
-		t.Skip("-short skips the minutes of churn")
-	}
 	const (
 		// phaseDuration spans the slowest reclamation, that of journals at the checkpoints of a replica.
 		phaseDuration = 70 * time.Second

@@ -11,19 +11,10 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/chaos"
 	"github.com/palisade-docs/quire/internal/chaos/processcluster"
-	"github.com/palisade-docs/quire/internal/cli"
 	"github.com/palisade-docs/quire/internal/devcluster"
 	"github.com/palisade-docs/quire/internal/history"
 	"github.com/palisade-docs/quire/internal/scenario"
 )
-
-// TestMain makes the test binary serve as the quire executable of the node processes.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "server" {
-		os.Exit(cli.Run(cli.NewSignalContext(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
-	}
-	m.Run()
-}
 
 func TestPausedLeaderInSimulation(t *testing.T) {
 	t.Parallel()

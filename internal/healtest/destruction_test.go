@@ -43,7 +43,7 @@ func TestMinorityDestroyed(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{3, 5, 7, 9} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
-			runScenario(t, scenarioOptions{nodeCount: nodeCount, isLong: nodeCount > 5}, func(t *testing.T, f *fixture) {
+			runScenario(t, scenarioOptions{nodeCount: nodeCount}, func(t *testing.T, f *fixture) {
 				leader := f.FindLeader()
 				nodes := append([]int{leader}, f.listNodesExcept(leader)...)
 				first, second := nodes[:nodeCount/2], nodes[nodeCount/2+1:]
@@ -66,7 +66,7 @@ func TestMinorityDestroyed(t *testing.T) {
 }
 
 func TestZoneDestroyed(t *testing.T) {
-	runScenario(t, scenarioOptions{nodeCount: 30, zoneCount: 3, isLong: true}, func(t *testing.T, f *fixture) {
+	runScenario(t, scenarioOptions{nodeCount: 30, zoneCount: 3}, func(t *testing.T, f *fixture) {
 		zone := f.FindLeader() % 3
 		f.destroyNodes(f.listNodes(func(index int) bool { return index%3 == zone })...)
 		f.requireService(failoverTimeout)
@@ -87,7 +87,7 @@ func TestZoneDestroyed(t *testing.T) {
 }
 
 func TestLargeMinorityCrashesAndReturns(t *testing.T) {
-	runScenario(t, scenarioOptions{nodeCount: 30, zoneCount: 3, isLong: true}, func(_ *testing.T, f *fixture) {
+	runScenario(t, scenarioOptions{nodeCount: 30, zoneCount: 3}, func(_ *testing.T, f *fixture) {
 		random := rand.New(rand.NewPCG(3, 0))
 		// With two voters among the crashed nodes, repairs run while they are away. With three, nothing does.
 		for _, voterCount := range []int{2, 3} {
@@ -127,7 +127,7 @@ func TestEveryOriginalNodeDestroyedInTurn(t *testing.T) {
 		})
 	})
 	t.Run("new_address", func(t *testing.T) {
-		runScenario(t, scenarioOptions{nodeCount: 5, addedCount: 5, isLong: true}, func(_ *testing.T, f *fixture) {
+		runScenario(t, scenarioOptions{nodeCount: 5, addedCount: 5}, func(_ *testing.T, f *fixture) {
 			m := f.commitMarker(f.client, failoverTimeout, noteSize)
 			for index := range 5 {
 				f.destroyNodes(index)

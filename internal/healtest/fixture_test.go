@@ -44,8 +44,6 @@ type scenarioOptions struct {
 	// addedCount is the number of nodes beyond nodeCount whose addresses new recording clients know.
 	addedCount int
 	init       quire.InitOptions
-	// isLong skips the scenario with -short.
-	isLong bool
 	// prefix confines the recorded load, so that other clients may commit outside it.
 	prefix string
 }
@@ -69,9 +67,6 @@ type fixture struct {
 
 // runScenario runs scenario in a bubble, and checks the history afterward.
 func runScenario(t *testing.T, options scenarioOptions, scenario func(*testing.T, *fixture)) {
-	if options.isLong && testing.Short() {
-		t.Skip("skipped with -short")
-	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, random: rand.NewChaCha8([32]byte{})}

@@ -59,9 +59,6 @@ func TestGrowthFromOneNode(t *testing.T) {
 		// Right after each rise, the new fault tolerance must hold for the data of the oldest nodes.
 		m := f.commitMarker(f.client, failoverTimeout, noteSize)
 		for _, nodeCount := range []int{3, 5, 9} {
-			if nodeCount == 9 && testing.Short() {
-				return
-			}
 			f.growCluster(nodeCount, nodeCount/2)
 			oldest := f.listNodes(func(index int) bool { return index < nodeCount/2 })
 			f.client = f.connectClient(nodeCount - 1)

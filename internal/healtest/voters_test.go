@@ -159,7 +159,7 @@ func TestNodeMajorityRule(t *testing.T) {
 
 func TestRollingRestartCausesNoErrorAndNoRepair(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]scenarioOptions{"3": {nodeCount: 3}, "5": {nodeCount: 5}, "12": {nodeCount: 12, zoneCount: 3, isLong: true}} {
+	for name, options := range map[string]scenarioOptions{"3": {nodeCount: 3}, "5": {nodeCount: 5}, "12": {nodeCount: 12, zoneCount: 3}} {
 		t.Run(name, func(t *testing.T) {
 			options.prefix = "recorded/"
 			runScenario(t, options, func(t *testing.T, f *fixture) {

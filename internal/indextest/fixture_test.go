@@ -48,9 +48,7 @@ type fixture struct {
 
 // runScenario calls run in a bubble and then checks the history. run must heal its faults.
 func runScenario(t *testing.T, options scenarioOptions, run func(*fixture)) {
-	if t.Parallel(); testing.Short() && (options.nodeCount > 3 || options.journalRetention > shortRetention) {
-		t.Skip("the scenario is too large for -short")
-	}
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		retention := cmp.Or(options.journalRetention, shortRetention)
 		cluster := startSimulatedCluster(t, testcluster.Options{

@@ -28,8 +28,6 @@ const (
 	warmUpDuration = 2 * time.Second
 	// FailoverTimeout bounds the time until a majority commits again.
 	FailoverTimeout = 5 * time.Second
-	// maxShortNodeCount keeps -short usable with the race detector, which slows a bubble over tenfold.
-	maxShortNodeCount = 3
 )
 
 // Options configure Run.
@@ -56,9 +54,6 @@ type Fixture struct {
 
 // Run runs scenario in a bubble, and then checks the history. scenario must heal its faults.
 func Run(t *testing.T, options Options, scenario func(*testing.T, *Fixture)) {
-	if testing.Short() && options.NodeCount > maxShortNodeCount {
-		t.Skipf("-short skips clusters of more than %d nodes", maxShortNodeCount)
-	}
 	if !options.IsSerial {
 		t.Parallel()
 	}
