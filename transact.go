@@ -46,6 +46,7 @@ type transaction struct {
 	gateway      *gateway
 	nextSnapshot Version
 	turnTicket   uint64
+	hasTakenTurn bool
 	// contention and attemptDuration describe the previous attempt.
 	contention      *quirev1.Contention
 	attemptDuration time.Duration

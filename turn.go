@@ -20,12 +20,13 @@ func (t *transaction) takeTurn(ctx context.Context) bool {
 	if t.contention == nil || t.gateway == nil || t.gateway.getRank() >= rankAvoided {
 		return false
 	}
-	request := &quirev1.TakeTurnRequest{Name: t.contention.Name, HoldMs: uint32(min(2*t.attemptDuration+turnHoldMargin, turn.MaxHold).Milliseconds())}
+	hold := min(2*t.attemptDuration+turnHoldMargin, turn.MaxHold)
+	request := &quirev1.TakeTurnRequest{Name: t.contention.Name, HoldMs: uint32(hold.Milliseconds()), Exclusive: t.hasTakenTurn}
 	response, err := api.TakeTurn.Call(ctx, t.gateway.peer, request)
 	if err != nil {
 		return false
 	}
-	t.turnTicket, t.nextSnapshot = response.Ticket, response.Snapshot
+	t.turnTicket, t.nextSnapshot, t.hasTakenTurn = response.Ticket, response.Snapshot, true
 	return true
 }
 

@@ -14,7 +14,7 @@ func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest
 	if err := keyspace.ValidatePrefix(request.Name); err != nil {
 		return nil, err
 	}
-	ticket, err := g.turns.TakeTurn(ctx, request.Name, time.Duration(request.HoldMs)*time.Millisecond)
+	ticket, err := g.turns.TakeTurn(ctx, request.Name, time.Duration(request.HoldMs)*time.Millisecond, request.Exclusive)
 	if err != nil {
 		return nil, err
 	}

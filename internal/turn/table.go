@@ -19,6 +19,8 @@ const (
 	// MaxWait bounds the wait for a turn.
 	MaxWait        = 10 * time.Second
 	maxWaiterCount = 8192
+	// From minBusyWaiterCount waiters on, every turn of a queue is exclusive.
+	minBusyWaiterCount = 2
 )
 
 // Ticket identifies a granted turn. 0 is no turn.
@@ -42,6 +44,8 @@ type queue struct {
 	// ticket is the current turn, which expiry ends. It is 0 between turns.
 	ticket Ticket
 	expiry *time.Timer
+	// isExclusive reports that the current turn asked for other writers to wait.
+	isExclusive bool
 	// gate is closed to release the blockedWriterCount writers. They then count as active, and the
 	// next turn begins when they have finished, so that its snapshot includes their writes.
 	gate                                  chan struct{}
@@ -49,14 +53,15 @@ type queue struct {
 }
 
 type waiter struct {
-	hold    time.Duration
-	granted chan Ticket
+	hold        time.Duration
+	isExclusive bool
+	granted     chan Ticket
 }
 
 // TakeTurn waits for a turn on name, which is a folder or a key. The turn ends with EndTurn, or
-// after hold unless BeginCommit was called.
-func (t *Table) TakeTurn(ctx context.Context, name string, hold time.Duration) (Ticket, error) {
-	own := &waiter{hold: min(hold, MaxHold), granted: make(chan Ticket, 1)}
+// after hold unless BeginCommit was called. If isExclusive, other writers wait for its commit.
+func (t *Table) TakeTurn(ctx context.Context, name string, hold time.Duration, isExclusive bool) (Ticket, error) {
+	own := &waiter{hold: min(hold, MaxHold), isExclusive: isExclusive, granted: make(chan Ticket, 1)}
 	t.mutex.Lock()
 	if t.waiterCount >= maxWaiterCount {
 		t.mutex.Unlock()
@@ -108,7 +113,7 @@ func (t *Table) advanceQueue(q *queue) {
 	if first := q.waiters.Front(); first != nil {
 		next, ticket := q.waiters.Remove(first).(*waiter), rand.Uint64()|1
 		t.waiterCount--
-		q.ticket, t.heldByTicket[ticket] = ticket, q
+		q.ticket, q.isExclusive, t.heldByTicket[ticket] = ticket, next.isExclusive, q
 		q.expiry = time.AfterFunc(next.hold, func() { t.EndTurn(ticket) })
 		next.granted <- ticket
 		return
@@ -148,18 +153,23 @@ func (t *Table) endTurnLocked(ticket Ticket) {
 		q.expiry.Stop()
 		q.releaseWriters()
 	}
-	q.ticket, q.expiry = 0, nil
+	q.ticket, q.expiry, q.isExclusive = 0, nil, false
 	t.advanceQueue(q)
 }
 
-// IsContended reports whether name has a queue.
+// isBlocking reports whether writers wait. Waiting ages their own snapshots, so if they waited for
+// every turn, a few conflicts would spread from folder to folder.
+func (q *queue) isBlocking() bool { return q.isExclusive || q.waiters.Len() >= minBusyWaiterCount }
+
+// IsContended reports whether a commit without a turn would wait for one on name.
 func (t *Table) IsContended(name string) bool {
 	if t.queueCount.Load() == 0 {
 		return false
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.queues[name] != nil
+	q := t.queues[name]
+	return q != nil && q.isBlocking()
 }
 
 // BeginCommit returns when a commit of the sorted writeKeys may be proposed. The caller calls
@@ -201,11 +211,11 @@ func (t *Table) BeginCommit(ticket Ticket, writeKeys []string) (endCommit func()
 
 func (t *Table) findQueue(writeKeys []string) *queue {
 	for index, key := range writeKeys {
-		if q := t.queues[key]; q != nil {
+		if q := t.queues[key]; q != nil && q.isBlocking() {
 			return q
 		}
 		if folder := keyspace.GetFolder(key); index == 0 || folder != keyspace.GetFolder(writeKeys[index-1]) {
-			if q := t.queues[folder]; q != nil {
+			if q := t.queues[folder]; q != nil && q.isBlocking() {
 				return q
 			}
 		}

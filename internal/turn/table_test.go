@@ -17,7 +17,7 @@ func TestWriterRunsBetweenTurns(t *testing.T) {
 		var table Table
 		var group sync.WaitGroup
 		events := make(chan string, 8)
-		first, err := table.TakeTurn(t.Context(), "a/", time.Second)
+		first, err := table.TakeTurn(t.Context(), "a/", time.Second, true)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -28,7 +28,7 @@ func TestWriterRunsBetweenTurns(t *testing.T) {
 			events <- "writer ended"
 		})
 		group.Go(func() {
-			second, _ := table.TakeTurn(t.Context(), "a/", time.Second)
+			second, _ := table.TakeTurn(t.Context(), "a/", time.Second, true)
 			events <- "second turn"
 			table.EndTurn(second)
 		})
@@ -45,16 +45,29 @@ func TestWriterRunsBetweenTurns(t *testing.T) {
 	})
 }
 
+func TestWriterIgnoresALoneOrdinaryTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		ticket, err := table.TakeTurn(t.Context(), "a/", time.Second, false)
+		startedAt := time.Now()
+		table.BeginCommit(0, []string{"a/x"})()
+		if err != nil || time.Since(startedAt) > 0 || table.IsContended("a/") {
+			t.Errorf("the writer waited %v; the turn returned %v", time.Since(startedAt), err)
+		}
+		table.EndTurn(ticket)
+	})
+}
+
 func TestAbandonedTurnExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table Table
 		startedAt := time.Now()
-		if _, err := table.TakeTurn(t.Context(), "a/x", time.Hour); err != nil {
+		if _, err := table.TakeTurn(t.Context(), "a/x", time.Hour, true); err != nil {
 			t.Fatal(err)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		if _, err := table.TakeTurn(ctx, "a/x", time.Second); !errcode.Has(err, errcode.Overloaded) {
+		if _, err := table.TakeTurn(ctx, "a/x", time.Second, true); !errcode.Has(err, errcode.Overloaded) {
 			t.Errorf("a wait that timed out returned %v", err)
 		}
 		table.BeginCommit(0, []string{"a/x"})()
@@ -76,7 +89,7 @@ func TestRandomTrafficLeavesNothingBehind(t *testing.T) {
 					var ticket Ticket
 					if random.IntN(2) == 0 {
 						ctx, cancel := context.WithTimeout(t.Context(), 5*drawDuration())
-						ticket, _ = table.TakeTurn(ctx, []string{"a/", "b/"}[random.IntN(2)], drawDuration())
+						ticket, _ = table.TakeTurn(ctx, []string{"a/", "b/"}[random.IntN(2)], drawDuration(), random.IntN(2) == 0)
 						cancel()
 					}
 					time.Sleep(drawDuration())

@@ -1473,8 +1473,10 @@ type Put struct {
 	Metadata map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// If set, a different body is refused with checksum_mismatch.
 	ExpectedSha256 []byte `protobuf:"bytes,6,opt,name=expected_sha256,json=expectedSha256,proto3" json:"expected_sha256,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The object's write time, as Unix time through the year 9999. If 0, the node's clock is used.
+	WriteTimeMs   uint64 `protobuf:"varint,7,opt,name=write_time_ms,json=writeTimeMs,proto3" json:"write_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -1547,6 +1549,13 @@ func (x *Put) GetExpectedSha256() []byte {
 		return x.ExpectedSha256
 	}
 	return nil
+}
+
+func (x *Put) GetWriteTimeMs() uint64 {
+	if x != nil {
+		return x.WriteTimeMs
+	}
+	return 0
 }
 
 type Delete struct {
@@ -1962,8 +1971,10 @@ func (x *Contention) GetHasQueue() bool {
 type TakeTurnRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// How long other writers wait for this transaction's commit, at most 2,000.
-	HoldMs        uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// How long the turn lasts without a commit, at most 2,000.
+	HoldMs uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// Make writers without a turn wait too, which they otherwise do only while the queue is long.
+	Exclusive     bool `protobuf:"varint,3,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2010,6 +2021,13 @@ func (x *TakeTurnRequest) GetHoldMs() uint32 {
 		return x.HoldMs
 	}
 	return 0
+}
+
+func (x *TakeTurnRequest) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
 }
 
 type TakeTurnResponse struct {
@@ -3938,14 +3956,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x06delete\x18\x02 \x01(\v2\x10.quire.v1.DeleteH\x00R\x06delete\x12(\n" +
 	"\x04move\x18\x03 \x01(\v2\x12.quire.v1.TransferH\x00R\x04move\x12(\n" +
 	"\x04copy\x18\x04 \x01(\v2\x12.quire.v1.TransferH\x00R\x04copyB\v\n" +
-	"\toperation\"\x92\x02\n" +
+	"\toperation\"\xb6\x02\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12#\n" +
 	"\rupload_handle\x18\x03 \x01(\fR\fuploadHandle\x12!\n" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x127\n" +
 	"\bmetadata\x18\x05 \x03(\v2\x1b.quire.v1.Put.MetadataEntryR\bmetadata\x12'\n" +
-	"\x0fexpected_sha256\x18\x06 \x01(\fR\x0eexpectedSha256\x1a;\n" +
+	"\x0fexpected_sha256\x18\x06 \x01(\fR\x0eexpectedSha256\x12\"\n" +
+	"\rwrite_time_ms\x18\a \x01(\x04R\vwriteTimeMs\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"8\n" +
@@ -3985,10 +4004,11 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\n" +
 	"Contention\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
-	"\thas_queue\x18\x02 \x01(\bR\bhasQueue\">\n" +
+	"\thas_queue\x18\x02 \x01(\bR\bhasQueue\"\\\n" +
 	"\x0fTakeTurnRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\"F\n" +
+	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1c\n" +
+	"\texclusive\x18\x03 \x01(\bR\texclusive\"F\n" +
 	"\x10TakeTurnResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"(\n" +
