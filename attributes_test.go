@@ -40,6 +40,32 @@ func TestWriteTimeIsSetByPutsAndKeptByTransfers(t *testing.T) {
 	})
 }
 
+func TestPutStatesItsWriteTime(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		ctx, writeTime := t.Context(), time.UnixMilli(1234).UTC()
+		requireWriteTime := func(reader quire.Reader) {
+			object, err := reader.Get(ctx, "key")
+			requireNoError(t, err)
+			requireEqual(t, "write time", object.WriteTime, writeTime)
+		}
+		tx := client.Begin(quire.WithID("put"))
+		tx.Put("key", nil, quire.WithWriteTime(writeTime.Add(time.Microsecond)))
+		requireWriteTime(tx)
+		_, err := tx.Commit(ctx)
+		requireNoError(t, err)
+		requireWriteTime(client)
+
+		resend := client.Begin(quire.WithID("put"))
+		resend.Put("key", nil, quire.WithWriteTime(writeTime.Add(time.Second)))
+		_, err = resend.Commit(ctx)
+		requireError(t, err, quire.ErrIDReused)
+		for _, year := range []int{1969, 1970, 10000} {
+			_, err = client.Put(ctx, "key", nil, quire.WithWriteTime(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC)))
+			requireError(t, err, quire.ErrInvalidArgument)
+		}
+	})
+}
+
 func TestTransfersReplaceAttributes(t *testing.T) {
 	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
 		ctx, oldMetadata, newMetadata := t.Context(), map[string]string{"a": "1"}, map[string]string{"b": "2"}

@@ -3,6 +3,7 @@ package quire
 import (
 	"crypto/sha256"
 	"maps"
+	"time"
 )
 
 // ListOption modifies List and Scan.
@@ -28,6 +29,7 @@ type objectAttributes struct {
 type putOptions struct {
 	objectAttributes
 	expectedSHA256 []byte
+	writeTime      time.Time
 }
 
 // WithContentType sets the content type. Without it, the server detects one from the body.
@@ -38,6 +40,12 @@ func WithContentType(contentType string) PutOption {
 // WithMetadata sets the user metadata, of at most MaxMetadataBytes.
 func WithMetadata(metadata map[string]string) PutOption {
 	return func(options *putOptions) { options.metadata = metadata }
+}
+
+// WithWriteTime sets ObjectInfo.WriteTime, truncated to milliseconds, for an object that is copied
+// from elsewhere. It must be after the start of 1970 and before 10000. The zero time has no effect.
+func WithWriteTime(writeTime time.Time) PutOption {
+	return func(options *putOptions) { options.writeTime = writeTime.UTC().Truncate(time.Millisecond) }
 }
 
 // WithSHA256 refuses a body that has a different digest with ErrChecksumMismatch.

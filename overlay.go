@@ -156,6 +156,7 @@ func (p *putWrite) buildValue() value {
 		own = value{info: ObjectInfo{Size: int64(len(p.body)), SHA256: sha256.Sum256(p.body), ContentType: http.DetectContentType(p.body)}, body: p.body}
 	}
 	own.info.ContentType, own.info.Metadata = cmp.Or(p.contentType, own.info.ContentType), p.metadata
+	own.info.WriteTime = p.writeTime
 	return own
 }
 

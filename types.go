@@ -35,7 +35,8 @@ type ObjectInfo struct {
 	ContentType string
 	Metadata    map[string]string
 	// WriteTime is when a node received the put, in UTC by that node's clock, or zero for a
-	// transaction's own put. Moves and copies keep it. Only Version orders writes.
+	// transaction's own put. WithWriteTime replaces it, and moves and copies keep it. Only Version
+	// orders writes.
 	WriteTime time.Time
 }
 

@@ -2,9 +2,11 @@ package quire
 
 import (
 	"maps"
+	"time"
 	"unicode/utf8"
 
 	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -84,6 +86,9 @@ func (p *putWrite) validatePut(key string) error {
 	if err := p.validateAttributes(key); err != nil {
 		return err
 	}
+	if !p.writeTime.IsZero() && (p.writeTime.Before(time.UnixMilli(1)) || p.writeTime.After(time.UnixMilli(object.MaxWriteTimeMs))) {
+		return newError(CodeInvalidArgument, "write time %v of key %q is not after the start of 1970 and before 10000", p.writeTime, key)
+	}
 	if p.expectedSHA256 != nil && (p.upload != nil || len(p.body) > maxEmbeddedBodyBytes) {
 		return verifyExpectedDigest(p.buildValue().info.SHA256, p.expectedSHA256)
 	}
@@ -146,6 +151,9 @@ func (w *write) buildMessage() *quirev1.Write {
 	switch w.kind {
 	case writePut:
 		put := &quirev1.Put{Key: w.key, ContentType: w.put.contentType, Metadata: w.put.metadata, ExpectedSha256: w.put.expectedSHA256}
+		if !w.put.writeTime.IsZero() {
+			put.WriteTimeMs = uint64(w.put.writeTime.UnixMilli())
+		}
 		if w.put.upload != nil {
 			put.UploadHandle = w.put.upload.handle
 		} else {

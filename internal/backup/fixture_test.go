@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -63,7 +64,7 @@ func startLoadedCluster(t *testing.T) *quire.Client {
 			tx.Put(key, []byte("shared body"), quire.WithMetadata(map[string]string{"owner": key, "empty": ""}))
 		}
 		tx.Put("empty", nil, quire.WithContentType("application/x-directory"))
-		tx.Put("media/packed", generateBody(1, maxPackedBodyBytes))
+		tx.Put("media/packed", generateBody(1, maxPackedBodyBytes), quire.WithWriteTime(time.UnixMilli(1)))
 		tx.Put("media/unpacked", generateBody(2, maxPackedBodyBytes+1))
 		tx.Put("media/unpacked-retyped", generateBody(2, maxPackedBodyBytes+1), quire.WithContentType("video/mp4"))
 		tx.Put("media/large", generateBody(3, largeBodyBytes), quire.WithMetadata(map[string]string{"title": "large"}))
@@ -88,7 +89,7 @@ func readAllObjects(t *testing.T, reader quire.Reader) []*quire.Object {
 }
 
 func describeObject(object *quire.Object) string {
-	return fmt.Sprintf("%q %q %q", object.Key, object.ContentType, object.Metadata)
+	return fmt.Sprintf("%q %q %q %v", object.Key, object.ContentType, object.Metadata, object.WriteTime)
 }
 
 func requireSameObjects(t *testing.T, actualReader, expectedReader quire.Reader) {

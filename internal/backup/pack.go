@@ -6,15 +6,17 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/object"
 )
 
 // A pack is the length of its table in 4 little-endian bytes, the table, and each distinct small
 // body in the order of its first object.
 const (
-	formatVersion    = 1
+	formatVersion    = 2
 	tableLengthBytes = 4
 
 	// maxPackedBodyBytes is the largest body that a commit request can embed.
@@ -28,7 +30,7 @@ const (
 
 type digest = [sha256.Size]byte
 
-// table is the objects of one pack, in ascending key order. Versions and write times are not stored.
+// table is the objects of one pack, in ascending key order. Versions are not stored.
 type table []quire.ObjectInfo
 
 func isPacked(info *quire.ObjectInfo) bool { return info.Size <= maxPackedBodyBytes }
@@ -45,9 +47,10 @@ func getPackedBytes(info *quire.ObjectInfo) int64 {
 	return byteCount
 }
 
-// appendAttributes appends a canonical encoding of the size, the digest, the type and the metadata.
+// appendAttributes appends a canonical encoding of the size, the digest, the write time, the type and the metadata.
 func appendAttributes(buffer []byte, info *quire.ObjectInfo) []byte {
 	buffer = append(binary.AppendUvarint(buffer, uint64(info.Size)), info.SHA256[:]...)
+	buffer = binary.AppendUvarint(buffer, getWriteTimeMs(info))
 	buffer = binary.AppendUvarint(codec.AppendBytes(buffer, info.ContentType), uint64(len(info.Metadata)))
 	if len(info.Metadata) == 0 {
 		return buffer
@@ -58,8 +61,14 @@ func appendAttributes(buffer []byte, info *quire.ObjectInfo) []byte {
 	return buffer
 }
 
-func isSameObject(a, b *quire.ObjectInfo) bool {
-	return a.Key == b.Key && a.Size == b.Size && a.SHA256 == b.SHA256 && a.ContentType == b.ContentType && maps.Equal(a.Metadata, b.Metadata)
+// getWriteTimeMs returns 0 for an object without a write time.
+func getWriteTimeMs(info *quire.ObjectInfo) uint64 { return uint64(max(info.WriteTime.UnixMilli(), 0)) }
+
+// isSameObject accepts any write time if expected has none, since a restore then assigns one.
+func isSameObject(stored, expected *quire.ObjectInfo) bool {
+	return stored.Key == expected.Key && stored.Size == expected.Size && stored.SHA256 == expected.SHA256 &&
+		stored.ContentType == expected.ContentType && maps.Equal(stored.Metadata, expected.Metadata) &&
+		(expected.WriteTime.IsZero() || stored.WriteTime.Equal(expected.WriteTime))
 }
 
 func (t table) encodeTable() []byte {
@@ -90,6 +99,10 @@ func decodeTable(encoded []byte) (table, error) {
 		size := reader.ReadUvarint()
 		info.Key, info.Size = string(key), int64(size)
 		copy(info.SHA256[:], reader.ReadFixed(sha256.Size))
+		writeTimeMs := reader.ReadUvarint()
+		if writeTimeMs != 0 {
+			info.WriteTime = time.UnixMilli(int64(writeTimeMs)).UTC()
+		}
 		info.ContentType = string(reader.ReadBytes())
 		if pairCount := reader.ReadCount(); pairCount > 0 {
 			info.Metadata = make(map[string]string)
@@ -98,7 +111,7 @@ func decodeTable(encoded []byte) (table, error) {
 				info.Metadata[name] = string(reader.ReadBytes())
 			}
 		}
-		if info.Key <= previousKey || size > quire.MaxObjectBytes {
+		if info.Key <= previousKey || size > quire.MaxObjectBytes || writeTimeMs > object.MaxWriteTimeMs {
 			reader.Fail()
 		}
 		previousKey = info.Key

@@ -166,7 +166,9 @@ func (r *restorer) writeMissing(ctx context.Context, write func(*quire.Tx, *quir
 }
 
 func buildPutOptions(info *quire.ObjectInfo) []quire.PutOption {
-	return []quire.PutOption{quire.WithContentType(info.ContentType), quire.WithMetadata(info.Metadata), quire.WithSHA256(info.SHA256)}
+	return []quire.PutOption{
+		quire.WithContentType(info.ContentType), quire.WithMetadata(info.Metadata), quire.WithSHA256(info.SHA256), quire.WithWriteTime(info.WriteTime),
+	}
 }
 
 func (r *restorer) restorePack(ctx context.Context, name digest) error {

@@ -49,6 +49,8 @@ type newBody struct {
 	descriptor object.Descriptor
 	// content is the body if the request carried it.
 	content []byte
+	// statedTimeMs is the write time that the put stated, or 0.
+	statedTimeMs uint64
 	// encoded is the final descriptor.
 	encoded []byte
 }
@@ -130,7 +132,10 @@ func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, er
 	if err := validateAttributes(put.ContentType, put.Metadata); err != nil {
 		return nil, err
 	}
-	body := &newBody{content: put.Body}
+	if put.WriteTimeMs > object.MaxWriteTimeMs {
+		return nil, errcode.New(errcode.InvalidArgument, "write_time_ms is %d; the limit is %d", put.WriteTimeMs, uint64(object.MaxWriteTimeMs))
+	}
+	body := &newBody{content: put.Body, statedTimeMs: put.WriteTimeMs}
 	descriptor := &body.descriptor
 	var detectedType string
 	switch {
@@ -154,7 +159,7 @@ func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, er
 	}
 	descriptor.ContentType, descriptor.Metadata = cmp.Or(put.ContentType, detectedType), put.Metadata
 	descriptor.IsText = isTextBody(put.ContentType, detectedType)
-	descriptor.WriteTimeMs = uint64(time.Now().UnixMilli())
+	descriptor.WriteTimeMs = cmp.Or(put.WriteTimeMs, uint64(time.Now().UnixMilli()))
 	return body, checkExpectedHash(put.ExpectedSha256, descriptor.SHA256[:])
 }
 
@@ -210,7 +215,7 @@ func isTextBody(declaredType, detectedType string) bool {
 }
 
 // digestWrites identifies the logical writes: it is the same whether a body was uploaded or sent
-// in the request, and whatever the snapshot and the time.
+// in the request, and whatever the snapshot and the node's clock.
 func digestWrites(writes []write) (digest [8]byte) {
 	var stackBuffer [2048]byte
 	buffer := stackBuffer[:0]
@@ -228,7 +233,7 @@ func digestWrites(writes []write) (digest [8]byte) {
 		buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, header), w.key), w.destination)
 		if w.body != nil {
 			logical := w.body.descriptor
-			logical.Chunks, logical.WriteTimeMs = nil, 0
+			logical.Chunks, logical.WriteTimeMs = nil, w.body.statedTimeMs
 			buffer = logical.Append(buffer)
 		} else if w.attributes != nil {
 			logical := object.Descriptor{ContentType: w.attributes.ContentType, Metadata: w.attributes.Metadata}

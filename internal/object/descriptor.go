@@ -10,6 +10,9 @@ import (
 	"github.com/palisade-docs/quire/internal/codec"
 )
 
+// MaxWriteTimeMs is the end of the year 9999, the last that HTTP and RFC 3339 dates can express.
+const MaxWriteTimeMs = 253_402_300_799_999
+
 const descriptorFormatVersion = 1
 
 const (
@@ -51,7 +54,7 @@ type Descriptor struct {
 	// IsText is fixed when the body is written, and selects it for the full-text index.
 	IsText   bool
 	Metadata map[string]string
-	// WriteTimeMs is the Unix time of the put, by its gateway's clock. No decision depends on it.
+	// WriteTimeMs is the Unix time that the put stated, or that of its gateway's clock. No decision depends on it.
 	WriteTimeMs uint64
 	Inline      []byte
 	Chunks      []ChunkRef
