@@ -20,6 +20,8 @@ type IndexPartitionStatus struct {
 	Start string `json:"start"`
 	// End is empty for the last partition.
 	End string `json:"end"`
+	// IsRangeHidden means that Start and End are empty because the caller lacks RightRead.
+	IsRangeHidden bool `json:"is_range_hidden,omitempty"`
 	// Builder and Standby are node ids. Standby is 0 if there is none.
 	Builder uint64 `json:"builder"`
 	Standby uint64 `json:"standby"`
@@ -81,7 +83,7 @@ func (c *Client) GetIndexStatus(ctx context.Context) (*IndexStatus, error) {
 			State: partition.State, Path: convertGeneration(partition.Path), Text: convertGeneration(partition.Text),
 			PersistedVersion: partition.PersistedVersion, StandbyVersion: partition.StandbyVersion, ObjectCount: partition.ObjectCount,
 			MemoryBytes: partition.MemoryBytes, DiskBytes: partition.DiskBytes, TokenizedCount: partition.TokenizedCount,
-			LastRecovery: partition.LastRecovery,
+			LastRecovery: partition.LastRecovery, IsRangeHidden: partition.Range == nil,
 		}
 		if index < len(response.Partitions)-1 {
 			converted.End = string(partition.Range.GetEnd())

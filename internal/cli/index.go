@@ -57,7 +57,11 @@ func printIndexStatus(writer io.Writer, status *quire.IndexStatus) error {
 			remaining := time.Duration(progress.RemainingMs) * time.Millisecond
 			state += fmt.Sprintf(": %d of %d, about %v left", progress.DoneCount, progress.TotalCount, remaining.Round(time.Second))
 		}
-		fmt.Fprintf(table, "%d\t%q\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", partition.ID, partition.Start, partition.Builder, partition.Standby,
+		firstKey := fmt.Sprintf("%q", partition.Start)
+		if partition.IsRangeHidden {
+			firstKey = "hidden"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", partition.ID, firstKey, partition.Builder, partition.Standby,
 			partition.ObjectCount, partition.TokenizedCount, formatBytes(int64(partition.MemoryBytes)), formatBytes(int64(partition.DiskBytes)),
 			partition.LastRecovery, state)
 	}

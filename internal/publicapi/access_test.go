@@ -101,6 +101,22 @@ func TestEachRightAllowsOnlyItsCalls(t *testing.T) {
 	})
 }
 
+func TestIndexPartitionBoundsNeedTheReadRight(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		for _, right := range []quire.Right{quire.RightStatus, quire.RightAdmin} {
+			for _, lacksRead := range []bool{false, true} {
+				token := f.createToken(quire.TokenOptions{NoObjects: lacksRead, Rights: []quire.Right{right}})
+				body := f.expectCallStatus(http.StatusOK, token, "SearchService/GetIndexStatus", "{}").body
+				status, err := f.connectWithToken(token).GetIndexStatus(f.Context())
+				f.requireNoError(err)
+				if strings.Contains(body, `"range"`) == lacksRead || status.Partitions[0].IsRangeHidden != lacksRead {
+					f.Errorf("a token with right %s and NoObjects=%v got %s and %+v", right, lacksRead, body, status.Partitions[0])
+				}
+			}
+		}
+	})
+}
+
 func TestSearchIsNarrowedToThePrefix(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		token := f.createToken(quire.TokenOptions{Prefix: "acme/", ReadOnly: true})

@@ -40,7 +40,9 @@ function createPartitionCard({ version, partitions = [] }) {
   const rows = partitions.map((partition) => [
     partition.id,
     createStateCell(partition),
-    createBlock("", createBound(partition.range?.start, "first key"), createSpan("muted", " to "), createBound(partition.range?.end, "last key")),
+    partition.range
+      ? createBlock("", createBound(partition.range.start, "first key"), createSpan("muted", " to "), createBound(partition.range.end, "last key"))
+      : createBlock("muted", "Needs the read right"),
     createBlock("", `Node ${partition.builder}`, createBlock("muted", partition.standby ? `standby ${partition.standby}` : "no standby")),
     formatCount(partition.object_count),
     formatBytes(partition.disk_bytes),

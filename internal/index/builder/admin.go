@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
@@ -56,6 +57,7 @@ func (a *Admin) GetIndexStatus(ctx context.Context, _ *quirev1.GetIndexStatusReq
 		}
 	})
 	response := &quirev1.GetIndexStatusResponse{Version: a.readVersion(ctx)}
+	principal, _ := auth.GetPrincipal(ctx)
 	for _, entry := range state.Map.IndexPartitions {
 		status := &quirev1.IndexPartitionStatus{Id: entry.Id, State: stateUnreachable}
 		if answer := answers[entry.Builder]; answer != nil {
@@ -64,7 +66,10 @@ func (a *Admin) GetIndexStatus(ctx context.Context, _ *quirev1.GetIndexStatusReq
 				status = answer.Partitions[index].CloneVT()
 			}
 		}
-		status.Range = &quirev1.KeyRange{Start: entry.Range.GetStart(), End: entry.Range.GetEnd()}
+		// The bounds derive from stored keys.
+		if status.Range = nil; principal.Rights.Has(auth.RightRead) && principal.Prefix == "" {
+			status.Range = &quirev1.KeyRange{Start: entry.Range.GetStart(), End: entry.Range.GetEnd()}
+		}
 		status.Builder, status.Standby = entry.Builder, entry.Standby
 		response.Version = max(response.Version, status.Path.GetThrough())
 		response.Partitions = append(response.Partitions, status)

@@ -710,11 +710,12 @@ func (x *GetIndexStatusResponse) GetPartitions() []*IndexPartitionStatus {
 }
 
 type IndexPartitionStatus struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Range   *KeyRange              `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
-	Builder uint64                 `protobuf:"varint,3,opt,name=builder,proto3" json:"builder,omitempty"`
-	Standby uint64                 `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Unset if the caller may not read keys.
+	Range   *KeyRange `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	Builder uint64    `protobuf:"varint,3,opt,name=builder,proto3" json:"builder,omitempty"`
+	Standby uint64    `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
 	// following, loading, comparing, rebuilding or unreachable.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The newest generations. Unset while there is none.
