@@ -52,6 +52,18 @@ In simulated time, 20 leader failures cost a mean of 385 ms (maximum 505) with 3
   term (10 of 60 runs). The test first counted that as an election. It now requires no election while the
   fault lasts, and the same leader and term after it ends.
 
+## Split votes
+
+Timeouts take only 10 values, so voters with aligned ticks often time out together, grant each other's pre-vote and
+both campaign. Three splits in a row exceed the 5 elections that `TestPartition` allows. A pre-candidate now ignores its
+granted pre-votes until the next tick if a simultaneous one has a more recent log, or an equal log and a lower id. This
+only drops messages, so it cannot affect safety.
+
+| Failovers with several candidates, in simulation | Before | After |
+|---|---|---|
+| 3 voters | 117 of 1,000 | 0 of 3,000 |
+| 5 voters | 179 of 1,000 | 1 of 3,000 |
+
 ## Planted defects
 
 Each of these was planted alone and failed the tests: acknowledging before the sync, skipping recovery, no

@@ -80,6 +80,18 @@ func (n *Node) campaignEagerly() {
 	}
 }
 
+// shouldYieldTo reports whether a pre-vote request comes from a simultaneous pre-candidate with a more
+// recent log, or with an equal log and a lower id. Both would otherwise become candidates of one term
+// and split the vote.
+func (n *Node) shouldYieldTo(request *raftpb.Message) bool {
+	if n.role != raft.StatePreCandidate || request.GetTerm() != n.log.State.Term+1 {
+		return false
+	}
+	lastIndex := n.log.GetLastIndex()
+	own, other := LogPosition{n.log.GetTerm(lastIndex), lastIndex}, LogPosition{request.GetLogTerm(), request.GetIndex()}
+	return own.IsBefore(other) || own == other && request.GetFrom() < n.config.NodeID
+}
+
 // stepOwnResponse gives Raft the node's vote for itself, or its acknowledgement of its own entries.
 func (n *Node) stepOwnResponse(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgPreVoteResp && !n.canCampaign() {

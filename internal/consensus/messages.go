@@ -210,9 +210,13 @@ func (n *Node) filterMessage(message *raftpb.Message) bool {
 			message.Term = new(n.log.State.Term - 1)
 			return true
 		}
-		return n.recovery.allowsVote(message.GetTerm(), LogPosition{message.GetLogTerm(), message.GetIndex()})
+		isAllowed := n.recovery.allowsVote(message.GetTerm(), LogPosition{message.GetLogTerm(), message.GetIndex()})
+		if isAllowed && message.GetType() == raftpb.MsgPreVote && n.shouldYieldTo(message) {
+			n.isYielding = true
+		}
+		return isAllowed
 	case raftpb.MsgPreVoteResp:
-		return message.GetReject() || n.canCampaign()
+		return message.GetReject() || n.canCampaign() && !n.isYielding
 	case raftpb.MsgTimeoutNow:
 		return n.canCampaign()
 	case raftpb.MsgVoteResp:

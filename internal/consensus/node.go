@@ -123,11 +123,13 @@ type Node struct {
 	proposals  map[uint64]*proposal
 	// readRoundCount numbers the read rounds of all terms, because Raft may answer an earlier term's.
 	readRoundCount uint64
-	peers          map[uint64]*peer
-	writes         writeQueue
-	election       election
-	recovery       recovery
-	snapshots      snapshots
+	// isYielding drops granted pre-votes until the next tick. See shouldYieldTo.
+	isYielding bool
+	peers      map[uint64]*peer
+	writes     writeQueue
+	election   election
+	recovery   recovery
+	snapshots  snapshots
 	// desiredVoters is empty until SetDesiredVoters.
 	desiredVoters []uint64
 }
@@ -260,6 +262,7 @@ func (n *Node) runTicker(ctx context.Context) {
 }
 
 func (n *Node) advanceTick() {
+	n.isYielding = false
 	for _, p := range n.peers {
 		p.lastSent = messageKey{}
 		p.silentTicks++
