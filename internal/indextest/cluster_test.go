@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/node"
@@ -19,20 +18,16 @@ type simulatedCluster struct {
 	replyDelays []atomic.Int64
 }
 
-func startSimulatedCluster(t *testing.T, options testcluster.Options) *simulatedCluster {
-	c := &simulatedCluster{replyDelays: make([]atomic.Int64, options.NodeCount)}
-	options.ConfigureNode = func(index int, config *node.Config) {
-		dial := config.Dial
-		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			connection, err := dial(ctx, address)
-			if err != nil {
-				return nil, err
-			}
-			return delayedConnection{Conn: connection, delay: &c.replyDelays[index]}, nil
+// delayReplies makes the connections that a node dials subject to setReplyDelay.
+func (c *simulatedCluster) delayReplies(index int, config *node.Config) {
+	dial := config.Dial
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := dial(ctx, address)
+		if err != nil {
+			return nil, err
 		}
+		return delayedConnection{Conn: connection, delay: &c.replyDelays[index]}, nil
 	}
-	c.Cluster = scenario.StartCluster(t, 0, options)
-	return c
 }
 
 // setReplyDelay delays the replies to a node's own requests, and so its replica and its builder. The

@@ -3,9 +3,9 @@ package indextest
 import (
 	"cmp"
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,14 +14,14 @@ import (
 	"github.com/palisade-docs/quire/internal/chaos"
 	"github.com/palisade-docs/quire/internal/history"
 	"github.com/palisade-docs/quire/internal/scenario"
-	"github.com/palisade-docs/quire/internal/testcluster"
 )
 
 const (
 	shortRetention = 15 * time.Second
+	// outcomeRetention is the default of a cluster, which outlasts every scenario.
+	outcomeRetention = 6 * time.Hour
 	// notePrefix is in the first partition. No worker writes under it.
-	notePrefix     = "a-notes/"
-	warmUpDuration = 2 * time.Second
+	notePrefix = "a-notes/"
 	// convergenceTimeout bounds the time from the end of a fault until the indexes are current.
 	convergenceTimeout = time.Minute
 )
@@ -50,24 +50,17 @@ type fixture struct {
 func runScenario(t *testing.T, options scenarioOptions, run func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		retention := cmp.Or(options.journalRetention, shortRetention)
-		cluster := startSimulatedCluster(t, testcluster.Options{
-			NodeCount: cmp.Or(options.nodeCount, 3), Seed: options.seed, LogLevel: slog.LevelInfo,
-			Init: quire.InitOptions{
-				ConflictWindow: scenario.ConflictWindow, ReadWindow: scenario.ReadWindow, JournalRetention: retention, UploadLease: scenario.UploadLease,
-			},
+		nodeCount := cmp.Or(options.nodeCount, 3)
+		cluster := &simulatedCluster{replyDelays: make([]atomic.Int64, nodeCount)}
+		started := scenario.StartFixture(t, scenario.Options{
+			NodeCount: nodeCount, Seed: options.seed, ConfigureNode: cluster.delayReplies, ThinkTime: cmp.Or(options.thinkTime, 60*time.Millisecond),
+			JournalRetention: cmp.Or(options.journalRetention, shortRetention), OutcomeRetention: outcomeRetention,
 		})
-		config := cluster.GetClientConfig()
-		config.PinDelay = 2 * time.Second
-		recording := scenario.StartRecording(t, chaos.Options{
-			Config: config, WorkerCount: scenario.WorkerCount, Seed: options.seed, ThinkTime: cmp.Or(options.thinkTime, 60*time.Millisecond),
-			SnapshotWindow: scenario.ConflictWindow, JournalRetention: retention,
+		cluster.Cluster = started.Cluster
+		run(&fixture{
+			T: t, cluster: cluster, load: started.Load, connectClient: started.ConnectClient, admin: cluster.Connect(), client: started.ConnectClient(),
 		})
-		f := &fixture{T: t, cluster: cluster, load: recording.Load, connectClient: recording.ConnectClient, admin: cluster.Connect()}
-		f.client = f.connectClient()
-		time.Sleep(warmUpDuration)
-		run(f)
-		if report := recording.CheckHistory(); report.ReplyCounts["search ok"] == 0 || report.ReplyCounts["watch ok"] == 0 {
+		if report := started.CheckHistory(); report.ReplyCounts["search ok"] == 0 || report.ReplyCounts["watch ok"] == 0 {
 			t.Error("the history lacks a successful search or watch")
 		}
 	})

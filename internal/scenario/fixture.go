@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/chaos"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testcluster"
 )
 
@@ -36,9 +37,10 @@ type Options struct {
 	Seed      uint64
 	// DiskBytes is the size of each disk. With 0 the disks report no size and never fill.
 	DiskBytes int64
-	// OutcomeRetention defaults to the constant of that name.
-	OutcomeRetention time.Duration
-	// OnNodeFailure is as in testcluster.Options.
+	// These default to the constants of the same names.
+	OutcomeRetention, JournalRetention, ThinkTime time.Duration
+	// ConfigureNode and OnNodeFailure are as in testcluster.Options.
+	ConfigureNode func(index int, config *node.Config)
 	OnNodeFailure func(index int, err error)
 	// IsLight selects a load with a fifth of the requests and no large bodies, for long scenarios.
 	IsLight bool
@@ -58,31 +60,37 @@ func Run(t *testing.T, options Options, scenario func(*testing.T, *Fixture)) {
 		t.Parallel()
 	}
 	synctest.Test(t, func(t *testing.T) {
-		outcomeRetention := cmp.Or(options.OutcomeRetention, OutcomeRetention)
-		cluster := StartCluster(t, options.DiskBytes, testcluster.Options{
-			NodeCount: options.NodeCount, Seed: options.Seed, LogLevel: slog.LevelInfo, OnNodeFailure: options.OnNodeFailure,
-			Init: quire.InitOptions{
-				ConflictWindow: ConflictWindow, ReadWindow: ReadWindow, JournalRetention: JournalRetention,
-				OutcomeRetention: outcomeRetention, UploadLease: UploadLease,
-			},
-		})
-		config := cluster.GetClientConfig()
-		config.PinDelay = pinDelay
-		thinkTime := ThinkTime
-		if options.IsLight {
-			thinkTime *= 5
-		}
-		f := &Fixture{Cluster: cluster, Recording: StartRecording(t, chaos.Options{
-			Config: config, WorkerCount: WorkerCount, Seed: options.Seed, ThinkTime: thinkTime, OmitsLargeBodies: options.IsLight,
-			SnapshotWindow: ConflictWindow, OutcomeRetention: outcomeRetention, JournalRetention: JournalRetention,
-		})}
-		time.Sleep(warmUpDuration)
+		f := StartFixture(t, options)
 		scenario(t, f)
 		if report := f.CheckHistory(); report.ReplyCounts["commit aborted (conflict)"] == 0 {
 			t.Error("the load had no conflict, so it did not test certification")
 		}
-		cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
+		f.Cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
 	})
+}
+
+// StartFixture starts a cluster and its load in the current bubble, and returns after the warm-up.
+func StartFixture(t *testing.T, options Options) *Fixture {
+	outcomeRetention, journalRetention := cmp.Or(options.OutcomeRetention, OutcomeRetention), cmp.Or(options.JournalRetention, JournalRetention)
+	cluster := StartCluster(t, options.DiskBytes, testcluster.Options{
+		NodeCount: options.NodeCount, Seed: options.Seed, LogLevel: slog.LevelInfo, OnNodeFailure: options.OnNodeFailure, ConfigureNode: options.ConfigureNode,
+		Init: quire.InitOptions{
+			ConflictWindow: ConflictWindow, ReadWindow: ReadWindow, JournalRetention: journalRetention,
+			OutcomeRetention: outcomeRetention, UploadLease: UploadLease,
+		},
+	})
+	config := cluster.GetClientConfig()
+	config.PinDelay = pinDelay
+	thinkTime := cmp.Or(options.ThinkTime, ThinkTime)
+	if options.IsLight {
+		thinkTime *= 5
+	}
+	f := &Fixture{Cluster: cluster, Recording: StartRecording(t, chaos.Options{
+		Config: config, WorkerCount: WorkerCount, Seed: options.Seed, ThinkTime: thinkTime, OmitsLargeBodies: options.IsLight,
+		SnapshotWindow: ConflictWindow, OutcomeRetention: outcomeRetention, JournalRetention: journalRetention,
+	})}
+	time.Sleep(warmUpDuration)
+	return f
 }
 
 // RestartNodes starts the nodes on their current disks.
