@@ -52,7 +52,7 @@ func (inv *invocation) newDrainCommand() *cobra.Command {
 		Short: "Move every role and all data off a node",
 		Long: `Move every role and all data off a node, which is named by its id or its endpoint.
 The node keeps serving meanwhile, and stays a member until "quire cluster remove".`,
-		Example: "  quire cluster drain node4:7400 --wait && quire cluster remove node4:7400",
+		Example: "  quire cluster drain 4 --wait && quire cluster remove 4",
 		Args:    expectArguments("NODE"),
 	}
 	shouldWait := command.Flags().Bool("wait", false, "return only when the node is drained")

@@ -1,4 +1,3 @@
-// Package storetest holds the conformance suite of store.Store and its brute-force model.
 package storetest
 
 import (
