@@ -54,6 +54,11 @@ func (g *Group) Stop() {
 
 // Sleep waits for duration, and returns false if ctx ended first.
 func Sleep(ctx context.Context, duration time.Duration) bool {
+	// In a synctest bubble, timers that are due at their start share one context of the race detector,
+	// which crashes if two of them fire at once.
+	if duration <= 0 {
+		return ctx.Err() == nil
+	}
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/workload/distribution"
 )
 
@@ -52,7 +53,7 @@ func (r *runner) monitorIndexLag(ctx context.Context, searcher Searcher) {
 	measuredCtx, cancel := context.WithDeadline(ctx, r.start.Add(r.end))
 	defer cancel()
 	random, request := distribution.NewRandom(r.options.Seed, labelIndexProbes), make(chan acknowledgement, 1)
-	for delay := r.options.Warmup; sleepFor(measuredCtx, delay); delay = time.Duration(random.Int64N(int64(2 * indexProbeInterval))) {
+	for delay := r.options.Warmup; lifetime.Sleep(measuredCtx, delay); delay = time.Duration(random.Int64N(int64(2 * indexProbeInterval))) {
 		r.indexLag.request.Store(&request)
 		select {
 		case commit := <-request:

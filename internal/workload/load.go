@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/workload/distribution"
 	"github.com/palisade-docs/quire/internal/workload/namespace"
 )
@@ -192,7 +193,7 @@ func retryCall(ctx context.Context, attempt func(context.Context) error) error {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err := attempt(attemptCtx)
 		cancel()
-		if err == nil || attemptCount == maxAttemptCount || !sleepFor(ctx, 10*time.Millisecond<<attemptCount) {
+		if err == nil || attemptCount == maxAttemptCount || !lifetime.Sleep(ctx, 10*time.Millisecond<<attemptCount) {
 			return err
 		}
 	}

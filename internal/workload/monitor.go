@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/lifetime"
 )
 
 const (
@@ -40,12 +42,12 @@ type lagSample struct {
 
 // monitorCosts samples once a second, from the start to the end of the measured interval.
 func (r *runner) monitorCosts(ctx context.Context) {
-	if !sleepFor(ctx, r.options.Warmup-r.getElapsed()) {
+	if !lifetime.Sleep(ctx, r.options.Warmup-r.getElapsed()) {
 		return
 	}
 	startCPUTime, startCommitCount := getProcessCPUTime(), r.commitCount.Load()
 	source, hasStatus := r.backend.(StatusSource)
-	for offset := r.options.Warmup; sleepFor(ctx, offset-r.getElapsed()); {
+	for offset := r.options.Warmup; lifetime.Sleep(ctx, offset-r.getElapsed()); {
 		r.costs.clientCPUTime = getProcessCPUTime() - startCPUTime
 		r.costs.clientCommitCount = r.commitCount.Load() - startCommitCount
 		if hasStatus {

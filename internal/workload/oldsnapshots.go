@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/lifetime"
 )
 
 const (
@@ -56,7 +58,7 @@ func (s *oldSnapshots) runBackground(ctx context.Context) {
 		for ; len(samples) > 0 && r.getElapsed()-samples[0].offset >= r.options.SnapshotAge; samples = samples[1:] {
 			s.oldVersion.Store(samples[0].version)
 		}
-		if !sleepFor(ctx, versionSampleInterval) {
+		if !lifetime.Sleep(ctx, versionSampleInterval) {
 			return
 		}
 	}

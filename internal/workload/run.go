@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/workload/distribution"
 )
 
@@ -90,7 +91,7 @@ func Run(ctx context.Context, backend Backend, options RunOptions) (*Report, err
 		if remaining < 0 {
 			return nil, fmt.Errorf("the survey ended %v after the start time %s; choose a later one", -remaining, options.StartAt.Format(time.RFC3339))
 		}
-		sleepFor(ctx, remaining)
+		lifetime.Sleep(ctx, remaining)
 	}
 	r.start = time.Now()
 	var background sync.WaitGroup

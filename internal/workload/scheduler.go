@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/workload/distribution"
 )
 
@@ -106,7 +107,7 @@ func (r *runner) waitUntil(ctx context.Context, offset time.Duration) (time.Dura
 		case remaining <= 0:
 			return -remaining, true
 		case remaining > coarseSleepMargin:
-			sleepFor(ctx, remaining-coarseSleepMargin)
+			lifetime.Sleep(ctx, remaining-coarseSleepMargin)
 		default:
 			r.options.Sleep(remaining)
 		}
@@ -184,7 +185,7 @@ func (r *runner) runClosedLoop(ctx context.Context) {
 	// The cap is a rate, so the table follows the measured rate.
 	tableEpoch, tableRate := 0, r.getInitialRate()
 	previousCommitCount := r.commitCount.Load()
-	for offset := time.Second; offset < r.end && sleepFor(ctx, offset-r.getElapsed()); offset += time.Second {
+	for offset := time.Second; offset < r.end && lifetime.Sleep(ctx, offset-r.getElapsed()); offset += time.Second {
 		commitCount := r.commitCount.Load()
 		rate := float64(max(1, commitCount-previousCommitCount)) * float64(r.options.Part.Count)
 		previousCommitCount = commitCount
@@ -205,19 +206,7 @@ func (w *worker) repeatArrivals(ctx context.Context, drawArrival func() arrival)
 			return
 		}
 		if w.executeArrival(next).isFailure() {
-			sleepFor(ctx, closedLoopErrorDelay)
+			lifetime.Sleep(ctx, closedLoopErrorDelay)
 		}
-	}
-}
-
-// sleepFor reports whether duration passed before ctx ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }
