@@ -66,3 +66,9 @@ with the third, which is before the load has filled its key space and the stores
 The stores then failed the limit of 25% once, at 139 and 183 MB. A run of 14 periods showed no leak: from the sixth on they
 stayed between 149 and 175 MiB. A store keeps two checkpoint intervals of history and up to two more as spare files, so
 its size varies by a third. The test now bounds it by 4.5 intervals of writes, where a leak would reach 7.
+
+Packs then failed the limit of 25% in three of four runs: 29 to 43, 24 to 33 and 21 to 27 MB, against 42 to 23 MB in the
+fourth. The first guess, that the pinned bodies differed, was wrong: they were 12.7 MB in both periods. A trace showed no
+leak. Pins keep up to 43 MB of manifests, so the pause after a scan grew from 5 to 80 s, and one node's packs swung between
+3 and 14 MB with a period longer than the test's. The test now bounds packs and the chunk index by their design. It also stops
+the load, and requires that packs fall to 5% of the stored bytes, which finds slower leaks than the comparison could.

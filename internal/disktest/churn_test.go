@@ -53,14 +53,22 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 		// A store varies between three and four minutes of writes: those of two checkpoints, and up to two
 		// more as spare files. The test writes for seven.
 		maxStoreSeconds = 270
-		heapName        = "heap"
+		// The load's pins last up to 3 minutes, and a scan of the manifests that they keep delays the next
+		// collection by up to 90 s. So packs, which hold mostly abandoned uploads, vary up to 3 minutes of
+		// writes, and the rows of the chunk index, which are mostly pinned, up to 4.5 minutes.
+		maxPackSeconds, maxIndexSeconds, indexRowBytes = 180, 270, 20
+		maxCollectionPause                             = 90 * time.Second
+		// The live bodies are about 2% of the stored bytes.
+		maxFinalPackPercent           = 5
+		churnSeconds                  = phaseCount * int64(phaseDuration/time.Second)
+		heapName, chunkIndexDirectory = "heap", "blob/chunks/index"
 	)
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	runtime.MemProfileRate = 64 << 10
 	options := scenario.Options{NodeCount: 3, Seed: 6, DiskBytes: 256 << 20, OutcomeRetention: 30 * time.Second, IsSerial: true}
 	runScenario(t, options, func(t *testing.T, f *fixture) {
 		client, manifestKey := f.ConnectClient(), f.GenerateID()
-		directories := []string{packDirectory, "blob/chunks/index", "blob/batches", "shard/store", "shard/journal", "voter/log", "voter/state"}
+		directories := []string{packDirectory, chunkIndexDirectory, "blob/batches", "shard/store", "shard/journal", "voter/log", "voter/state"}
 		var peaks [phaseCount]map[string]int64
 		for phase := range peaks {
 			peaks[phase] = map[string]int64{}
@@ -84,16 +92,32 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 				}
 			}
 		}
+		storedBytes := int64(f.SumMetric("quire_blob_stored_chunk_bytes_total", f.ListNodesExcept()...))
+		chunkCount := int64(f.SumMetric("quire_blob_chunk_writes_total", f.ListNodesExcept()...))
 		for _, name := range append(directories, heapName) {
 			baseline, last := peaks[baselinePhase][name], peaks[phaseCount-1][name]
 			limit := baseline * (100 + maxGrowthPercent) / 100
-			if name == "shard/store" {
+			switch name {
+			case "shard/store":
 				limit = maxStoreSeconds * manifestCount * manifestBytes * int64(options.NodeCount)
+			case packDirectory:
+				limit = storedBytes * maxPackSeconds / churnSeconds
+			case chunkIndexDirectory:
+				limit = chunkCount * indexRowBytes * int64(options.NodeCount) * maxIndexSeconds / churnSeconds
 			}
-			if t.Logf("peak bytes of %s: %d, and then %d", name, baseline, last); baseline == 0 || last > limit {
+			if t.Logf("peak bytes of %s: %d, and then %d, with a limit of %d", name, baseline, last, limit); baseline == 0 || last > limit {
 				t.Errorf("%s has not leveled off", name)
 			}
 		}
+
+		// Without the pins, even a slow leak shows.
+		f.Load.StopWorkers()
+		if err := f.Load.ResolveUndecided(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		f.WaitUntil("the packs hold only live bodies", maxCollectionPause+collectionTimeout, func() bool {
+			return f.measureBytes(packDirectory) <= storedBytes*maxFinalPackPercent/100
+		})
 	})
 }
 
