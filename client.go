@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/admission"
 	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/transport"
@@ -40,12 +41,13 @@ type Config struct {
 // Each of its read methods takes a fresh snapshot, which includes every acknowledged commit.
 type Client struct {
 	reader
-	timeout  time.Duration
-	pinDelay time.Duration
-	pool     *transport.Pool
-	tasks    *lifetime.Group
-	gateways *gatewaySet
-	versions versionTracker
+	timeout      time.Duration
+	pinDelay     time.Duration
+	pool         *transport.Pool
+	tasks        *lifetime.Group
+	gateways     *gatewaySet
+	versions     versionTracker
+	transactions admission.Queue
 }
 
 // Connect returns a Client once one of config.Endpoints has answered. It fails with ErrUnavailable
@@ -87,10 +89,11 @@ func newClient(config Config) (*Client, error) {
 		}
 	}
 	client := &Client{
-		timeout:  cmp.Or(config.Timeout, defaultTimeout),
-		pinDelay: cmp.Or(config.PinDelay, defaultPinDelay),
-		pool:     transport.NewPool(poolConfig),
-		tasks:    lifetime.NewGroup(),
+		timeout:      cmp.Or(config.Timeout, defaultTimeout),
+		pinDelay:     cmp.Or(config.PinDelay, defaultPinDelay),
+		pool:         transport.NewPool(poolConfig),
+		tasks:        lifetime.NewGroup(),
+		transactions: admission.Queue{MaxActiveCount: maxActiveTransactions},
 	}
 	client.source = client
 	client.gateways = newGatewaySet(client.pool, config.Endpoints)

@@ -15,8 +15,11 @@ const (
 	// immediateRetryCount is the number of retries that use the snapshot returned with the abort.
 	// Later ones take a turn, or back off if they get none.
 	immediateRetryCount = 2
-	minConflictBackoff  = 2 * time.Millisecond
-	maxConflictBackoff  = 128 * time.Millisecond
+	// maxActiveTransactions bounds the calls of Transact that began within the last 50 to 100 ms and
+	// are still running. More would only wait for a processor with their snapshots taken.
+	maxActiveTransactions = 384
+	minConflictBackoff    = 2 * time.Millisecond
+	maxConflictBackoff    = 128 * time.Millisecond
 )
 
 // Transact runs function in a transaction and commits it. After a conflict, or when the snapshot has
@@ -26,6 +29,11 @@ const (
 //
 // A transaction without writes commits nothing, and its Result.Version is its snapshot.
 func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options ...TransactOption) (Result, error) {
+	ticket, err := c.transactions.WaitForAdmission(ctx)
+	if err != nil {
+		return Result{}, newContextError(ctx)
+	}
+	defer c.transactions.Release(ticket)
 	run := transaction{client: c, function: function}
 	defer func() { run.bodies.releaseUploads() }()
 	if key := applyOptions(options).idempotencyKey; key != nil {

@@ -2,23 +2,29 @@ package gateway
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/errcode"
 )
 
 const (
+	// Reads that take a fresh snapshot queue while maxActiveRequests reads and commits are in progress.
+	maxActiveRequests = 256
+	maxQueuedReads    = 4096
+	maxQueueDelay     = 500 * time.Millisecond
+
 	maxAdmittedBytes = 512 << 20
 	// requestOverheadBytes is charged on top of each request's size, which bounds their number.
 	requestOverheadBytes = 32 << 10
 )
 
-// admission bounds the memory of the requests in progress.
-type admission struct {
+// memoryBudget bounds the memory of the requests in progress.
+type memoryBudget struct {
 	admittedBytes atomic.Int64
 }
 
 // admitRequest returns Overloaded, or nil if the caller must later call releaseRequest.
-func (a *admission) admitRequest(byteCount int) error {
+func (a *memoryBudget) admitRequest(byteCount int) error {
 	if a.admittedBytes.Add(int64(byteCount+requestOverheadBytes)) > maxAdmittedBytes {
 		a.releaseRequest(byteCount)
 		return errcode.New(errcode.Overloaded, "the gateway has %d MiB of requests in progress; retry later", maxAdmittedBytes>>20)
@@ -26,6 +32,6 @@ func (a *admission) admitRequest(byteCount int) error {
 	return nil
 }
 
-func (a *admission) releaseRequest(byteCount int) {
+func (a *memoryBudget) releaseRequest(byteCount int) {
 	a.admittedBytes.Add(-int64(byteCount + requestOverheadBytes))
 }

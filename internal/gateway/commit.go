@@ -50,12 +50,12 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 		}
 	}
 	requestBytes := request.SizeVT()
-	if err := g.admission.admitRequest(requestBytes); err != nil {
+	if err := g.memory.admitRequest(requestBytes); err != nil {
 		return nil, err
 	}
-	defer g.admission.releaseRequest(requestBytes)
-	issued, _ := g.scheduler.beginRequest(false)
-	defer g.scheduler.endRequest(issued)
+	defer g.memory.releaseRequest(requestBytes)
+	issued := g.requests.AdmitAtOnce()
+	defer g.requests.Release(issued)
 
 	attempt := &commitAttempt{id: request.Id}
 	prepareContext := ctx

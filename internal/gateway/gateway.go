@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/palisade-docs/quire/internal/admission"
 	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/blob"
 	"github.com/palisade-docs/quire/internal/environment"
@@ -31,13 +32,13 @@ type Gateway struct {
 	// Statistics counts the calls of Commit.
 	Statistics statistics.Recorder
 
-	config    Config
-	shards    shardReader
-	metrics   *metrics
-	batcher   *batcher
-	admission admission
-	scheduler scheduler
-	turns     turn.Table
+	config   Config
+	shards   shardReader
+	metrics  *metrics
+	batcher  *batcher
+	memory   memoryBudget
+	requests admission.Queue
+	turns    turn.Table
 	// watchCount counts the calls of Watch in progress.
 	watchCount atomic.Int32
 }
@@ -46,7 +47,10 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	metrics := newMetrics(config.Metrics)
 	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites}
-	return &Gateway{config: config, shards: shards, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, config.Background, metrics)}
+	return &Gateway{
+		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, config.Background, metrics),
+		requests: admission.Queue{MaxActiveCount: maxActiveRequests, MaxQueuedCount: maxQueuedReads, MaxDelay: maxQueueDelay},
+	}
 }
 
 func getPrincipalName(ctx context.Context) string {

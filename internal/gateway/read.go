@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palisade-docs/quire/internal/admission"
 	"github.com/palisade-docs/quire/internal/codec"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
@@ -32,15 +33,15 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 	if err := validateRead(request); err != nil {
 		return nil, err
 	}
-	if err := g.admission.admitRequest(0); err != nil {
+	if err := g.memory.admitRequest(0); err != nil {
 		return nil, err
 	}
-	defer g.admission.releaseRequest(0)
-	issued, err := g.scheduler.beginRequest(request.Snapshot == 0)
+	defer g.memory.releaseRequest(0)
+	issued, err := g.admitRead(ctx, request.Snapshot)
 	if err != nil {
 		return nil, err
 	}
-	defer g.scheduler.endRequest(issued)
+	defer g.requests.Release(issued)
 	keys := make([]string, 0, len(request.Lists)+len(request.Gets))
 	for _, list := range request.Lists {
 		keys = append(keys, list.GetPrefix())
@@ -57,6 +58,13 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 		return nil, err
 	}
 	return g.readAtSnapshot(ctx, request, snapshot, isLocal)
+}
+
+func (g *Gateway) admitRead(ctx context.Context, snapshot keyspace.Version) (admission.Ticket, error) {
+	if snapshot != 0 {
+		return g.requests.AdmitAtOnce(), nil
+	}
+	return g.requests.WaitForAdmission(ctx)
 }
 
 // readSpeculatively reads at a recent version while the fresh snapshot is on its way, and reads again
@@ -269,10 +277,10 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	} else if length > keyspace.MaxChunkBytes {
 		return nil, errcode.New(errcode.TooLarge, "length is %d; one call returns at most %d bytes", length, keyspace.MaxChunkBytes)
 	}
-	if err := g.admission.admitRequest(int(length)); err != nil {
+	if err := g.memory.admitRequest(int(length)); err != nil {
 		return nil, err
 	}
-	defer g.admission.releaseRequest(int(length))
+	defer g.memory.releaseRequest(int(length))
 	if isUpload {
 		return g.readUpload(ctx, request, length)
 	}

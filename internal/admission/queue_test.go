@@ -1,4 +1,4 @@
-package gateway
+package admission
 
 import (
 	"testing"
@@ -8,10 +8,15 @@ import (
 	"github.com/palisade-docs/quire/internal/errcode"
 )
 
-func fillScheduler(t *testing.T, s *scheduler) (last ticket) {
+const (
+	maxActiveRequests = 256
+	maxQueueDelay     = 500 * time.Millisecond
+)
+
+func fillQueue(t *testing.T, queue *Queue) (last Ticket) {
 	for range maxActiveRequests {
 		var err error
-		if last, err = s.beginRequest(true); err != nil {
+		if last, err = queue.WaitForAdmission(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -20,18 +25,18 @@ func fillScheduler(t *testing.T, s *scheduler) (last ticket) {
 
 func TestQueuedReadStartsWhenARequestEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &scheduler{}
-		last := fillScheduler(t, s)
+		queue := &Queue{MaxActiveCount: maxActiveRequests, MaxDelay: maxQueueDelay}
+		last := fillQueue(t, queue)
 		result := make(chan error, 1)
 		go func() {
-			_, err := s.beginRequest(true)
+			_, err := queue.WaitForAdmission(t.Context())
 			result <- err
 		}()
 		synctest.Wait()
 		if len(result) > 0 {
 			t.Fatal("a read started above the limit")
 		}
-		s.endRequest(last)
+		queue.Release(last)
 		synctest.Wait()
 		if len(result) == 0 || <-result != nil {
 			t.Fatal("the read did not start when capacity became free")
@@ -41,10 +46,10 @@ func TestQueuedReadStartsWhenARequestEnds(t *testing.T) {
 
 func TestStuckRequestsStopCounting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &scheduler{}
-		fillScheduler(t, s)
+		queue := &Queue{MaxActiveCount: maxActiveRequests, MaxDelay: maxQueueDelay}
+		fillQueue(t, queue)
 		startedAt := time.Now()
-		if _, err := s.beginRequest(true); err != nil || time.Since(startedAt) > 2*activityPeriod {
+		if _, err := queue.WaitForAdmission(t.Context()); err != nil || time.Since(startedAt) > 2*activityPeriod {
 			t.Fatalf("the read waited %v and got %v", time.Since(startedAt), err)
 		}
 	})
@@ -52,19 +57,17 @@ func TestStuckRequestsStopCounting(t *testing.T) {
 
 func TestReadIsRefusedWhileCommitsSaturateTheGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &scheduler{}
+		queue := &Queue{MaxActiveCount: maxActiveRequests, MaxDelay: maxQueueDelay}
 		result := make(chan error, 1)
-		fillScheduler(t, s)
+		fillQueue(t, queue)
 		go func() {
-			_, err := s.beginRequest(true)
+			_, err := queue.WaitForAdmission(t.Context())
 			result <- err
 		}()
 		for range 2 * maxQueueDelay / (activityPeriod / 2) {
 			time.Sleep(activityPeriod / 2)
 			for range maxActiveRequests {
-				if _, err := s.beginRequest(false); err != nil {
-					t.Fatalf("a commit was refused: %v", err)
-				}
+				queue.AdmitAtOnce()
 			}
 		}
 		if err := <-result; !errcode.Has(err, errcode.Overloaded) {
