@@ -19,7 +19,7 @@ import (
 
 const (
 	// batchInterval is the spacing of batches under load; see journal/batching.md.
-	batchInterval = 2 * time.Millisecond
+	batchInterval = time.Millisecond
 	// storeDepth is how many batches may be on their way to blob groups at once.
 	storeDepth = 8
 	// A commit above maxBatchBytes is a batch of its own, and only one such is stored at a time.
