@@ -142,7 +142,7 @@ func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, er
 		lane = &c.bulkLane
 	}
 	groupID, err := c.writeItems(ctx, lane, blobpb.Kind_KIND_BATCH, items, func(group *topologypb.BlobGroup) {
-		c.pushBundles(batchID, batch, group.Members)
+		c.pushBundles(batchID, batch, encoded, group.Members)
 	})
 	if err != nil {
 		return object.BatchRef{}, err
@@ -150,27 +150,6 @@ func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, er
 	c.metrics.bundleBytes.Add(float64(len(encoded)))
 	c.metrics.putBatchSeconds.Observe(time.Since(startTime).Seconds())
 	return object.BatchRef{GroupID: groupID, BatchID: batchID}, nil
-}
-
-// pushBundles is best effort: a recipient fetches the bundles that do not reach it.
-func (c *Client) pushBundles(batchID uint64, batch Batch, holders []topology.NodeID) {
-	pushes := map[topology.NodeID][]byte{}
-	for index, recipients := range batch.Recipients[:min(len(batch.Recipients), len(batch.Bundles))] {
-		bundle := batch.Bundles[index]
-		for _, recipient := range recipients {
-			push := pushes[recipient]
-			if recipient == c.env.NodeID || slices.Contains(holders, recipient) || len(push)+len(bundle) > maxBundleLaneBytes {
-				continue
-			}
-			if push == nil {
-				push = newBatchBuffer(len(bundle) + 8)
-			}
-			pushes[recipient] = appendBundle(push, index, bundle)
-		}
-	}
-	for recipient, push := range pushes {
-		_ = pushMethod.Send(c.env.Peers.GetPeer(recipient), &blobpb.PushRequest{BatchId: batchID, Batch: push})
-	}
 }
 
 func (c *Client) addHint(nodeID topology.NodeID, groupID uint64) {

@@ -23,7 +23,7 @@ func (h *Holder) registerHandlers() {
 	server := h.env.Server
 	putSmallMethod.Handle(server, h.handlePut)
 	putBulkMethod.Handle(server, h.handlePut)
-	pushMethod.HandleInOrder(server, func(request *blobpb.PushRequest) { h.cache.insertBatch(request.BatchId, request.Batch) })
+	pushMethod.HandleInOrder(server, h.handlePush)
 	getSmallBundlesMethod.Handle(server, func(_ context.Context, request *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error) {
 		return h.handleGetBundles(request, maxBundleLaneBytes, 0)
 	})

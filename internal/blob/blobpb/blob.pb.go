@@ -255,8 +255,10 @@ func (x *PutResponse) GetIsFenced() bool {
 type PushRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	BatchId uint64                 `protobuf:"fixed64,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
-	// An encoded batch that has only the recipient's bundles.
-	Batch         []byte `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	// An encoded batch that has only the recipient's bundles, or all of them if forward_to is set.
+	Batch []byte `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	// For each bundle, the nodes to which the recipient pushes it.
+	ForwardTo     []*NodeList `protobuf:"bytes,3,rep,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,57 @@ func (x *PushRequest) GetBatch() []byte {
 	return nil
 }
 
+func (x *PushRequest) GetForwardTo() []*NodeList {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return nil
+}
+
+type NodeList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds       []uint64               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeList) Reset() {
+	*x = NodeList{}
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeList) ProtoMessage() {}
+
+func (x *NodeList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
+func (*NodeList) Descriptor() ([]byte, []int) {
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeList) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
 type FetchRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -317,7 +370,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[4]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +382,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[4]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +395,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{4}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchRequest) GetGroupId() uint64 {
@@ -377,7 +430,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[5]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +442,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[5]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +455,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{5}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchResponse) GetItems() []*Item {
@@ -429,7 +482,7 @@ type BundleLocation struct {
 
 func (x *BundleLocation) Reset() {
 	*x = BundleLocation{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[6]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +494,7 @@ func (x *BundleLocation) String() string {
 func (*BundleLocation) ProtoMessage() {}
 
 func (x *BundleLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[6]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +507,7 @@ func (x *BundleLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleLocation.ProtoReflect.Descriptor instead.
 func (*BundleLocation) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{6}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BundleLocation) GetBatchId() uint64 {
@@ -481,7 +534,7 @@ type GetBundlesRequest struct {
 
 func (x *GetBundlesRequest) Reset() {
 	*x = GetBundlesRequest{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[7]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +546,7 @@ func (x *GetBundlesRequest) String() string {
 func (*GetBundlesRequest) ProtoMessage() {}
 
 func (x *GetBundlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[7]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +559,7 @@ func (x *GetBundlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBundlesRequest.ProtoReflect.Descriptor instead.
 func (*GetBundlesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{7}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetBundlesRequest) GetGroupId() uint64 {
@@ -533,7 +586,7 @@ type GetBundlesResponse struct {
 
 func (x *GetBundlesResponse) Reset() {
 	*x = GetBundlesResponse{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[8]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +598,7 @@ func (x *GetBundlesResponse) String() string {
 func (*GetBundlesResponse) ProtoMessage() {}
 
 func (x *GetBundlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[8]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +611,7 @@ func (x *GetBundlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBundlesResponse.ProtoReflect.Descriptor instead.
 func (*GetBundlesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{8}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBundlesResponse) GetBundles() [][]byte {
@@ -580,7 +633,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[9]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +645,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[9]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +658,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{9}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Digest) GetBucket() uint64 {
@@ -640,7 +693,7 @@ type GetDigestsRequest struct {
 
 func (x *GetDigestsRequest) Reset() {
 	*x = GetDigestsRequest{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[10]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +705,7 @@ func (x *GetDigestsRequest) String() string {
 func (*GetDigestsRequest) ProtoMessage() {}
 
 func (x *GetDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[10]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +718,7 @@ func (x *GetDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{10}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetDigestsRequest) GetGroupId() uint64 {
@@ -699,7 +752,7 @@ type GetDigestsResponse struct {
 
 func (x *GetDigestsResponse) Reset() {
 	*x = GetDigestsResponse{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[11]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +764,7 @@ func (x *GetDigestsResponse) String() string {
 func (*GetDigestsResponse) ProtoMessage() {}
 
 func (x *GetDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[11]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +777,7 @@ func (x *GetDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{11}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetDigestsResponse) GetDigests() []*Digest {
@@ -748,7 +801,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[12]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +813,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[12]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +826,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{12}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRequest) GetGroupId() uint64 {
@@ -821,7 +874,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[13]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +886,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[13]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +899,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{13}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListResponse) GetIds() []byte {
@@ -865,7 +918,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[14]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +930,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[14]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +943,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{14}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompareRequest) GetGroupId() uint64 {
@@ -915,7 +968,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[15]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +980,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[15]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +993,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{15}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SweepRequest) GetGroupId() uint64 {
@@ -979,7 +1032,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[16]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1044,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[16]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1057,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{16}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{17}
 }
 
 var File_internal_blob_blobpb_blob_proto protoreflect.FileDescriptor
@@ -1025,10 +1078,14 @@ const file_internal_blob_blobpb_blob_proto_rawDesc = "" +
 	"\x04kind\x18\x03 \x01(\x0e2\x19.quire.internal.blob.KindR\x04kind\x12/\n" +
 	"\x05items\x18\x04 \x03(\v2\x19.quire.internal.blob.ItemR\x05items\"*\n" +
 	"\vPutResponse\x12\x1b\n" +
-	"\tis_fenced\x18\x01 \x01(\bR\bisFenced\">\n" +
+	"\tis_fenced\x18\x01 \x01(\bR\bisFenced\"|\n" +
 	"\vPushRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\fR\x05batch\"j\n" +
+	"\x05batch\x18\x02 \x01(\fR\x05batch\x12<\n" +
+	"\n" +
+	"forward_to\x18\x03 \x03(\v2\x1d.quire.internal.blob.NodeListR\tforwardTo\"%\n" +
+	"\bNodeList\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"j\n" +
 	"\fFetchRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.quire.internal.blob.KindR\x04kind\x12\x10\n" +
@@ -1094,41 +1151,43 @@ func file_internal_blob_blobpb_blob_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_blob_blobpb_blob_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_blob_blobpb_blob_proto_goTypes = []any{
 	(Kind)(0),                  // 0: quire.internal.blob.Kind
 	(*Item)(nil),               // 1: quire.internal.blob.Item
 	(*PutRequest)(nil),         // 2: quire.internal.blob.PutRequest
 	(*PutResponse)(nil),        // 3: quire.internal.blob.PutResponse
 	(*PushRequest)(nil),        // 4: quire.internal.blob.PushRequest
-	(*FetchRequest)(nil),       // 5: quire.internal.blob.FetchRequest
-	(*FetchResponse)(nil),      // 6: quire.internal.blob.FetchResponse
-	(*BundleLocation)(nil),     // 7: quire.internal.blob.BundleLocation
-	(*GetBundlesRequest)(nil),  // 8: quire.internal.blob.GetBundlesRequest
-	(*GetBundlesResponse)(nil), // 9: quire.internal.blob.GetBundlesResponse
-	(*Digest)(nil),             // 10: quire.internal.blob.Digest
-	(*GetDigestsRequest)(nil),  // 11: quire.internal.blob.GetDigestsRequest
-	(*GetDigestsResponse)(nil), // 12: quire.internal.blob.GetDigestsResponse
-	(*ListRequest)(nil),        // 13: quire.internal.blob.ListRequest
-	(*ListResponse)(nil),       // 14: quire.internal.blob.ListResponse
-	(*CompareRequest)(nil),     // 15: quire.internal.blob.CompareRequest
-	(*SweepRequest)(nil),       // 16: quire.internal.blob.SweepRequest
-	(*Empty)(nil),              // 17: quire.internal.blob.Empty
+	(*NodeList)(nil),           // 5: quire.internal.blob.NodeList
+	(*FetchRequest)(nil),       // 6: quire.internal.blob.FetchRequest
+	(*FetchResponse)(nil),      // 7: quire.internal.blob.FetchResponse
+	(*BundleLocation)(nil),     // 8: quire.internal.blob.BundleLocation
+	(*GetBundlesRequest)(nil),  // 9: quire.internal.blob.GetBundlesRequest
+	(*GetBundlesResponse)(nil), // 10: quire.internal.blob.GetBundlesResponse
+	(*Digest)(nil),             // 11: quire.internal.blob.Digest
+	(*GetDigestsRequest)(nil),  // 12: quire.internal.blob.GetDigestsRequest
+	(*GetDigestsResponse)(nil), // 13: quire.internal.blob.GetDigestsResponse
+	(*ListRequest)(nil),        // 14: quire.internal.blob.ListRequest
+	(*ListResponse)(nil),       // 15: quire.internal.blob.ListResponse
+	(*CompareRequest)(nil),     // 16: quire.internal.blob.CompareRequest
+	(*SweepRequest)(nil),       // 17: quire.internal.blob.SweepRequest
+	(*Empty)(nil),              // 18: quire.internal.blob.Empty
 }
 var file_internal_blob_blobpb_blob_proto_depIdxs = []int32{
 	0,  // 0: quire.internal.blob.PutRequest.kind:type_name -> quire.internal.blob.Kind
 	1,  // 1: quire.internal.blob.PutRequest.items:type_name -> quire.internal.blob.Item
-	0,  // 2: quire.internal.blob.FetchRequest.kind:type_name -> quire.internal.blob.Kind
-	1,  // 3: quire.internal.blob.FetchResponse.items:type_name -> quire.internal.blob.Item
-	7,  // 4: quire.internal.blob.GetBundlesRequest.locations:type_name -> quire.internal.blob.BundleLocation
-	0,  // 5: quire.internal.blob.GetDigestsRequest.kind:type_name -> quire.internal.blob.Kind
-	10, // 6: quire.internal.blob.GetDigestsResponse.digests:type_name -> quire.internal.blob.Digest
-	0,  // 7: quire.internal.blob.ListRequest.kind:type_name -> quire.internal.blob.Kind
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 2: quire.internal.blob.PushRequest.forward_to:type_name -> quire.internal.blob.NodeList
+	0,  // 3: quire.internal.blob.FetchRequest.kind:type_name -> quire.internal.blob.Kind
+	1,  // 4: quire.internal.blob.FetchResponse.items:type_name -> quire.internal.blob.Item
+	8,  // 5: quire.internal.blob.GetBundlesRequest.locations:type_name -> quire.internal.blob.BundleLocation
+	0,  // 6: quire.internal.blob.GetDigestsRequest.kind:type_name -> quire.internal.blob.Kind
+	11, // 7: quire.internal.blob.GetDigestsResponse.digests:type_name -> quire.internal.blob.Digest
+	0,  // 8: quire.internal.blob.ListRequest.kind:type_name -> quire.internal.blob.Kind
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_blob_blobpb_blob_proto_init() }
@@ -1142,7 +1201,7 @@ func file_internal_blob_blobpb_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_blob_blobpb_blob_proto_rawDesc), len(file_internal_blob_blobpb_blob_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
