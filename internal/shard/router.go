@@ -20,8 +20,10 @@ import (
 const (
 	// localTimeout is the wait for the local replica after which it counts as lagging.
 	localTimeout = 50 * time.Millisecond
-	// hedgeDelay is the wait for one replica after which the next one is asked as well.
-	hedgeDelay = 20 * time.Millisecond
+	// The wait for one replica after which the next one is asked as well is three times the mean
+	// latency, within these bounds. A fixed one would triple the reads of a saturated gateway.
+	hedgeDelay    = 20 * time.Millisecond
+	maxHedgeDelay = 250 * time.Millisecond
 	// callTimeout bounds one call, beyond the time for which it asks the replica to wait.
 	callTimeout = versionTimeout + time.Second
 	// retryWindow is the time during which a read that no replica served is routed again with the
@@ -38,6 +40,8 @@ type Router struct {
 	// missedVersion is the last version that the local replica did not reach within localTimeout.
 	// Reads do not wait for the local replica until it is there.
 	missedVersion atomic.Uint64
+	// meanLatency is a moving average of the calls to replicas, in nanoseconds.
+	meanLatency atomic.Int64
 }
 
 // NewRouter returns a Router that prefers the local replica, which may be nil.
@@ -127,7 +131,8 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	}
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	first, err := transport.Hedge(callContext, len(candidates), hedgeDelay, func(ctx context.Context, index int) (answer, error) {
+	startTime, delay := time.Now(), min(max(hedgeDelay, 3*time.Duration(r.meanLatency.Load())), maxHedgeDelay)
+	first, err := transport.Hedge(callContext, len(candidates), delay, func(ctx context.Context, index int) (answer, error) {
 		value, err := call(ctx, r.env.Peers.GetPeer(candidates[index]))
 		if errcode.Has(err, errcode.SnapshotTooOld) {
 			return answer{refusal: err}, nil
@@ -137,6 +142,10 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	if err != nil {
 		return first.value, newUnavailableError(ctx, candidates, err)
 	}
+	// The sample is capped, so that one stalled replica does not delay later hedges. Concurrent
+	// calls may lose a sample.
+	mean := r.meanLatency.Load()
+	r.meanLatency.Store(mean + (int64(min(time.Since(startTime), delay))-mean)/64)
 	return first.value, first.refusal
 }
 
