@@ -22,7 +22,7 @@ const (
 )
 
 // Client polls the feed. Each node has its own default voter: itself if it is one, and otherwise
-// one chosen by node id, which spreads the nodes over the voters.
+// one chosen by node id, which spreads the nodes over the followers.
 type Client struct {
 	env environment.Environment
 
@@ -41,7 +41,7 @@ func NewClient(env environment.Environment) *Client { return &Client{env: env} }
 // with an OldestVersion after which a fetch works.
 func (c *Client) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, wanted keyspace.Version, maxWait time.Duration) (Page, error) {
 	state := c.env.View.GetState()
-	voters := c.orderVoters(state.Map.GetVoterIDs())
+	voters := c.orderVoters(state.Map.GetVoterIDs(), state.LeaderID)
 	request := &feedpb.FetchRequest{
 		Ranges: topology.EncodeRangeSet(ranges), After: after, Wanted: wanted, MaxWaitMs: uint64(maxWait.Milliseconds()),
 	}
@@ -78,7 +78,7 @@ func (c *Client) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, wan
 }
 
 // orderVoters rotates voters so that the one to ask first is at index 0.
-func (c *Client) orderVoters(voters []topology.NodeID) []topology.NodeID {
+func (c *Client) orderVoters(voters []topology.NodeID, leaderID topology.NodeID) []topology.NodeID {
 	c.mutex.Lock()
 	preferred := c.env.NodeID
 	if time.Now().Before(c.substituteUntil) {
@@ -88,6 +88,10 @@ func (c *Client) orderVoters(voters []topology.NodeID) []topology.NodeID {
 	first := slices.Index(voters, preferred)
 	if first < 0 {
 		first = int(c.env.NodeID % uint64(len(voters)))
+		// The leader is the busiest voter.
+		if leaderIndex := slices.Index(voters, leaderID); leaderIndex >= 0 && len(voters) > 1 {
+			first = (leaderIndex + 1 + int(c.env.NodeID%uint64(len(voters)-1))) % len(voters)
+		}
 	}
 	for range voters {
 		if voters[first] == c.env.NodeID || c.env.Peers.IsHealthy(voters[first]) {

@@ -116,14 +116,16 @@ func (s *Server) SummarizeWrites(after, through keyspace.Version) (summary []byt
 		return nil, through
 	}
 	summarizedAfter = through
+	var buffer [maxSummarizedBatches][]byte
+	parts := buffer[:0]
 	for _, batch := range slices.Backward(batches[max(0, end-maxSummarizedBatches):end]) {
 		parsed := batch.cached.Load()
 		if summarizedAfter <= after || parsed == nil || batch.entryBytes > maxSummarizedEntryBytes {
 			break
 		}
-		summary, summarizedAfter = append(summary, parsed.getSummary()...), batch.FirstVersion-1
+		parts, summarizedAfter = append(parts, parsed.getSummary()), batch.FirstVersion-1
 	}
-	return summary, summarizedAfter
+	return slices.Concat(parts...), summarizedAfter
 }
 
 // Serve answers polls on server, and reads entries that have left memory from log.
