@@ -46,7 +46,7 @@ type Gateway struct {
 // New returns a Gateway. It starts no goroutine that outlives a call.
 func New(config Config) *Gateway {
 	metrics := newMetrics(config.Metrics)
-	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites}
+	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites, view: config.View, cache: newReadCache()}
 	return &Gateway{
 		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, config.Background, metrics),
 		requests: admission.Queue{MaxActiveCount: maxActiveRequests, MaxQueuedCount: maxQueuedReads, MaxDelay: maxQueueDelay},

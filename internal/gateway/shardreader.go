@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/recency"
 	"github.com/palisade-docs/quire/internal/shard"
+	"github.com/palisade-docs/quire/internal/topology"
 )
 
 // shardReader reads at a snapshot by asking for an older version that is known to look the same,
@@ -15,6 +16,8 @@ import (
 type shardReader struct {
 	router *shard.Router
 	writes *recency.Table
+	view   *topology.View
+	cache  *readCache
 }
 
 // chooseVersion goes back no further than the local replica needs, since old versions cost more to read.
@@ -30,20 +33,43 @@ func (r shardReader) chooseVersion(snapshot keyspace.Version, keys ...string) ke
 }
 
 func (r shardReader) getEntries(ctx context.Context, snapshot keyspace.Version, keys []string) ([]object.Entry, error) {
-	version := r.chooseVersion(snapshot, keys...)
-	entries, err := r.router.Get(ctx, version, keys)
-	if version < snapshot && errcode.Has(err, errcode.SnapshotTooOld) {
-		return r.router.Get(ctx, snapshot, keys)
+	// A range without an end identifies the get of one key in the cache.
+	var cacheKey shard.ListOptions
+	if len(keys) == 1 {
+		cacheKey.Range.Start = keys[0]
 	}
-	return entries, err
+	page, err := r.readPage(snapshot, keys, cacheKey, func(version keyspace.Version) (page shard.Page, err error) {
+		page.Entries, err = r.router.Get(ctx, version, keys)
+		return page, err
+	})
+	return page.Entries, err
 }
 
 // listPage requires options.Range to lie under options.Prefix.
 func (r shardReader) listPage(ctx context.Context, snapshot keyspace.Version, options shard.ListOptions) (shard.Page, error) {
-	version := r.chooseVersion(snapshot, options.Prefix)
-	page, err := r.router.List(ctx, version, options)
-	if version < snapshot && errcode.Has(err, errcode.SnapshotTooOld) {
-		return r.router.List(ctx, snapshot, options)
+	return r.readPage(snapshot, []string{options.Prefix}, options, func(version keyspace.Version) (shard.Page, error) {
+		return r.router.List(ctx, version, options)
+	})
+}
+
+// readPage returns the result at snapshot of a read under keys. A cacheKey whose range has neither
+// a start nor an end bypasses the cache.
+func (r shardReader) readPage(snapshot keyspace.Version, keys []string, cacheKey shard.ListOptions, read func(keyspace.Version) (shard.Page, error)) (shard.Page, error) {
+	span := versionSpan{r.chooseVersion(snapshot, keys...), snapshot}
+	// Only a replica can tell whether an old snapshot is still readable.
+	isCacheable := cacheKey.Range != keyspace.Range{} && r.router.GetLocalVersion(keys[0]) == 0 &&
+		snapshot >= r.view.GetState().Watermarks.ConflictFloor
+	if isCacheable {
+		if page, isFound := r.cache.findPage(cacheKey, span); isFound {
+			return page, nil
+		}
+	}
+	page, err := read(span.first)
+	if span.first < snapshot && errcode.Has(err, errcode.SnapshotTooOld) {
+		page, err = read(snapshot)
+	}
+	if err == nil && isCacheable {
+		r.cache.offerPage(cacheKey, span, page)
 	}
 	return page, err
 }
