@@ -12,7 +12,7 @@ import (
 
 const (
 	foldersPerScanRead    = 32
-	scanConcurrency       = 16
+	scanConcurrency       = 96
 	maxListedProblemCount = 20
 )
 
