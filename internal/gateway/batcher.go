@@ -20,6 +20,8 @@ import (
 const (
 	// batchInterval is the spacing of batches under load; see journal/batching.md.
 	batchInterval = time.Millisecond
+	// maxBatchesPerSecond bounds the batches of all gateways together.
+	maxBatchesPerSecond = 5000
 	// storeDepth is how many batches may be on their way to blob groups at once.
 	storeDepth = 8
 	// A commit above maxBatchBytes is a batch of its own, and only one such is stored at a time.
@@ -104,7 +106,7 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 	b.mutex.Unlock()
 
 	if isOwner {
-		previous.WaitForNext(batchInterval)
+		previous.WaitForNext(b.sequencer.ScaleInterval(batchInterval, maxBatchesPerSecond))
 		batch.err = b.runBatch(batch, byteCount)
 		close(batch.done)
 	}

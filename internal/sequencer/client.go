@@ -22,7 +22,7 @@ const maxLogTimeAge = time.Second
 
 // Client is any node's side of the sequencer.
 type Client struct {
-	// RecentWrites covers every version that this client has returned.
+	// RecentWrites covers every version that a read round has returned.
 	RecentWrites recency.Table
 
 	nodeID     topology.NodeID
@@ -55,11 +55,20 @@ func (c *Client) Close() { c.tasks.Stop() }
 // Certify appends an encoded record batch to the log. It returns one outcome for each record, and
 // the version after the batch.
 func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome, keyspace.Version, error) {
+	request := &sequencerpb.ProposeRequest{Body: batch}
+	// Every call in flight would get nearly the same summary, so frequent read rounds alone carry it.
+	needsSummary := !c.hasFrequentRounds()
+	if needsSummary {
+		request.SummaryAfter = c.getSummaryAfter()
+	}
 	response, err := CallLeader(ctx, c, true, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
-		return certifyMethod.Call(ctx, peer, &sequencerpb.ProposeRequest{Body: batch, SummaryAfter: c.getSummaryAfter()})
+		return certifyMethod.Call(ctx, peer, request)
 	})
 	if err != nil {
 		return nil, 0, err
+	}
+	if needsSummary {
+		c.applySummary(response.Position)
 	}
 	c.recordPosition(response.Position)
 	outcomes := make([]certifier.Outcome, len(response.Outcomes))
@@ -116,8 +125,26 @@ func (c *Client) getSummaryAfter() keyspace.Version {
 	return through
 }
 
-func (c *Client) recordPosition(position *sequencerpb.Position) {
+// ScaleInterval returns the spacing of one gateway's calls to the leader: interval, or more if all
+// gateways together would then exceed maxCallsPerSecond. See journal/fleet.md.
+func (c *Client) ScaleInterval(interval time.Duration, maxCallsPerSecond int) time.Duration {
+	gatewayCount := c.leader.view.GetState().Map.GetCommitGatewayCount()
+	return max(interval, time.Duration(gatewayCount)*time.Second/time.Duration(maxCallsPerSecond))
+}
+
+// hasFrequentRounds reports whether a read round began within the last two round intervals.
+func (c *Client) hasFrequentRounds() bool {
+	interval := c.ScaleInterval(roundInterval, maxRoundsPerSecond)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Since(c.latestRound.StartedAt) < 2*interval
+}
+
+func (c *Client) applySummary(position *sequencerpb.Position) {
 	c.RecentWrites.ApplySummary(position.GetSummaryAfter(), position.GetVersion(), position.GetSummary())
+}
+
+func (c *Client) recordPosition(position *sequencerpb.Position) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.version = max(c.version, position.GetVersion())

@@ -15,8 +15,10 @@ import (
 
 const (
 	// roundInterval is the spacing of read rounds under load; see journal/batching.md.
-	roundInterval    = time.Millisecond
-	maxRunningRounds = 8
+	roundInterval = time.Millisecond
+	// maxRoundsPerSecond bounds the rounds of all gateways together.
+	maxRoundsPerSecond = 7000
+	maxRunningRounds   = 8
 	// witnessTimeout is how long after the leader's answer a round waits for the followers' answers.
 	witnessTimeout = 5 * time.Millisecond
 )
@@ -73,7 +75,7 @@ func (c *Client) runRound(round *ReadRound) {
 	c.mutex.Lock()
 	previous := c.latestRound
 	c.mutex.Unlock()
-	previous.WaitForNext(roundInterval)
+	previous.WaitForNext(c.ScaleInterval(roundInterval, maxRoundsPerSecond))
 	c.roundSlots <- struct{}{}
 	defer func() { <-c.roundSlots }()
 	c.mutex.Lock()
@@ -82,6 +84,7 @@ func (c *Client) runRound(round *ReadRound) {
 	position, err := CallLeader(c.tasks.GetContext(), c, false, c.readPosition)
 	round.version, round.err = position.GetVersion(), err
 	if err == nil {
+		c.applySummary(position)
 		c.recordPosition(position)
 	}
 }

@@ -14,9 +14,10 @@ type NodeID = uint64
 // Map is a cluster map with lookup tables. Neither it nor the embedded message may be modified.
 type Map struct {
 	*topologypb.ClusterMap
-	shardRanges []keyspace.Range
-	nodesByID   map[NodeID]*topologypb.Node
-	groupsByID  map[uint64]*topologypb.BlobGroup
+	shardRanges  []keyspace.Range
+	nodesByID    map[NodeID]*topologypb.Node
+	groupsByID   map[uint64]*topologypb.BlobGroup
+	gatewayCount int
 }
 
 // NewMap indexes message.
@@ -28,6 +29,9 @@ func NewMap(message *topologypb.ClusterMap) *Map {
 	}
 	for _, node := range message.Nodes {
 		m.nodesByID[node.Id] = node
+		if node.IsCommitGateway {
+			m.gatewayCount++
+		}
 	}
 	for _, group := range message.BlobGroups {
 		m.groupsByID[group.Id] = group
@@ -40,6 +44,9 @@ func NewMap(message *topologypb.ClusterMap) *Map {
 
 // FindNode returns the member with the given id, or nil.
 func (m *Map) FindNode(id NodeID) *topologypb.Node { return m.nodesByID[id] }
+
+// GetCommitGatewayCount returns the number of members that take commits.
+func (m *Map) GetCommitGatewayCount() int { return m.gatewayCount }
 
 // FindBlobGroup returns the group with the given id, or nil.
 func (m *Map) FindBlobGroup(id uint64) *topologypb.BlobGroup { return m.groupsByID[id] }
