@@ -53,8 +53,8 @@ damaged majority admits nobody.
   repaired that, but nothing reported it. A clean close now records the index's checkpoint in a separate file.
 - Pebble's `Fatalf` now returns after a failed manifest write, with the store's files frozen. It still panics on a broken
   invariant, and Pebble itself panics if the directory sync of a manifest rotation fails. Both stop the process.
-- **Not fixed: a damaged change journal is not copied back.** With all three journals of a range destroyed within 3.3 s, a
-  watch got `journal_truncated` inside the retention, and the checker reported it. Redundancy returns only as the lost
-  blocks expire, so the test waits one retention between nodes for the shard's files.
+- **A damaged change journal was not copied back.** With all three journals of a range destroyed within 3.3 s, a
+  watch got `journal_truncated` inside the retention, and the checker reported it. The test then waited one retention
+  between nodes. Backfills (range-transfer.md) have since fixed the cause, and the wait is gone.
 - A replica that answers one version early passed both seeds of the random faults on 5 nodes, because the load rarely
   reads the key of the newest version. `TestReadWaitsForLaggingReplica` was added for it.

@@ -29,6 +29,24 @@ checkpoint does not list.
 The lease is only for progress. Each page checks the source's floor before and after the read. A
 replica that cannot advance asks for no lease, since its retries would freeze the floors without end.
 
+## The change journal
+
+The first version copied no journal, so a watch got `journal_truncated` inside the retention once every replica had
+moved or been damaged. These options were compared by reasoning only.
+
+| Option | Problem |
+|---|---|
+| Derive commits from the imported history | The store keeps 2 minutes and the journal 10, and it omits deletes of absent keys |
+| Readers ask the former holders | A drained or dead node has none, and damage is never repaired |
+| Copy the journal before the range is held | Up to 4 GiB would delay the return of redundancy |
+| Copy it afterward into a separate journal, a backfill | Reads must merge journals. Chosen |
+
+A replica compares where each held key's journal starts with the floor, and fills the gap from any peer. So moves,
+reseeding and damage share one path. Until its first attempt ends it answers `unavailable` for the gap. A former
+replica keeps its range while it has entries that its successor lacks, which ends with the retention at the latest.
+Commits that a byte limit has dropped raise the local floor, so they are not fetched again. The cost under load was
+not measured.
+
 ## Never giving up the last copy
 
 - An unassigned range is kept, and kept current, until an assigned replica is durable through the

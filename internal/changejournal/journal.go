@@ -86,6 +86,8 @@ type Journal struct {
 	evictedBytes int
 	// damageCount is the number of stored blocks that reads have found damaged.
 	damageCount int
+	// evictedThrough is the highest version that Trim has dropped for MaxBytes.
+	evictedThrough keyspace.Version
 }
 
 // Open opens or creates a journal, and calls replay for each intact block that ends above
@@ -175,6 +177,29 @@ func (j *Journal) GetThrough() keyspace.Version {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	return j.through
+}
+
+// GetStarts maps each key to the version after which the journal has all its commits, or to
+// math.MaxUint64 if the journal does not follow it.
+func (j *Journal) GetStarts() versionmap.Map {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.coverage.Raise(versionmap.New(j.oldest))
+}
+
+// GetEvictedThrough returns the highest version that Trim has dropped for MaxBytes since Open.
+func (j *Journal) GetEvictedThrough() keyspace.Version {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.evictedThrough
+}
+
+// GetDiskBytes returns the size of the written blocks.
+func (j *Journal) GetDiskBytes() (byteCount int64) {
+	for _, segment := range j.log.ListSegments() {
+		byteCount += segment.Bytes
+	}
+	return byteCount
 }
 
 // GetPendingBytes returns the size of the commits that Flush has not written.
@@ -300,11 +325,7 @@ func (j *Journal) Err() error { return j.log.Err() }
 // Trim drops the commits through floor, and the oldest segments while the journal exceeds MaxBytes.
 // It removes no segment that has a block above checkpointVersion.
 func (j *Journal) Trim(floor, checkpointVersion keyspace.Version) error {
-	segments := j.log.ListSegments()
-	var totalBytes int64
-	for _, segment := range segments {
-		totalBytes += segment.Bytes
-	}
+	segments, totalBytes := j.log.ListSegments(), j.GetDiskBytes()
 	j.mutex.Lock()
 	j.oldest = max(j.oldest, min(floor, j.through))
 	removedCount := 0
@@ -313,7 +334,9 @@ func (j *Journal) Trim(floor, checkpointVersion keyspace.Version) error {
 		if end > checkpointVersion || end > j.oldest && totalBytes <= j.config.MaxBytes {
 			break
 		}
-		j.oldest = max(j.oldest, end)
+		if end > j.oldest {
+			j.oldest, j.evictedThrough = end, end
+		}
 		delete(j.segmentEnds, segment.Number)
 		totalBytes -= segment.Bytes
 		removedCount++

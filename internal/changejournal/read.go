@@ -56,11 +56,16 @@ func (j *Journal) checkCoverage(keyRange keyspace.Range, after keyspace.Version)
 		return errcode.New(errcode.Unavailable, "the change journal does not follow range %v", keyRange)
 	}
 	if after < oldest {
-		err := errcode.New(errcode.JournalTruncated, "changes after version %d were requested; the journal of range %v starts after %d", after, keyRange, oldest)
-		err.OldestVersion = oldest
-		return err
+		return NewTruncatedError(keyRange, after, oldest)
 	}
 	return nil
+}
+
+// NewTruncatedError returns the JournalTruncated error of a read that starts below oldest.
+func NewTruncatedError(keyRange keyspace.Range, after, oldest keyspace.Version) error {
+	err := errcode.New(errcode.JournalTruncated, "changes after version %d were requested; the journal of range %v starts after %d", after, keyRange, oldest)
+	err.OldestVersion = oldest
+	return err
 }
 
 func (j *Journal) readBlock(block storedBlock) ([]object.Commit, error) {

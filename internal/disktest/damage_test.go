@@ -114,10 +114,6 @@ func TestDamagedFiles(t *testing.T) {
 					}
 					f.WaitUntil("the node reports the damage", 10*time.Second, func() bool { return log.CountText(damageText) > reportCount })
 					time.Sleep(time.Second)
-					if strings.HasPrefix(pattern, "shard/") {
-						// Lost journal blocks are not copied back. The other replicas serve them until they expire.
-						time.Sleep(scenario.JournalRetention)
-					}
 					f.Cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
 				}
 				f.requireObjects(client, []storedObject{{put, commit.Outcome.Version}})

@@ -107,7 +107,7 @@ func (f *fixture) startLoad(options scenarioOptions) {
 	var err error
 	f.load, err = chaos.StartLoad(f.t.Context(), &f.output, chaos.Options{
 		Config: config, WorkerCount: workerCount, Seed: 1, ThinkTime: thinkTime, SnapshotWindow: conflictWindow,
-		Prefix: options.prefix, IsExclusive: options.prefix == "",
+		Prefix: options.prefix, IsExclusive: options.prefix == "", JournalRetention: journalRetention,
 	})
 	f.requireNoError(err)
 	f.t.Cleanup(f.load.Close)

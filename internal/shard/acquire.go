@@ -211,5 +211,6 @@ func (c *reconciler) holdImportedKeys(ctx context.Context, t *transfer, end stri
 	if err != nil {
 		return err
 	}
+	c.backfillSignal.send()
 	return c.writeCheckpoint(ctx)
 }

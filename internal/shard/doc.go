@@ -6,7 +6,8 @@
 // store. A Router sends each read to a replica that holds its keys.
 //
 // A range is tracked while the replica applies its commits, and held once its earlier history is
-// there too. A range that is tracked and not held is being imported from a peer.
+// there too. A range that is tracked and not held is being imported from a peer. Once it is
+// held, the replica copies the retained journal entries that it lacks into a backfill.
 //
 // Invariants:
 //   - A replica answers at a version only if it is complete through that version, and both before

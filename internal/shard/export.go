@@ -46,6 +46,7 @@ func (r *Replica) handleProbe(ctx context.Context, request *shardpb.ProbeRequest
 		response.HeldRanges = topology.EncodeRangeSet(held)
 		response.AssignedRanges = topology.EncodeRangeSet(held.Intersect(r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID)))
 		response.Floor = r.ranges.Load().floors.GetMax(keyRange)
+		response.JournalGapEnd = r.getJournalGaps().GetMax(keyRange)
 		if request.LeaseOwner != 0 {
 			r.leases[request.LeaseOwner] = lease{keyRange: held[0], expiry: time.Now().Add(leaseDuration)}
 		}

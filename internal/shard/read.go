@@ -206,7 +206,7 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 		if err := r.waitForVersion(ctx, waitedVersion); err != nil {
 			return changejournal.Page{}, err
 		}
-		page, err := r.journal.Read(keyRange, after, options.MaxBytes)
+		page, err := r.readJournals(keyRange, after, options.MaxBytes)
 		if err != nil || len(page.Commits) > 0 || isUrgent && page.Through >= options.Wanted {
 			return page, err
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/keyspace"
@@ -120,14 +121,16 @@ func (c *reconciler) holdEmptyRanges(ctx context.Context) error {
 }
 
 // releaseSurplusRanges drops the held ranges that are no longer assigned, if a replica to which
-// they are assigned has them.
+// they are assigned has them, and their journal entries.
 func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 	surplus := c.ranges.Load().held.Subtract(c.assigned)
 	confirmed := c.findCopies(ctx, surplus, false, func(response *shardpb.ProbeResponse) keyspace.RangeSet {
 		if response.DurableVersion < max(c.handoverVersion, c.env.View.GetState().Watermarks.FeedFloor) {
 			return nil
 		}
-		return topology.DecodeRangeSet(response.AssignedRanges)
+		return slices.DeleteFunc(topology.DecodeRangeSet(response.AssignedRanges), func(keyRange keyspace.Range) bool {
+			return response.JournalGapEnd > max(c.getJournalStarts().GetMax(keyRange), c.getJournalFloor())
+		})
 	})
 	if len(confirmed) == 0 {
 		return nil

@@ -61,7 +61,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 		err = r.journal.Restart(applied)
 	}
 	r.journal.SetRanges(held)
-	return err
+	return errors.Join(err, r.recoverBackfills())
 }
 
 // openStore returns the metadata of the last checkpoint, which is all zero for a new store.

@@ -89,6 +89,7 @@ type Replica struct {
 	progress progress
 	leases   map[topology.NodeID]lease
 
+	backfills  atomic.Pointer[backfillState]
 	checkpoint atomic.Pointer[checkpointState]
 	// syncedVersion is the version through which the journal is durable.
 	syncedVersion atomic.Uint64
@@ -105,7 +106,7 @@ type Replica struct {
 	sampler      keySampler
 	shardReports atomic.Pointer[topologypb.ShardReports]
 
-	commitSignal, progressSignal, reconcileSignal signal
+	commitSignal, progressSignal, reconcileSignal, backfillSignal signal
 }
 
 // OpenReplica recovers the replica in directory, registers its RPCs and starts following the feed.
@@ -124,9 +125,10 @@ func OpenReplicaWithOptions(env environment.Environment, directory string, feed 
 	r := &Replica{
 		env: env, options: options, directory: directory, feed: feed, bundles: bundles, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), writeLock: newLock(),
-		commitSignal: newSignal(), progressSignal: newSignal(), reconcileSignal: newSignal(),
+		commitSignal: newSignal(), progressSignal: newSignal(), reconcileSignal: newSignal(), backfillSignal: newSignal(),
 		leases: map[topology.NodeID]lease{},
 	}
+	r.backfills.Store(&backfillState{})
 	if err := r.recoverState(r.tasks.GetContext()); err != nil {
 		r.tasks.Stop()
 		return nil, errors.Join(fmt.Errorf("open shard replica %s: %w", directory, err), r.closeFiles())
@@ -138,6 +140,7 @@ func OpenReplicaWithOptions(env environment.Environment, directory string, feed 
 	r.startTask(r.runMaintenance)
 	r.startTask(r.runReclamation)
 	r.startTask(r.runReconciliation)
+	r.startTask(r.runBackfills)
 	r.tasks.Start(r.measureShards)
 	return r, nil
 }
@@ -168,6 +171,9 @@ func (r *Replica) Close() error {
 func (r *Replica) closeFiles() (err error) {
 	if r.journal != nil {
 		err = r.journal.Close()
+	}
+	for _, b := range r.backfills.Load().backfills {
+		err = errors.Join(err, b.Close())
 	}
 	if r.store != nil {
 		err = errors.Join(err, r.store.Close())

@@ -199,6 +199,8 @@ func TestChangesComeFromAnyReplicaThatHasThem(t *testing.T) {
 		version := c.commitRandomly(20)
 		c.waitUntilConverged()
 		c.truncateFeed(version)
+		// Node 2 has no backfill yet when it holds the range.
+		c.throttleNode(2)
 		c.setShards(newShard("", 1, 2))
 		c.waitUntilConverged()
 		changes, err := c.routers[2].ReadChanges(t.Context(), keyspace.FullRange, 5, ChangeOptions{})

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/transport"
 )
 
 // ChangeOptions controls the long poll of ReadChanges.
@@ -160,9 +161,13 @@ func (r *Router) readReplicaChanges(ctx context.Context, id topology.NodeID, key
 	if id == r.env.NodeID && r.local != nil {
 		return r.local.readChanges(ctx, keyRange, after, options)
 	}
+	return callReadChanges(ctx, r.env.Peers.GetPeer(id), keyRange, after, options)
+}
+
+func callReadChanges(ctx context.Context, peer *transport.Peer, keyRange keyspace.Range, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, options.MaxWait+callTimeout)
 	defer cancel()
-	response, err := changesMethod.Call(ctx, r.env.Peers.GetPeer(id), &shardpb.ChangesRequest{
+	response, err := changesMethod.Call(ctx, peer, &shardpb.ChangesRequest{
 		Range: topology.EncodeRange(keyRange), After: after, Wanted: options.Wanted,
 		MaxWaitUs: uint64(options.MaxWait.Microseconds()), MaxBytes: uint64(options.MaxBytes),
 	})

@@ -529,7 +529,9 @@ type ProbeResponse struct {
 	// The highest floor in the range.
 	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The store has reported corruption.
-	IsDamaged     bool `protobuf:"varint,6,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	IsDamaged bool `protobuf:"varint,6,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// If not 0, the replica lacks retained journal entries of the range through this version.
+	JournalGapEnd uint64 `protobuf:"varint,7,opt,name=journal_gap_end,json=journalGapEnd,proto3" json:"journal_gap_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,13 @@ func (x *ProbeResponse) GetIsDamaged() bool {
 		return x.IsDamaged
 	}
 	return false
+}
+
+func (x *ProbeResponse) GetJournalGapEnd() uint64 {
+	if x != nil {
+		return x.JournalGapEnd
+	}
+	return 0
 }
 
 // ExportRequest reads one page of a range's history. It renews the lease, and the last page ends it.
@@ -787,7 +796,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fProbeRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1f\n" +
 	"\vlease_owner\x18\x02 \x01(\x04R\n" +
-	"leaseOwner\"\xa6\x02\n" +
+	"leaseOwner\"\xce\x02\n" +
 	"\rProbeResponse\x12B\n" +
 	"\vheld_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
 	"heldRanges\x12J\n" +
@@ -796,7 +805,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fdurable_version\x18\x04 \x01(\x04R\x0edurableVersion\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x06 \x01(\bR\tisDamaged\"\xc9\x01\n" +
+	"is_damaged\x18\x06 \x01(\bR\tisDamaged\x12&\n" +
+	"\x0fjournal_gap_end\x18\a \x01(\x04R\rjournalGapEnd\"\xc9\x01\n" +
 	"\rExportRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1f\n" +

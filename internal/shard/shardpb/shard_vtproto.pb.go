@@ -241,6 +241,7 @@ func (m *ProbeResponse) CloneVT() *ProbeResponse {
 	r.DurableVersion = m.DurableVersion
 	r.Floor = m.Floor
 	r.IsDamaged = m.IsDamaged
+	r.JournalGapEnd = m.JournalGapEnd
 	if rhs := m.HeldRanges; rhs != nil {
 		tmpContainer := make([]*topologypb.KeyRange, len(rhs))
 		for k, v := range rhs {
@@ -827,6 +828,11 @@ func (m *ProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JournalGapEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JournalGapEnd))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsDamaged {
 		i--
 		if m.IsDamaged {
@@ -1269,6 +1275,9 @@ func (m *ProbeResponse) SizeVT() (n int) {
 	}
 	if m.IsDamaged {
 		n += 2
+	}
+	if m.JournalGapEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.JournalGapEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2606,6 +2615,25 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDamaged = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JournalGapEnd", wireType)
+			}
+			m.JournalGapEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JournalGapEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4216,6 +4244,25 @@ func (m *ProbeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDamaged = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JournalGapEnd", wireType)
+			}
+			m.JournalGapEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JournalGapEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"path"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/shard/store/storetest"
+	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
+)
+
+// checkChanges compares all changes above after, read through one router, with the model.
+func (c *testCluster) checkChanges(id topology.NodeID, after keyspace.Version) {
+	c.t.Helper()
+	for newest := c.log.getVersion(); after < newest; {
+		changes, err := c.routers[id].ReadChanges(c.t.Context(), keyspace.FullRange, after, ChangeOptions{Wanted: newest, MaxWait: time.Second, MaxBytes: 500})
+		if err != nil || changes.Through <= after || !storetest.AreCommitsEqual(changes.Commits, c.log.model.GetChanges(keyspace.FullRange, after, changes.Through)) {
+			c.t.Fatalf("the changes after version %d, through %d, differ from the model; error: %v", after, changes.Through, err)
+		}
+		after = changes.Through
+	}
+}
+
+func TestJournalMovesWithItsRanges(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		for _, shards := range [][]shardSpec{
+			{newShard("", 2), newShard("b", 1)},
+			{newShard("", 2), newShard("b", 3)},
+			{newShard("", 3)},
+			{newShard("", 1)},
+		} {
+			c.fillAndTruncate(50)
+			c.setShards(shards...)
+			c.waitUntilConverged()
+			c.checkChanges(2, keyspace.InitialVersion)
+			c.startNode(shards[0].replicas[0], c.cutPower(shards[0].replicas[0]))
+			c.checkChanges(2, keyspace.InitialVersion)
+		}
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = 70 })
+		c.checkChanges(2, 70)
+		if _, err := c.routers[2].ReadChanges(t.Context(), keyspace.FullRange, 69, ChangeOptions{}); !errcode.Has(err, errcode.JournalTruncated) || errcode.From(err).OldestVersion != 70 {
+			t.Errorf("a read below the floor returned error %v, expected JournalTruncated with oldest version 70", err)
+		}
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = c.log.getVersion() })
+		for _, env := range c.Environments {
+			c.waitUntil("the expired backfills are removed", func() bool {
+				names, err := env.FS.List(path.Join(replicaDirectory, backfillDirectory))
+				return err == nil && len(names) == 0
+			})
+		}
+	})
+}
+
+func TestSlowBackfillTruncatesNothing(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		c.fillAndTruncate(50)
+		c.throttleNode(2)
+		c.setShards(newShard("", 2))
+		c.waitUntil("the new replica holds the range", func() bool {
+			held, _ := c.getReport(2)
+			return held.Covers(keyspace.FullRange)
+		})
+		if _, err := c.routers[2].ReadChanges(t.Context(), keyspace.FullRange, keyspace.InitialVersion, ChangeOptions{}); !errcode.Has(err, errcode.Unavailable) {
+			t.Errorf("a read during the backfill returned error %v, expected Unavailable", err)
+		}
+		c.waitUntilConverged()
+		c.checkChanges(2, keyspace.InitialVersion)
+	})
+}
+
+func TestDamagedJournalIsCopiedBack(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+		c.fillAndTruncate(200)
+		for _, id := range []topology.NodeID{1, 2} {
+			disk := c.stopNode(id)
+			if err := storetest.CorruptLargestFile(disk, path.Join(replicaDirectory, journalDirectory)); err != nil {
+				t.Fatal(err)
+			}
+			c.startNode(id, disk)
+			c.fillAndTruncate(10)
+			time.Sleep(time.Second)
+		}
+		c.checkChanges(1, keyspace.InitialVersion)
+	})
+}
