@@ -76,7 +76,8 @@ so that a removed dead voter is not waited for after a power loss.
 
 ## Limits
 
-- A voter whose disk is known to be lost counts as an answer with an empty log; see placement.md.
+- A voter whose disk is known to be lost counts as an answer with an empty log; see placement.md. That answer
+  needs a term fence with 5 voters; see test-reviews.md.
 - With 3 voters, one dead and another restarted, the cluster waits. `ForceRecovery` is the override.
   It skips 1,000 terms so that no term is reused. A voter that later returns with dropped entries that it
   knows as committed stops with an error.

@@ -67,6 +67,8 @@ type cluster struct {
 	// syncDelay applies to the nodes that start later.
 	syncDelay  time.Duration
 	valueCount atomic.Int64
+	// lostID is the voter whose disk is known to be lost, or 0.
+	lostID atomic.Uint64
 
 	mutex   sync.Mutex
 	members map[uint64]*member
@@ -111,6 +113,7 @@ func (c *cluster) openMember(id uint64, isFirstStart bool) error {
 	m.Node, err = consensus.Open(consensus.Config{
 		Environment: env, Directory: logDirectory, Machine: m.machine, InitialVoters: c.initialVoters,
 		IsFirstStart: isFirstStart, SegmentBytes: 64 << 10,
+		IsDiskLost: func(_ context.Context, id uint64) bool { return id == c.lostID.Load() },
 	})
 	if err == nil {
 		c.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/palisade-docs/quire/internal/consensus/consensuspb"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/lifetime"
 )
@@ -128,7 +129,7 @@ func (n *Node) holdVote(message *raftpb.Message) bool {
 // confirmVotes counts votes if none of their voters has restarted since. If one has, the election
 // times out.
 func (n *Node) confirmVotes(ctx context.Context, votes map[uint64]heldVote) {
-	answers := n.queryPeers(ctx, slices.Collect(maps.Keys(votes)), false, func(answerSet) bool { return false })
+	answers := n.queryPeers(ctx, slices.Collect(maps.Keys(votes)), &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
 	for id, vote := range votes {
 		if answers[id].GetIncarnation() != vote.incarnation {
 			return

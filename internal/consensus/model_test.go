@@ -10,7 +10,8 @@ import (
 //
 // Each leader appends one entry, so a log is identified by the term of its last entry. A request and
 // its response are one step, and the requester acts on collected responses at any later time, which
-// covers loss and delay. Any node may campaign at any time. The configuration is fixed.
+// covers loss and delay. Any node may campaign at any time, and adopt a higher term as after a rejected
+// pre-vote. The configuration is fixed.
 
 const maxModelNodes = 5
 
@@ -28,9 +29,18 @@ type ruleVariant struct {
 	// keepsStaleAnswers counts an answer although its sender restarted before the set was complete.
 	keepsStaleAnswers bool
 	ignoresFloor      bool
+	// skipsFence admits a node on the answer of a lost disk without raising the term of the others.
+	skipsFence bool
+	// exceedsFaultLimit allows a minority of old images in addition to the lost disks.
+	exceedsFaultLimit bool
 }
 
-type modelBounds struct{ nodeCount, maxTerm, maxCampaigns, maxRestarts uint8 }
+type modelBounds struct {
+	nodeCount, maxTerm, maxCampaigns, maxRestarts uint8
+	// lostCount is the number of nodes for which any query may get the answer of a lost disk. They also
+	// take every other step, which covers a loss at any time and a node that is wrongly taken as lost.
+	lostCount uint8
+}
 
 type modelRole uint8
 
@@ -42,6 +52,9 @@ const (
 	roleAskingAll
 	roleAskingAdmitted
 	roleAskingLeader
+	// roleAskingRest has assumed an empty log. roleFencing then asks again, with heardTerm as the minimum.
+	roleAskingRest
+	roleFencing
 )
 
 type modelNode struct {
@@ -52,6 +65,8 @@ type modelNode struct {
 	floor, heardTerm uint8
 	// isFaulty is 1 from a rollback until the node is admitted and has reached its floor.
 	isFaulty uint8
+	// isLost is 1 for the nodes of modelBounds.lostCount.
+	isLost uint8
 	// responders is the set of nodes that gave a vote, an acknowledgement or an answer, by role.
 	responders uint8
 	// staleReaders is the set of nodes that acknowledged this leader after a later term committed.
@@ -59,6 +74,10 @@ type modelNode struct {
 }
 
 func (n *modelNode) isAdmitted() bool { return n.role <= roleLeader }
+
+func (n *modelNode) needsAllAnswers() bool {
+	return n.role == roleAskingAll || n.role >= roleAskingRest
+}
 
 func (n *modelNode) adoptTerm(term uint8) {
 	if term > n.term && n.isAdmitted() {
@@ -82,8 +101,8 @@ func (n *modelNode) checkFloor() {
 func (n *modelNode) getLocalKey() uint32 {
 	// Every closedTerm below term has the same effect.
 	closedTerm := max(n.closedTerm+1, n.term) - n.term
-	return uint32(n.role) | uint32(n.term)<<3 | uint32(closedTerm)<<5 | uint32(n.log)<<8 | uint32(n.earlierLogs)<<10 |
-		uint32(n.floor)<<14 | uint32(n.heardTerm)<<16 | uint32(n.isFaulty)<<18
+	return uint32(n.role) | uint32(n.term)<<3 | uint32(closedTerm)<<5 | uint32(n.isLost)<<7 | uint32(n.log)<<8 |
+		uint32(n.earlierLogs)<<10 | uint32(n.floor)<<14 | uint32(n.heardTerm)<<16 | uint32(n.isFaulty)<<18
 }
 
 type modelState struct {
@@ -171,6 +190,9 @@ func (m *model) expandState(state *modelState) {
 		m.expandLocalSteps(state, i)
 		m.expandRestarts(state, i)
 		for j := range int(m.nodeCount) {
+			if state.nodes[i].role <= roleCandidate && state.nodes[j].isAdmitted() {
+				m.applyStep(state, modelStep{"has a pre-vote rejected by", i, j}, func(_ *modelState, node, other *modelNode) { node.adoptTerm(other.term) })
+			}
 			if role := state.nodes[i].role; i != j && (role == roleCandidate || role == roleLeader) {
 				m.expandRaftRequests(state, i, j)
 			} else if i != j && role != roleFollower {
@@ -240,30 +262,50 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 			node.role, node.heardTerm, node.floor, node.responders = roleAskingLeader, other.term, other.log, 1<<j
 		})
 	}
-	if asker.responders>>j&1 != 0 || asker.role != roleAskingAll && !peer.isAdmitted() ||
+	if asker.needsAllAnswers() && peer.isLost == 1 && asker.responders>>j&1 == 0 {
+		m.applyStep(state, modelStep{"assumes an empty log for", i, j}, func(_ *modelState, node, _ *modelNode) {
+			if !m.skipsFence {
+				node.role = max(node.role, roleAskingRest)
+			}
+			m.addAnswer(node, j)
+		})
+	}
+	if asker.responders>>j&1 != 0 || !asker.needsAllAnswers() && !peer.isAdmitted() ||
 		asker.role == roleAskingLeader && peer.term > asker.heardTerm {
 		return
 	}
 	m.applyStep(state, modelStep{"hears from", i, j}, func(_ *modelState, node, other *modelNode) {
-		node.responders |= 1 << j
-		if node.role == roleAskingLeader {
+		if node.role == roleAskingLeader || node.role == roleFencing {
 			other.adoptTerm(node.heardTerm)
-		} else {
+		}
+		if node.role != roleAskingLeader {
 			node.heardTerm, node.floor = max(node.heardTerm, other.term), max(node.floor, other.log)
 		}
-		if node.role == roleAskingAll && bits.OnesCount8(node.responders) < int(m.nodeCount)-1 || !m.hasQuorum(node.responders) {
-			return
-		}
-		node.term = max(node.term, node.heardTerm)
-		node.role, node.closedTerm, node.heardTerm, node.responders = roleFollower, node.term, 0, 0
-		if m.trustsFollowers {
-			node.closedTerm++
-		}
-		if m.ignoresFloor {
-			node.floor = 0
-		}
-		node.checkFloor()
+		m.addAnswer(node, j)
 	})
+}
+
+// addAnswer counts the answer of node j, and admits node if its answers suffice.
+func (m *model) addAnswer(node *modelNode, j int) {
+	node.responders |= 1 << j
+	if node.needsAllAnswers() && bits.OnesCount8(node.responders) < int(m.nodeCount)-1 || !m.hasQuorum(node.responders) {
+		return
+	}
+	if node.role == roleAskingRest {
+		if node.heardTerm < m.maxTerm {
+			node.role, node.heardTerm, node.responders = roleFencing, node.heardTerm+1, 0
+		}
+		return
+	}
+	node.term = max(node.term, node.heardTerm)
+	node.role, node.closedTerm, node.heardTerm, node.responders = roleFollower, node.term, 0, 0
+	if m.trustsFollowers {
+		node.closedTerm++
+	}
+	if m.ignoresFloor {
+		node.floor = 0
+	}
+	node.checkFloor()
 }
 
 // expandRestarts restarts node i on its own disk, and on each old image while a minority is faulty.
@@ -273,11 +315,13 @@ func (m *model) expandRestarts(state *modelState, i int) {
 	}
 	current := state.nodes[i]
 	var faultyCount uint8
-	for _, node := range state.nodes {
-		faultyCount += node.isFaulty
+	for j, node := range state.nodes {
+		if j != i && (node.isFaulty == 1 || node.isLost == 1 && !m.exceedsFaultLimit) {
+			faultyCount++
+		}
 	}
 	m.restartNode(state, modelStep{"restarts", i, i}, current)
-	if faultyCount-current.isFaulty >= m.nodeCount/2 {
+	if faultyCount >= m.nodeCount/2 {
 		return
 	}
 	for term := range current.term + 1 {
@@ -297,7 +341,7 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 	}
 	for _, role := range roles {
 		m.applyStep(state, step, func(s *modelState, node, _ *modelNode) {
-			*node = modelNode{role: role, term: image.term, log: image.log, earlierLogs: image.earlierLogs, isFaulty: image.isFaulty}
+			*node = modelNode{role: role, term: image.term, log: image.log, earlierLogs: image.earlierLogs, isFaulty: image.isFaulty, isLost: node.isLost}
 			if m.skipsRecovery {
 				node.role, node.closedTerm = roleFollower, image.closedTerm
 			} else {
@@ -307,7 +351,7 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 			for j := range s.nodes {
 				other := &s.nodes[j]
 				if other.role == roleCandidate && !m.hasQuorum(other.responders) && !m.keepsStaleVotes ||
-					other.role == roleAskingAll && !m.keepsStaleAnswers {
+					other.needsAllAnswers() && !m.keepsStaleAnswers {
 					other.responders &^= 1 << step.node
 				}
 			}
@@ -329,6 +373,9 @@ func checkModel(bounds modelBounds, variant ruleVariant) (stateCount int, trace 
 	initial := modelState{entries: [4]uint8{1}, committedTerms: 1}
 	for i := range bounds.nodeCount {
 		initial.nodes[i].earlierLogs = 1
+	}
+	for i := range bounds.lostCount {
+		initial.nodes[i].isLost = 1
 	}
 	visited := map[modelKey]struct{}{}
 	var parent *traceLink

@@ -30,6 +30,8 @@ type recovery struct {
 	isAdmitted bool
 	// closedTerm is the highest term in which the node may have voted before Open.
 	closedTerm uint64
+	// fenceTerm is 0, or above every term in the first sufficient answers that included a lost disk.
+	fenceTerm uint64
 	// floor is zero before admission, and again once the log has reached it at reachedIndex.
 	floor        LogPosition
 	reachedIndex uint64
@@ -112,23 +114,37 @@ func (n *Node) runRecovery(ctx context.Context) {
 func (n *Node) runQueryRound(ctx context.Context) {
 	var peerIDs []uint64
 	var own *consensuspb.QueryResponse
-	if !n.runLocked(func() { peerIDs, own = n.listQueryTargets(), n.describeState() }) {
+	request := &consensuspb.QueryRequest{ShouldConfirmLeadership: true}
+	if !n.runLocked(func() { peerIDs, own, request.MinTerm = n.listQueryTargets(), n.describeState(), n.recovery.fenceTerm }) {
 		return
 	}
-	answers := n.queryPeers(ctx, peerIDs, true, func(answers answerSet) bool {
+	answers := n.queryPeers(ctx, peerIDs, request, func(answers answerSet) bool {
 		answers[n.config.NodeID] = own
 		return answers.findConfirmedLeader() != nil || len(answers.listRequiredVoters()) > 1 && len(answers.listMissingVoters()) == 0
 	})
 	n.runLocked(func() {
 		r := &n.recovery
 		answers[n.config.NodeID] = n.describeState()
-		if !r.isComplete() && n.isSufficient(answers, r.answers) {
+		if !r.isComplete() && n.isSufficient(answers, r.answers) && n.advanceFence(answers) {
 			n.adoptBounds(answers.getBounds())
 		}
 		r.answers = answers
 		maps.Copy(r.heard, answers)
 		n.publishStatus()
 	})
+}
+
+// advanceFence chooses the fence term if the sufficient answers need one, and reports whether they satisfy it.
+func (n *Node) advanceFence(answers answerSet) bool {
+	r := &n.recovery
+	if answers.findConfirmedLeader() != nil || !answers.hasLostDisk() {
+		return true
+	}
+	if r.fenceTerm == 0 {
+		term, _ := answers.getBounds()
+		r.fenceTerm = term + 1
+	}
+	return answers.isFenced(n.config.NodeID, r.fenceTerm)
 }
 
 // listQueryTargets returns every peer that may be a required voter or the leader.
@@ -145,7 +161,7 @@ func (n *Node) listQueryTargets() []uint64 {
 
 // queryPeers asks the peers concurrently, and returns once all have answered or failed, or once
 // isEnough returns true for the answers so far.
-func (n *Node) queryPeers(ctx context.Context, ids []uint64, shouldConfirm bool, isEnough func(answerSet) bool) answerSet {
+func (n *Node) queryPeers(ctx context.Context, ids []uint64, request *consensuspb.QueryRequest, isEnough func(answerSet) bool) answerSet {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	answers := answerSet{}
@@ -153,9 +169,8 @@ func (n *Node) queryPeers(ctx context.Context, ids []uint64, shouldConfirm bool,
 	var waitGroup sync.WaitGroup
 	for _, id := range ids {
 		waitGroup.Go(func() {
-			request := &consensuspb.QueryRequest{ShouldConfirmLeadership: shouldConfirm}
 			answer, err := queryMethod.Call(ctx, n.config.Peers.GetPeer(id), request)
-			if err != nil && shouldConfirm && n.config.IsDiskLost != nil && n.config.IsDiskLost(ctx, id) {
+			if err != nil && request.ShouldConfirmLeadership && n.config.IsDiskLost != nil && n.config.IsDiskLost(ctx, id) {
 				answer, err = newLostDiskAnswer(), nil
 			}
 			if err != nil || len(answer.Configurations) == 0 {
@@ -175,6 +190,9 @@ func (n *Node) queryPeers(ctx context.Context, ids []uint64, shouldConfirm bool,
 func (n *Node) handleQuery(ctx context.Context, request *consensuspb.QueryRequest) (*consensuspb.QueryResponse, error) {
 	var answer *consensuspb.QueryResponse
 	var round *readRound
+	if request.MinTerm > 0 {
+		n.runLocked(func() { n.adoptTerm(request.MinTerm) })
+	}
 	isRunning := n.runLocked(func() {
 		if answer = n.describeState(); request.ShouldConfirmLeadership && n.leadership != nil {
 			round, _ = n.joinReadRound(true)
@@ -212,11 +230,18 @@ func (n *Node) adoptBounds(term uint64, floor LogPosition) {
 	r := &n.recovery
 	if !r.isAdmitted {
 		r.isAdmitted, r.closedTerm = true, term
-		// Raft adopts the term of any message, and this type has no other effect.
-		n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: new(n.config.NodeID), Term: &term})
+		n.adoptTerm(term)
 	}
 	r.floor = floor
 	n.checkFloorReached()
+}
+
+// adoptTerm raises the node's term to term, if it is lower.
+func (n *Node) adoptTerm(term uint64) {
+	if term > n.log.State.Term {
+		// Raft adopts the term of any message, and this type has no other effect.
+		n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: new(n.config.NodeID), Term: &term})
+	}
 }
 
 // checkFloorReached completes the recovery if the log has just reached the floor, and reports that.
@@ -241,7 +266,7 @@ func (n *Node) describeWait() string {
 	}
 	missingVoters := r.answers.listMissingVoters()
 	if !r.isAdmitted && r.answers.hasDamagedQuorum() {
-		return "the files of a majority of the voters are damaged, so commits may be lost. Restore a backup into a new cluster"
+		return "the files of a majority of the voters are damaged or lost, so commits may be lost. Restore a backup into a new cluster"
 	}
 	if n.leaderID != 0 || len(missingVoters) == 0 {
 		return reason

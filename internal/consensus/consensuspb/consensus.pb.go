@@ -459,8 +459,10 @@ type QueryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A leader should confirm its leadership with a quorum before it answers.
 	ShouldConfirmLeadership bool `protobuf:"varint,1,opt,name=should_confirm_leadership,json=shouldConfirmLeadership,proto3" json:"should_confirm_leadership,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The node adopts this term, if it is higher than its own, before it answers.
+	MinTerm       uint64 `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryRequest) Reset() {
@@ -500,6 +502,13 @@ func (x *QueryRequest) GetShouldConfirmLeadership() bool {
 	return false
 }
 
+func (x *QueryRequest) GetMinTerm() uint64 {
+	if x != nil {
+		return x.MinTerm
+	}
+	return 0
+}
+
 // QueryResponse is the state of a node at an instant after the request arrived.
 type QueryResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -512,7 +521,9 @@ type QueryResponse struct {
 	// A quorum acknowledged the node as the leader of term after the request arrived.
 	IsConfirmedLeader bool `protobuf:"varint,6,opt,name=is_confirmed_leader,json=isConfirmedLeader,proto3" json:"is_confirmed_leader,omitempty"`
 	// Damage has removed entries from the node's log, and it has not received them again.
-	IsDamaged     bool `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	IsDamaged bool `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// The answer stands in for a voter that has lost its disk. No node sends this.
+	IsDiskLost    bool `protobuf:"varint,8,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +603,13 @@ func (x *QueryResponse) GetIsConfirmedLeader() bool {
 func (x *QueryResponse) GetIsDamaged() bool {
 	if x != nil {
 		return x.IsDamaged
+	}
+	return false
+}
+
+func (x *QueryResponse) GetIsDiskLost() bool {
+	if x != nil {
+		return x.IsDiskLost
 	}
 	return false
 }
@@ -772,9 +790,10 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x129\n" +
 	"\aentries\x18\v \x03(\v2\x1f.quire.internal.consensus.EntryR\aentries\"\a\n" +
-	"\x05Empty\"J\n" +
+	"\x05Empty\"e\n" +
 	"\fQueryRequest\x12:\n" +
-	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\"\xa1\x02\n" +
+	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\x12\x19\n" +
+	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\"\xc3\x02\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -784,7 +803,9 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x0econfigurations\x18\x05 \x03(\v2'.quire.internal.consensus.ConfigurationR\x0econfigurations\x12.\n" +
 	"\x13is_confirmed_leader\x18\x06 \x01(\bR\x11isConfirmedLeader\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\a \x01(\bR\tisDamaged\"\xd1\x01\n" +
+	"is_damaged\x18\a \x01(\bR\tisDamaged\x12 \n" +
+	"\fis_disk_lost\x18\b \x01(\bR\n" +
+	"isDiskLost\"\xd1\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +

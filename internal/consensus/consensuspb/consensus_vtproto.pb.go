@@ -174,6 +174,7 @@ func (m *QueryRequest) CloneVT() *QueryRequest {
 	}
 	r := new(QueryRequest)
 	r.ShouldConfirmLeadership = m.ShouldConfirmLeadership
+	r.MinTerm = m.MinTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -196,6 +197,7 @@ func (m *QueryResponse) CloneVT() *QueryResponse {
 	r.LastIndex = m.LastIndex
 	r.IsConfirmedLeader = m.IsConfirmedLeader
 	r.IsDamaged = m.IsDamaged
+	r.IsDiskLost = m.IsDiskLost
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -693,6 +695,11 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTerm))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.ShouldConfirmLeadership {
 		i--
 		if m.ShouldConfirmLeadership {
@@ -735,6 +742,16 @@ func (m *QueryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskLost {
+		i--
+		if m.IsDiskLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsDamaged {
 		i--
@@ -1082,6 +1099,9 @@ func (m *QueryRequest) SizeVT() (n int) {
 	if m.ShouldConfirmLeadership {
 		n += 2
 	}
+	if m.MinTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1114,6 +1134,9 @@ func (m *QueryResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsDamaged {
+		n += 2
+	}
+	if m.IsDiskLost {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2258,6 +2281,25 @@ func (m *QueryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShouldConfirmLeadership = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTerm", wireType)
+			}
+			m.MinTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2450,6 +2492,26 @@ func (m *QueryResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDamaged = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3837,6 +3899,25 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShouldConfirmLeadership = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTerm", wireType)
+			}
+			m.MinTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4029,6 +4110,26 @@ func (m *QueryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDamaged = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
