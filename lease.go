@@ -34,6 +34,8 @@ type leaseRenewer struct {
 	isStopped bool
 	// cancelRenewal cancels the latest renewal. It is nil until the first one starts.
 	cancelRenewal context.CancelFunc
+	// renewalDone is closed when the latest renewal has ended.
+	renewalDone <-chan struct{}
 }
 
 // startLease calls renew after delay, and again whenever a third of the lease has passed.
@@ -47,20 +49,27 @@ func (c *Client) startLease(delay time.Duration, renew renewFunc) *lease {
 	return owner
 }
 
-// stopRenewal ends the renewals and reports whether any was started. A nil lease is allowed.
-func (l *lease) stopRenewal() (wasRenewed bool) {
+// stopRenewal ends the renewals and reports whether any was started. It waits up to timeout for one
+// that is in flight, and then cancels it. A nil lease is allowed.
+func (l *lease) stopRenewal(timeout time.Duration) (wasRenewed bool) {
 	if l == nil {
 		return false
 	}
 	renewer := l.renewer
 	renewer.mutex.Lock()
-	defer renewer.mutex.Unlock()
 	renewer.isStopped = true
 	renewer.timer.Stop()
-	if renewer.cancelRenewal != nil {
-		renewer.cancelRenewal()
+	cancel, done := renewer.cancelRenewal, renewer.renewalDone
+	renewer.mutex.Unlock()
+	if cancel == nil {
+		return false
 	}
-	return renewer.cancelRenewal != nil
+	defer cancel()
+	select {
+	case <-done:
+	case <-time.After(timeout):
+	}
+	return true
 }
 
 func (r *leaseRenewer) runRenewal(ctx context.Context) {
@@ -69,7 +78,7 @@ func (r *leaseRenewer) runRenewal(ctx context.Context) {
 	r.mutex.Lock()
 	isNeeded := !r.isStopped && r.owner.Value() != nil
 	if isNeeded {
-		r.cancelRenewal = cancel
+		r.cancelRenewal, r.renewalDone = cancel, ctx.Done()
 	}
 	r.mutex.Unlock()
 	if !isNeeded {
@@ -88,7 +97,7 @@ func (r *leaseRenewer) runRenewal(ctx context.Context) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if ctx.Err() == nil {
+	if !r.isStopped && ctx.Err() == nil {
 		r.timer.Reset(delay)
 	}
 }

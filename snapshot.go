@@ -122,7 +122,8 @@ func (p *pin) addReference() bool {
 
 // releaseReference removes the pin with its last reference. A nil pin is allowed.
 func (p *pin) releaseReference() {
-	if p == nil || p.referenceCount.Add(-1) > 0 || !p.lease.stopRenewal() {
+	// A pin request that was canceled could reach the log after the removal.
+	if p == nil || p.referenceCount.Add(-1) > 0 || !p.lease.stopRenewal(unpinTimeout) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(p.client.tasks.GetContext(), unpinTimeout)

@@ -45,7 +45,7 @@ type Upload struct {
 // Release stops renewing the lease. The server reclaims the body unless a transaction has put it.
 func (u *Upload) Release() {
 	if u != nil {
-		u.lease.stopRenewal()
+		u.lease.stopRenewal(0)
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 const (
 	diskBytes   = 96 << 20
 	objectBytes = 256 << 10
-	pinLease    = time.Minute
 )
 
 // requireNoSpace requires that puts of every kind come to fail with no_space within a few heartbeats.
@@ -112,9 +111,9 @@ func TestAllDisksFilledByAnotherProgram(t *testing.T) {
 		f.requireObjects(client, objects)
 		f.requireNoSpace(client)
 		f.deleteObjects(client, objects[8:])
-		// The load keeps pinning versions from before the deletes, and a pin may last for its whole lease.
+		// The load keeps pinning versions from before the deletes.
 		f.Load.StopWorkers()
-		f.CommitPut(client, pinLease+collectionTimeout, chaos.NewPut(f.GenerateID(), f.GenerateBody(objectBytes)))
+		f.CommitPut(client, collectionTimeout, chaos.NewPut(f.GenerateID(), f.GenerateBody(objectBytes)))
 		f.requireObjects(client, objects[:8])
 		for _, index := range nodes {
 			f.Cluster.GetDisk(index).Unfill()

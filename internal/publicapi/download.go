@@ -21,6 +21,7 @@ const (
 	writeBytes = 256 << 10
 	// minPinDelay applies to a snapshot of unknown age. It spares a short download two log entries.
 	minPinDelay  = 100 * time.Millisecond
+	pinTimeout   = 2 * time.Second
 	unpinTimeout = time.Second
 )
 
@@ -191,7 +192,10 @@ func (o *objectServer) holdPin(ctx context.Context, key string, snapshot uint64,
 	request, mayExist := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: snapshot, Prefix: key}, false
 	renewLease(ctx, delay, func() (uint64, error) {
 		mayExist = true
-		response, err := o.pinSnapshot(ctx, request)
+		// A request that was canceled could reach the log after the removal.
+		pinContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), pinTimeout)
+		defer cancel()
+		response, err := o.pinSnapshot(pinContext, request)
 		if err != nil {
 			return 0, err
 		}
