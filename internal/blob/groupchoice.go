@@ -20,6 +20,10 @@ const (
 	hedgeBytesPerSecond = 100 << 20
 	// failurePenalty is how long writes avoid a member after one has failed on it.
 	failurePenalty = time.Second
+	// A member whose mean latency exceeds slowMemberFactor times the lane's median by slowMemberMargin
+	// is avoided in the same way, since a write waits for the slowest member of its quorum.
+	slowMemberFactor = 2
+	slowMemberMargin = 5 * time.Millisecond
 )
 
 // groupChoices lists the writable groups of one map.
@@ -38,6 +42,7 @@ type memberState struct {
 	// stragglerBytes is the memory of the running calls that no write waits for any more.
 	stragglerBytes int
 	avoidUntil     time.Time
+	meanLatency    time.Duration
 }
 
 // writeLane is the state of the writes on one transport lane.
@@ -51,6 +56,8 @@ type writeLane struct {
 	// mutex guards members, and the mutable fields of the lane's memberCalls.
 	mutex   sync.Mutex
 	members map[topology.NodeID]*memberState
+	// medianCallLatency is a running estimate over the calls to other nodes.
+	medianCallLatency time.Duration
 }
 
 // getMember creates the state if needed. The caller holds l.mutex.
@@ -80,6 +87,24 @@ func (l *writeLane) getHedgeDelay(byteCount int) time.Duration {
 func (l *writeLane) recordLatency(latency, hedgeDelay time.Duration) {
 	mean := l.meanLatency.Load()
 	l.meanLatency.Store(mean + (int64(min(latency, hedgeDelay))-mean)/8)
+}
+
+// recordCallLatency makes writes avoid member if it is much slower than the others. The caller holds
+// l.mutex.
+func (l *writeLane) recordCallLatency(member *memberState, latency time.Duration) {
+	switch step := l.medianCallLatency / 32; {
+	case step == 0:
+		l.medianCallLatency = latency
+	case latency > l.medianCallLatency:
+		l.medianCallLatency += step
+	default:
+		l.medianCallLatency -= step
+	}
+	// The sample is capped, so that it takes several slow calls.
+	limit := slowMemberFactor*l.medianCallLatency + slowMemberMargin
+	if member.meanLatency += (min(latency, 2*limit) - member.meanLatency) / 8; member.meanLatency > limit {
+		member.avoidUntil, member.meanLatency = time.Now().Add(failurePenalty), limit
+	}
 }
 
 func (c *Client) getGroupChoices() *groupChoices {

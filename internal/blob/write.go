@@ -184,6 +184,8 @@ func (w *write) runCall(ctx context.Context, call *memberCall, request *blobpb.P
 	}
 	if isMemberAtFault {
 		call.member.avoidUntil = time.Now().Add(failurePenalty)
+	} else if err == nil && w.kind == blobpb.Kind_KIND_BATCH && w.lane == &w.client.bundleLane && call.nodeID != w.client.env.NodeID {
+		w.lane.recordCallLatency(call.member, time.Since(call.attempt.startTime))
 	}
 	call.attempt.runningCount--
 	isLast, isAcknowledged := call.attempt.runningCount == 0, call.attempt.isAcknowledged
