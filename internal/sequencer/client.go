@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/certifier"
@@ -29,6 +30,8 @@ type Client struct {
 	leader     *leaderTracker
 	tasks      *lifetime.Group
 	roundSlots chan struct{}
+	// witnessRotation advances after an unconfirmed read round, which moves off a slow follower.
+	witnessRotation atomic.Uint64
 
 	mutex sync.Mutex
 	// version and logTimeMs are the newest values that a leader has confirmed, at heardAt.

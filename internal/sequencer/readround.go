@@ -95,7 +95,8 @@ func (c *Client) runRound(round *ReadRound) {
 // one round trip later. Otherwise the leader runs that round.
 func (c *Client) readPosition(ctx context.Context, leader *transport.Peer) (*sequencerpb.Position, error) {
 	leaderID := leader.GetTarget().NodeID
-	if witnesses := c.chooseWitnesses(leaderID); len(witnesses) > 0 {
+	rotation := c.witnessRotation.Load()
+	if witnesses := c.chooseWitnesses(leaderID, rotation); len(witnesses) > 0 {
 		answers := make(chan witnessAnswer, len(witnesses))
 		for _, id := range witnesses {
 			c.tasks.Start(func(ctx context.Context) { answers <- witnessAnswer{id, c.leader.askVoter(ctx, id)} })
@@ -104,20 +105,21 @@ func (c *Client) readPosition(ctx context.Context, leader *transport.Peer) (*seq
 		if err != nil || isConfirmed(position, leaderID, answers) {
 			return position, err
 		}
+		c.witnessRotation.CompareAndSwap(rotation, rotation+1)
 	}
 	return readPositionMethod.Call(ctx, leader, &sequencerpb.ReadPositionRequest{SummaryAfter: c.getSummaryAfter()})
 }
 
 // chooseWitnesses returns healthy followers that form a majority with the leader, this node first.
 // It returns none if there are too few, or if this node leads and so would save no round trip.
-func (c *Client) chooseWitnesses(leaderID topology.NodeID) []topology.NodeID {
+func (c *Client) chooseWitnesses(leaderID topology.NodeID, rotation uint64) []topology.NodeID {
 	if leaderID == c.nodeID {
 		return nil
 	}
 	voters := c.leader.view.GetState().Map.GetVoterIDs()
 	neededCount, first := len(voters)/2, slices.Index(voters, c.nodeID)
 	if first < 0 {
-		first = int(c.nodeID % uint64(len(voters)))
+		first = int((c.nodeID + rotation) % uint64(len(voters)))
 	}
 	followers := slices.DeleteFunc(slices.Concat(voters[first:], voters[:first]), func(id topology.NodeID) bool {
 		return id == leaderID || id != c.nodeID && !c.leader.peers.IsHealthy(id)
