@@ -48,7 +48,7 @@ type Client struct {
 	// A member that is slow on one lane stays eligible on the other.
 	bundleLane, bulkLane writeLane
 
-	hintAdded signal
+	hintAdded lifetime.Signal
 	hintMutex sync.Mutex
 	hints     map[repairHint]struct{}
 }
@@ -59,7 +59,7 @@ func NewClient(env environment.Environment, local *Holder) *Client {
 		env: env, local: local, metrics: newClientMetrics(env.Metrics), tasks: lifetime.NewGroup(),
 		bundleLane: writeLane{method: putSmallMethod, maxStragglerBytes: 16 << 20, members: map[topology.NodeID]*memberState{}},
 		bulkLane:   writeLane{method: putBulkMethod, maxStragglerBytes: 64 << 20, members: map[topology.NodeID]*memberState{}},
-		hintAdded:  newSignal(), hints: map[repairHint]struct{}{},
+		hintAdded:  lifetime.NewSignal(), hints: map[repairHint]struct{}{},
 	}
 	c.lastSequence.Store(rand.Uint64() >> 1)
 	c.tasks.Start(c.deliverHints)
@@ -156,7 +156,7 @@ func (c *Client) addHint(nodeID topology.NodeID, groupID uint64) {
 	c.hintMutex.Lock()
 	c.hints[repairHint{nodeID, groupID}] = struct{}{}
 	c.hintMutex.Unlock()
-	c.hintAdded.notify()
+	c.hintAdded.Send()
 }
 
 // deliverHints asks members that lack an item to compare inventories, as soon as they are reachable.

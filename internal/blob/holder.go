@@ -19,18 +19,6 @@ import (
 
 var errHolderClosed = errcode.New(errcode.Unavailable, "the blob holder is closed or is rebuilding its index")
 
-// signal wakes one goroutine. Notifications that arrive before it wakes are merged.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // Holder stores one node's copies of chunks and bundle batches, and keeps them complete.
 type Holder struct {
 	env       environment.Environment
@@ -40,7 +28,7 @@ type Holder struct {
 	cache     *batchCache
 	batches   *batchStore
 
-	indexDamaged, scrubRequested, compactionRequested signal
+	indexDamaged, scrubRequested, compactionRequested lifetime.Signal
 	// damagedItemCount limits logging when a whole pack is lost.
 	damagedItemCount atomic.Uint64
 
@@ -55,7 +43,7 @@ type Holder struct {
 func OpenHolder(env environment.Environment, directory string) (*Holder, error) {
 	h := &Holder{
 		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(),
-		indexDamaged: newSignal(), scrubRequested: newSignal(), compactionRequested: newSignal(), groups: map[uint64]*groupState{},
+		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), compactionRequested: lifetime.NewSignal(), groups: map[uint64]*groupState{},
 	}
 	var err error
 	h.batches, err = openBatchStore(env, env.FS.PathJoin(directory, "batches"), h.handleItemDamage, func(segment uint64, err error) {
@@ -86,11 +74,11 @@ func (h *Holder) openChunks(discardIndex bool) error {
 		onItemDamage: h.handleItemDamage,
 		onSegmentDamage: func(segment uint64, err error) {
 			h.env.Logger.Error("chunk pack is damaged; copying its chunks from other members", "pack", segment, "error", err)
-			h.scrubRequested.notify()
+			h.scrubRequested.Send()
 		},
 		onIndexDamage: func(err error) {
 			h.env.Logger.Error("chunk index is damaged", "error", err.Error())
-			h.indexDamaged.notify()
+			h.indexDamaged.Send()
 		},
 	}, discardIndex)
 	h.mutex.Lock()

@@ -29,7 +29,7 @@ var itemKinds = []blobpb.Kind{blobpb.Kind_KIND_BATCH, blobpb.Kind_KIND_CHUNK}
 // groupState is the holder's progress in one group. One goroutine copies and deletes the group's
 // data, so those two never overlap. Holder.mutex guards the fields.
 type groupState struct {
-	wake signal
+	wake lifetime.Signal
 	// epoch is the group's epoch in the last map that startGroups saw.
 	epoch uint64
 	// cancelComparison ends the running comparison, if any.
@@ -70,7 +70,7 @@ func (h *Holder) requestComparison(groupID uint64, isDamaged bool) {
 		if isDamaged {
 			state.damageCount++
 		}
-		state.wake.notify()
+		state.wake.Send()
 	}
 }
 
@@ -92,7 +92,7 @@ func (h *Holder) followView(ctx context.Context) {
 		isFull := state.FullNodes[h.env.NodeID] != disk.SpaceAvailable
 		if isFull && !wasFull {
 			// Packs that were too dense to compact may qualify now.
-			h.compactionRequested.notify()
+			h.compactionRequested.Send()
 		}
 		lastMap, lastFloor, wasFull = state.Map, state.Watermarks.BundleFloor, isFull
 		select {
@@ -127,7 +127,7 @@ func (h *Holder) startGroups(clusterMap *topology.Map) {
 	defer h.mutex.Unlock()
 	for _, groupID := range groupIDs {
 		if h.groups[groupID] == nil {
-			state := &groupState{wake: newSignal(), epoch: clusterMap.FindBlobGroup(groupID).GetEpoch(), cancelComparison: func() {}}
+			state := &groupState{wake: lifetime.NewSignal(), epoch: clusterMap.FindBlobGroup(groupID).GetEpoch(), cancelComparison: func() {}}
 			h.groups[groupID] = state
 			h.tasks.Start(func(ctx context.Context) { h.maintainGroup(ctx, groupID, state) })
 		}
@@ -136,7 +136,7 @@ func (h *Holder) startGroups(clusterMap *topology.Map) {
 		if group := clusterMap.FindBlobGroup(groupID); group.GetEpoch() != state.epoch || !h.isAssigned(group) {
 			state.epoch = group.GetEpoch()
 			state.cancelComparison()
-			state.wake.notify()
+			state.wake.Send()
 		}
 	}
 }
@@ -195,7 +195,7 @@ func (h *Holder) waitForNextComparison(ctx context.Context, state *groupState, d
 }
 
 func (h *Holder) dropGroup(groupID uint64) error {
-	defer h.compactionRequested.notify()
+	defer h.compactionRequested.Send()
 	var errs []error
 	for _, kind := range itemKinds {
 		errs = append(errs, h.useInventory(kind, func(store inventory) error { return store.dropGroup(groupID) }))
@@ -208,7 +208,7 @@ func (h *Holder) forgetGroup(groupID uint64) (isForgotten bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.isAssigned(h.findGroup(groupID)) {
-		h.groups[groupID].wake.notify()
+		h.groups[groupID].wake.Send()
 		return false
 	}
 	delete(h.groups, groupID)

@@ -49,7 +49,7 @@ func (h *Holder) sweepRange(ctx context.Context, groupID, leaseFloor uint64, sta
 		h.metrics.sweptChunks.Add(float64(sweptCount))
 		// Compaction reads the whole index, so the sweeps of a node's groups share it.
 		if chunks.mayHaveGarbage.Load() {
-			h.compactionRequested.notify()
+			h.compactionRequested.Send()
 		}
 		return err
 	})

@@ -102,7 +102,7 @@ type Node struct {
 	// machineLock is held around Apply and RestoreSnapshot.
 	machineLock chan struct{}
 	// applySignal and writeSignal wake the applier and the writer.
-	applySignal, writeSignal chan struct{}
+	applySignal, writeSignal lifetime.Signal
 
 	status        atomic.Pointer[Status]
 	appendedBytes atomic.Uint64
@@ -154,7 +154,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		config: config, metrics: newMetrics(config.Metrics), files: store.Files, log: store.Log, group: lifetime.NewGroup(),
 		incarnation: rand.Uint64() | 1, machineLock: make(chan struct{}, 1),
-		applySignal: make(chan struct{}, 1), writeSignal: make(chan struct{}, 1),
+		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
 		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{},
 	}
@@ -171,7 +171,7 @@ func Open(config Config) (*Node, error) {
 	raftMethod.HandleInOrder(config.Server, n.handleMessage)
 	queryMethod.Handle(config.Server, n.handleQuery)
 	snapshotMethod.Handle(config.Server, n.handleSnapshotPiece)
-	wakeWorker(n.applySignal)
+	n.applySignal.Send()
 	n.group.Start(n.runWriter)
 	n.group.Start(n.runApplier)
 	n.group.Start(n.runTicker)
@@ -289,10 +289,3 @@ func (n *Node) advanceTick() {
 }
 
 func (n *Node) isVoter(id uint64) bool { return slices.Contains(n.configuration.Voters, id) }
-
-func wakeWorker(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

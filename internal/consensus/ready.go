@@ -34,7 +34,7 @@ func (n *Node) handleReady(ready raft.Ready) error {
 	}
 	if n.log.State.Commit > previousState.Commit {
 		n.observeCommit(previousState.Commit)
-		wakeWorker(n.applySignal)
+		n.applySignal.Send()
 	}
 	for _, readState := range ready.ReadStates {
 		n.confirmRead(readState)

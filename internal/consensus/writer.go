@@ -36,7 +36,7 @@ func (q *writeQueue) isStalled() bool { return q.isWriting && q.elapsedTicks >= 
 
 func (n *Node) queueWrite(write logstore.Write) {
 	n.writes.batch.Writes = append(n.writes.batch.Writes, write)
-	wakeWorker(n.writeSignal)
+	n.writeSignal.Send()
 }
 
 // queueResponses holds Raft's acknowledgements back until every earlier write is durable.

@@ -211,6 +211,6 @@ func (c *reconciler) holdImportedKeys(ctx context.Context, t *transfer, end stri
 	if err != nil {
 		return err
 	}
-	c.backfillSignal.send()
+	c.backfillSignal.Send()
 	return c.writeCheckpoint(ctx)
 }

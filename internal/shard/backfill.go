@@ -125,7 +125,7 @@ func (r *Replica) removeBackfill(b backfill) error {
 func (r *Replica) runBackfills(ctx context.Context) error {
 	var retryDelay time.Duration
 	var retryTime time.Time
-	for ; ctx.Err() == nil; r.backfillSignal.wait(ctx, maintenanceInterval) {
+	for ; ctx.Err() == nil; r.backfillSignal.WaitWithTimeout(ctx, maintenanceInterval) {
 		if err := r.trimBackfills(); err != nil {
 			return err
 		}

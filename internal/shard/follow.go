@@ -161,7 +161,7 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 		if r.feedFloor.Load() <= block.After {
 			r.feedFloor.Store(errcode.From(err).OldestVersion)
 		}
-		r.reconcileSignal.send()
+		r.reconcileSignal.Send()
 	}
 	return block, page, sourceError{err}
 }
@@ -233,7 +233,7 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 		return err
 	}
 	if len(block.Commits) == 0 {
-		r.progressSignal.send()
+		r.progressSignal.Send()
 		return nil
 	}
 	byteCount := 0
@@ -244,7 +244,7 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 		}
 	}
 	r.appendedBytes.Add(int64(byteCount))
-	r.commitSignal.send()
+	r.commitSignal.Send()
 	r.metrics.appliedCommits.Add(float64(len(block.Commits)))
 	r.metrics.applySeconds.Observe(time.Since(startTime).Seconds())
 	return nil

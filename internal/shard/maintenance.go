@@ -33,14 +33,14 @@ func (r *Replica) runJournalSyncs(ctx context.Context) error {
 		select {
 		case <-r.commitSignal:
 		case <-r.progressSignal:
-			r.commitSignal.wait(ctx, progressSyncDelay-commitSyncDelay)
+			r.commitSignal.WaitWithTimeout(ctx, progressSyncDelay-commitSyncDelay)
 		case <-ctx.Done():
 		}
 		if !lifetime.Sleep(ctx, commitSyncDelay) {
 			return nil
 		}
-		r.commitSignal.clear()
-		r.progressSignal.clear()
+		r.commitSignal.Clear()
+		r.progressSignal.Clear()
 		startTime := time.Now()
 		if err := r.syncJournal(ctx); err != nil {
 			return err
@@ -55,7 +55,7 @@ func (r *Replica) syncJournal(ctx context.Context) error {
 	return r.journalLock.run(ctx, func() error {
 		through, err := r.journal.Sync()
 		if err != nil {
-			r.progressSignal.send()
+			r.progressSignal.Send()
 			return r.journal.Err()
 		}
 		// Until the first checkpoint, the journal may end above the recovered version.

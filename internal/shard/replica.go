@@ -106,7 +106,7 @@ type Replica struct {
 	sampler      keySampler
 	shardReports atomic.Pointer[topologypb.ShardReports]
 
-	commitSignal, progressSignal, reconcileSignal, backfillSignal signal
+	commitSignal, progressSignal, reconcileSignal, backfillSignal lifetime.Signal
 }
 
 // OpenReplica recovers the replica in directory, registers its RPCs and starts following the feed.
@@ -125,7 +125,7 @@ func OpenReplicaWithOptions(env environment.Environment, directory string, feed 
 	r := &Replica{
 		env: env, options: options, directory: directory, feed: feed, bundles: bundles, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), writeLock: newLock(),
-		commitSignal: newSignal(), progressSignal: newSignal(), reconcileSignal: newSignal(), backfillSignal: newSignal(),
+		commitSignal: lifetime.NewSignal(), progressSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
 		leases: map[topology.NodeID]lease{},
 	}
 	r.backfills.Store(&backfillState{})
@@ -215,6 +215,6 @@ func (r *Replica) updateRanges(change func(next *rangeState)) {
 func (r *Replica) reportCorruption(err error) {
 	if !r.isDamaged.Swap(true) {
 		r.env.Logger.Error("shard store is damaged; its ranges will be copied from other replicas", "error", err)
-		r.reconcileSignal.send()
+		r.reconcileSignal.Send()
 	}
 }

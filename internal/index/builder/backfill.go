@@ -35,7 +35,7 @@ type backfillBatch struct {
 // document that moves behind the cursor is found by the next pass.
 func (l *lineage) runBackfill(ctx context.Context) {
 	var retries backoff
-	for l.backfillSignal.wait(ctx) {
+	for l.backfillSignal.Wait(ctx) {
 		l.mutex.Lock()
 		start, missing := l.tracker.GetNewestCheckpoint(), roaring.New()
 		if start.Bindings != nil && !l.progress.isScanning {
@@ -56,7 +56,7 @@ func (l *lineage) runBackfill(ctx context.Context) {
 		} else if retries.sleep(ctx) {
 			l.partition.logger.Warn("the text index waits for unreadable bodies", "error", err)
 		}
-		l.backfillSignal.send()
+		l.backfillSignal.Send()
 	}
 }
 

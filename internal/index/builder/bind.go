@@ -75,7 +75,7 @@ func (b *changeBinder) bindPending() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if remainingCount := l.tracker.GetRemainingIDCount(); remainingCount < lowIDCount {
-		if l.partition.rebuildSignal.send(); remainingCount < bindGroupCount {
+		if l.partition.rebuildSignal.Send(); remainingCount < bindGroupCount {
 			b.err = errIDsExhausted
 			return
 		}
@@ -91,7 +91,7 @@ func (b *changeBinder) bindPending() {
 		l.documentCount++
 		if !b.isQueueing || !l.queue.pushJob(tokenizerJob{document: change.Document, size: change.Size, descriptor: b.descriptors[index]}) {
 			l.tracker.MarkMissing(change.Document)
-			l.backfillSignal.send()
+			l.backfillSignal.Send()
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (h *Host) handleHandover(ctx context.Context, request *builderpb.PollGenera
 			return &builderpb.PollGenerationResponse{Generation: current.describeStoredGeneration()}, nil
 		}
 		current.advanceHandover(handoverRequested)
-		if current.diskSignal.send(); !lifetime.Sleep(ctx, handoverPollInterval) {
+		if current.diskSignal.Send(); !lifetime.Sleep(ctx, handoverPollInterval) {
 			return nil, ctx.Err()
 		}
 	}

@@ -169,7 +169,7 @@ func (h *Host) reconcileWorkers(previous, next *topology.Map) {
 		}
 	}
 	for _, running := range h.listPartitions() {
-		running.rebuildSignal.send()
+		running.rebuildSignal.Send()
 	}
 }
 

@@ -55,7 +55,7 @@ type lineage struct {
 	rebuildCount uint64
 	tasks        *lifetime.Group
 
-	backfillSignal, mergeSignal, diskSignal signal
+	backfillSignal, mergeSignal, diskSignal lifetime.Signal
 	// memoryMergeSlot is held during a merge in memory, and while a flush selects its inputs.
 	memoryMergeSlot       semaphore
 	isCorruptionSuspected atomic.Bool
@@ -90,7 +90,7 @@ func newLineage(owner *partition, directory *generationstore.Directory) *lineage
 	return &lineage{
 		host: owner.host, partition: owner, keyRange: owner.keyRange, directory: directory,
 		rebuildCount: owner.host.config.View.GetState().Map.IndexRebuildCount, tasks: lifetime.NewGroup(),
-		backfillSignal: newSignal(), mergeSignal: newSignal(), diskSignal: newSignal(), memoryMergeSlot: make(semaphore, 1),
+		backfillSignal: lifetime.NewSignal(), mergeSignal: lifetime.NewSignal(), diskSignal: lifetime.NewSignal(), memoryMergeSlot: make(semaphore, 1),
 		tracker: coverage.NewTracker(), recovery: recoveryRebuild, progress: recoveryProgress{isActive: true},
 	}
 }
@@ -100,7 +100,7 @@ func (l *lineage) start() {
 	if l.getCheckpoint().Bindings != nil {
 		l.host.metrics.recoveries.WithLabelValues(l.recovery).Inc()
 	}
-	l.backfillSignal.send()
+	l.backfillSignal.Send()
 	l.tasks.Start(l.followJournal)
 	l.tasks.Start(l.runBackfill)
 	l.tasks.Start(l.maintainMemory)
@@ -143,7 +143,7 @@ func (l *lineage) takeOver(predecessor *lineage) {
 	l.published[generation.KindText].round = 0
 	l.mutex.Unlock()
 	l.startServing()
-	l.diskSignal.send()
+	l.diskSignal.Send()
 }
 
 func (l *lineage) getCheckpoint() coverage.Checkpoint {
@@ -197,7 +197,7 @@ func (l *lineage) publishTextLocked(isForced bool) {
 	if l.progress.isActive && !l.progress.isScanning && checkpoint.Round >= l.progress.finalRound {
 		l.isPersistUrgent = l.isPersistUrgent || l.progress.finalRound > 0
 		l.progress = recoveryProgress{}
-		l.diskSignal.send()
+		l.diskSignal.Send()
 	}
 	if isForced || checkpoint.Round != l.published[generation.KindText].round {
 		l.publishLocked(generation.KindText, checkpoint, unwrapSegments(l.segments))

@@ -34,7 +34,7 @@ const (
 func (l *lineage) maintainMemory(ctx context.Context) {
 	var sweeps sweepSchedule
 	var splits splitKeySchedule
-	for l.mergeSignal.waitWithTimeout(ctx, growthWindow) {
+	for l.mergeSignal.WaitWithTimeout(ctx, growthWindow) {
 		l.host.writers.dropWriters(maxWriterIdleTime)
 		l.sweepIfDue(&sweeps)
 		l.promoteSegments(sweeps.sweptTime.Add(-minSurvivalAge))
@@ -47,7 +47,7 @@ func (l *lineage) maintainMemory(ctx context.Context) {
 		})
 		if len(inputs) > 0 {
 			if err := l.mergeSegments(ctx, inputs, "", nil); err == nil {
-				l.mergeSignal.send()
+				l.mergeSignal.Send()
 			} else if ctx.Err() == nil {
 				l.partition.logger.Warn("cannot merge text segments", "error", err)
 			}
@@ -81,7 +81,7 @@ func (l *lineage) mergeFiles(ctx context.Context) error {
 	}
 	err := l.mergeSegments(ctx, inputs, generationstore.NewFileName("segment"), l.host.config.Background)
 	if err == nil {
-		l.diskSignal.send()
+		l.diskSignal.Send()
 	}
 	return err
 }

@@ -21,7 +21,7 @@ type partition struct {
 	host          *Host
 	logger        *slog.Logger
 	tasks         *lifetime.Group
-	rebuildSignal signal
+	rebuildSignal lifetime.Signal
 	startTime     time.Time
 
 	summary        atomic.Pointer[partitionSummary]
@@ -40,7 +40,7 @@ type partition struct {
 func startPartition(host *Host, assigned assignment, predecessors []*topologypb.IndexPartition, copyHolders []topology.NodeID) *partition {
 	p := &partition{
 		assignment: assigned, host: host, logger: host.config.Logger.With("index_partition", assigned.id),
-		tasks: lifetime.NewGroup(), rebuildSignal: newSignal(), startTime: time.Now(),
+		tasks: lifetime.NewGroup(), rebuildSignal: lifetime.NewSignal(), startTime: time.Now(),
 	}
 	p.tasks.Start(func(ctx context.Context) {
 		current := p.loadBestSource(ctx, p.requestHandovers(ctx, predecessors), true)
@@ -57,7 +57,7 @@ func startPartition(host *Host, assigned assignment, predecessors []*topologypb.
 			if p.getCurrent().needsReplacement() {
 				p.replaceLineage(ctx)
 			} else {
-				p.rebuildSignal.wait(ctx)
+				p.rebuildSignal.Wait(ctx)
 			}
 		}
 	})

@@ -27,7 +27,7 @@ const (
 func (l *lineage) maintainDisk(ctx context.Context) {
 	var retries backoff
 	persistedAt, scrubbedAt := time.Now(), time.Now()
-	for l.diskSignal.waitWithTimeout(ctx, min(diskCheckInterval, l.getMaxPersistInterval())) {
+	for l.diskSignal.WaitWithTimeout(ctx, min(diskCheckInterval, l.getMaxPersistInterval())) {
 		isScrubDue := time.Since(scrubbedAt) >= scrubInterval
 		if l.checkFiles(ctx, isScrubDue); isScrubDue {
 			scrubbedAt = time.Now()

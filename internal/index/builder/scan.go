@@ -63,7 +63,7 @@ func (l *lineage) scanSnapshot(ctx context.Context) error {
 	defer l.mutex.Unlock()
 	l.progress.isScanning, l.progress.finalRound = false, l.tracker.GetNewestCheckpoint().Round+1
 	l.finishRoundLocked(set, nil, scan.keyCount+1)
-	l.backfillSignal.send()
+	l.backfillSignal.Send()
 	return nil
 }
 

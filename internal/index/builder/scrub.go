@@ -16,7 +16,7 @@ func (l *lineage) reportCorruption(err error) {
 	if !l.isCorruptionSuspected.Swap(true) {
 		l.partition.logger.Warn("an index file is damaged; checking all of them", "error", err)
 	}
-	l.diskSignal.send()
+	l.diskSignal.Send()
 }
 
 // checkFiles finds deleted and truncated files, and by checksum the damaged ones if isThorough or
@@ -68,5 +68,5 @@ func (l *lineage) repairSegment(ctx context.Context, entry *textSegment, hasLost
 		l.progress = recoveryProgress{isActive: true}
 	}
 	l.replaceSegmentsLocked([]*textSegment{entry}, nil)
-	l.backfillSignal.send()
+	l.backfillSignal.Send()
 }

@@ -108,14 +108,14 @@ func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, limite
 	if len(failed) > 0 {
 		l.host.metrics.unreadableBodies.Add(float64(len(failed)))
 		l.tracker.MarkMissing(failed...)
-		l.backfillSignal.send()
+		l.backfillSignal.Send()
 	}
 	if built != nil {
 		l.tracker.MarkIndexed(built.GetDocuments())
 		l.replaceSegmentsLocked(nil, &textSegment{Segment: built, youngSince: time.Now()})
-		l.mergeSignal.send()
+		l.mergeSignal.Send()
 		if l.getSegmentMemoryBytesLocked() >= flushThresholdBytes {
-			l.diskSignal.send()
+			l.diskSignal.Send()
 		}
 	}
 	return indexedCount, err

@@ -11,13 +11,6 @@ import (
 // batchBytes is the size at which a batch of pages is written.
 const batchBytes = 512 << 10
 
-func (s *Store) signalFlusher() {
-	select {
-	case s.flushSignal <- struct{}{}:
-	default:
-	}
-}
-
 // runFlusher writes sealed history and evicts what exceeds the memory budgets. After a lack of
 // space, the next signal repeats the attempt.
 func (s *Store) runFlusher(ctx context.Context) {
@@ -49,7 +42,7 @@ func ignoreNoSpace(err error) error {
 func (s *Store) checkCacheOverflow() bool {
 	excessBytes := s.cachedBytes.Load() - s.options.CacheBytes
 	if excessBytes > 0 {
-		s.signalFlusher()
+		s.flushSignal.Send()
 	}
 	return excessBytes > s.options.CacheBytes/8
 }

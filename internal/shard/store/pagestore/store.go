@@ -63,7 +63,7 @@ type Store struct {
 	checkpoint  checkpointSummary
 	reclaimer   reclaimer
 
-	flushSignal chan struct{}
+	flushSignal lifetime.Signal
 	tasks       *lifetime.Group
 }
 
@@ -79,7 +79,7 @@ func (o Options) Open(config store.Config) (store.Store, error) {
 		directory:   directory{groupPageCount: o.GroupPageCount},
 		history:     history{segmentBytes: o.SegmentBytes, spareBuffers: make(chan []byte, maxSpareBufferCount)},
 		buffers:     bufferPool{bufferBytes: o.PageBytes},
-		flushSignal: make(chan struct{}, 1), tasks: lifetime.NewGroup(),
+		flushSignal: lifetime.NewSignal(), tasks: lifetime.NewGroup(),
 	}
 	s.workers = slices.Repeat([]worker{{Store: s}}, o.WorkerCount)
 	if err := s.recoverState(); err != nil {

@@ -163,7 +163,7 @@ func (w *worker) publishEdit(p *page, result editResult, hasHistory bool) error 
 	if hasHistory {
 		var isSealed bool
 		if image.head, isSealed = w.history.appendRecord(w.records.finishRecord(), w.records.version); isSealed {
-			w.signalFlusher()
+			w.flushSignal.Send()
 		}
 		if cap(w.records.buffer) > maxPooledBytes {
 			w.records = recordBuilder{}

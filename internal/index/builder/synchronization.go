@@ -12,34 +12,6 @@ const (
 	maxRetryDelay = 3200 * time.Millisecond
 )
 
-// signal wakes one loop. Signals that the loop has not received yet are merged.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) send() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait returns true on a signal, and false when ctx has ended.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-s:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-// waitWithTimeout is wait that also returns true after timeout.
-func (s signal) waitWithTimeout(ctx context.Context, timeout time.Duration) bool {
-	timer := time.AfterFunc(timeout, s.send)
-	defer timer.Stop()
-	return s.wait(ctx)
-}
-
 // semaphore bounds concurrent work, and may be held during I/O.
 type semaphore chan struct{}
 
