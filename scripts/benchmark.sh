@@ -21,6 +21,8 @@ done
 
 read -ra load_flags <<<"${LOAD_FLAGS:-}"
 bin/quire-bench load --objects "${OBJECTS:-2000000}" --seed 1 "${load_flags[@]}" >&2
+# The generator shares the machine, and its garbage collector would take every core from the nodes.
+export GOMAXPROCS=${GOMAXPROCS:-$((($(getconf _NPROCESSORS_ONLN) + 3) / 4))}
 for arguments in "$@"; do
   read -ra words <<<"$arguments"
   bin/quire-bench "${words[@]}" --json || echo "quire-bench $arguments exited with status $?" >&2
