@@ -42,6 +42,8 @@ type Options struct {
 	ThinkTime time.Duration
 	// OmitsLargeBodies leaves out the bodies of more than one chunk, which dominate the stored bytes.
 	OmitsLargeBodies bool
+	// MaxSnapshotLifetime bounds the time for which a worker keeps a snapshot open. The default is 3 minutes.
+	MaxSnapshotLifetime time.Duration
 	// These are as in history.Header. OutcomeRetention defaults to 30 minutes.
 	Prefix           string
 	IsExclusive      bool

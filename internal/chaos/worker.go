@@ -20,8 +20,8 @@ const (
 	maxPageCount    = 8
 	// multiChunkInterval separates the uploads of more than one chunk, which the first worker makes.
 	multiChunkInterval = 10 * time.Second
-	// maxSnapshotLifetime exceeds the default read window.
-	maxSnapshotLifetime = 3 * time.Minute
+	// defaultSnapshotLifetime exceeds the default read window.
+	defaultSnapshotLifetime = 3 * time.Minute
 	// maxResendAge bounds resends, as does half of the outcome retention. Past the retention, a request
 	// without a snapshot may run again.
 	maxResendAge = 30 * time.Second
@@ -283,7 +283,7 @@ func (w *worker) readLongSnapshot(ctx context.Context) {
 	}
 	if w.longSnapshot == nil {
 		w.longSnapshot = w.client.OpenSnapshot(ctx, 0)
-		w.longSnapshotEndTime = time.Now().Add(w.drawDuration(maxSnapshotLifetime >> w.IntN(6)))
+		w.longSnapshotEndTime = time.Now().Add(w.drawDuration(cmp.Or(w.load.options.MaxSnapshotLifetime, defaultSnapshotLifetime) >> w.IntN(6)))
 	}
 	if w.longSnapshot != nil {
 		w.readPages(ctx, w.longSnapshot)

@@ -50,13 +50,9 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 		// constant rate would make the last phase 1.5 times that one.
 		phaseCount, baselinePhase = 6, 3
 		maxGrowthPercent          = 25
-		// A store varies between three and four minutes of writes: those of two checkpoints, and up to two
-		// more as spare files. The test writes for seven.
-		maxStoreSeconds = 270
-		// The load's pins last up to 3 minutes, and a scan of the manifests that they keep delays the next
-		// collection by up to 90 s. So packs, which hold mostly abandoned uploads, vary up to 3 minutes of
-		// writes, and the rows of the chunk index, which are mostly pinned, up to 4.5 minutes.
-		maxPackSeconds, maxIndexSeconds, indexRowBytes = 180, 270, 20
+		// Packs and the rows of the chunk index vary with the pins and the collection cycles by more than
+		// maxGrowthPercent. They are bounded by these durations of writes, of the 420 s that the test writes.
+		maxPackSeconds, maxIndexSeconds, indexRowBytes = 45, 150, 20
 		maxCollectionPause                             = 90 * time.Second
 		// The live bodies are about 2% of the stored bytes.
 		maxFinalPackPercent           = 5
@@ -66,6 +62,8 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	runtime.MemProfileRate = 64 << 10
 	options := scenario.Options{NodeCount: 3, Seed: 6, DiskBytes: 256 << 20, OutcomeRetention: 30 * time.Second, IsSerial: true}
+	// A pin keeps garbage for its lifetime, so the default of up to 3 minutes would outlast a phase.
+	options.MaxSnapshotLifetime = 2 * scenario.ReadWindow
 	runScenario(t, options, func(t *testing.T, f *fixture) {
 		client, manifestKey := f.ConnectClient(), f.GenerateID()
 		directories := []string{packDirectory, chunkIndexDirectory, "blob/batches", "shard/store", "shard/journal", "voter/log", "voter/state"}
@@ -98,8 +96,6 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 			baseline, last := peaks[baselinePhase][name], peaks[phaseCount-1][name]
 			limit := baseline * (100 + maxGrowthPercent) / 100
 			switch name {
-			case "shard/store":
-				limit = maxStoreSeconds * manifestCount * manifestBytes * int64(options.NodeCount)
 			case packDirectory:
 				limit = storedBytes * maxPackSeconds / churnSeconds
 			case chunkIndexDirectory:
