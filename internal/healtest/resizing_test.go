@@ -169,7 +169,8 @@ func TestHotTenantSplitsByLoad(t *testing.T) {
 		for index := range 20 {
 			readers.Start(func(ctx context.Context) {
 				for round := 0; lifetime.Sleep(ctx, 5*time.Millisecond); round++ {
-					if _, err := f.admin.Stat(ctx, fmt.Sprintf("tenant/%d/%d", round%10, index)); ctx.Err() == nil && !errors.Is(err, quire.ErrNotFound) {
+					// A gateway would answer a repeated read from its cache.
+					if _, err := f.admin.Stat(ctx, fmt.Sprintf("tenant/%d/%d-%d", round%10, index, round)); ctx.Err() == nil && !errors.Is(err, quire.ErrNotFound) {
 						t.Errorf("the stat of an absent key returned %v", err)
 					}
 				}
