@@ -36,17 +36,17 @@ func NewClient(env environment.Environment) *Client { return &Client{env: env} }
 
 // Fetch returns the commits above after that write into ranges.
 //
-// It returns as soon as there is such a commit, or wanted is above after and has been decided, or
+// It returns as soon as there is such a commit, or awaitedVersion is above after and has been decided, or
 // maxWait has passed. If the voters have dropped commits above after, it returns JournalTruncated
 // with an OldestVersion after which a fetch works.
-func (c *Client) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, wanted keyspace.Version, maxWait time.Duration) (Page, error) {
+func (c *Client) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awaitedVersion keyspace.Version, maxWait time.Duration) (Page, error) {
 	state := c.env.View.GetState()
 	voters := c.orderVoters(state.Map.GetVoterIDs(), state.LeaderID)
 	request := &feedpb.FetchRequest{
-		Ranges: topology.EncodeRangeSet(ranges), After: after, Wanted: wanted, MaxWaitMs: uint64(maxWait.Milliseconds()),
+		Ranges: topology.EncodeRangeSet(ranges), After: after, AwaitedVersion: awaitedVersion, MaxWaitMs: uint64(maxWait.Milliseconds()),
 	}
 	delay := hedgeDelay
-	if wanted <= after {
+	if awaitedVersion <= after {
 		delay += maxWait
 	}
 	type answer struct {

@@ -78,7 +78,7 @@ func TestFetchFiltersWaitsAndFailsOver(t *testing.T) {
 		startedAt := time.Now()
 		page, err := client.Fetch(t.Context(), ranges, 2, 3, time.Second)
 		if err != nil || len(page.Commits) != 0 || page.Through != 3 || time.Since(startedAt) > hedgeDelay {
-			t.Fatalf("a wanted version returned %v and %v after %v", page, err, time.Since(startedAt))
+			t.Fatalf("an awaited version returned %v and %v after %v", page, err, time.Since(startedAt))
 		}
 		time.AfterFunc(100*time.Millisecond, func() { log.publishCommit(current, 4, "a/y") })
 		if page, err = client.Fetch(t.Context(), ranges, 3, 0, time.Second); err != nil || len(page.Commits) != 1 || page.Through != 4 {

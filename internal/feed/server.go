@@ -23,7 +23,7 @@ const (
 	maxSummarizedEntryBytes = 1 << 20
 	maxPollDuration         = 10 * time.Second
 	// idleScanInterval keeps a poll that matches nothing from waking for every log entry. A read
-	// never waits for it, because a poll with a wanted version does not pause.
+	// never waits for it, because a poll with an awaited version does not pause.
 	idleScanInterval = 2 * time.Millisecond
 )
 
@@ -138,7 +138,7 @@ func (s *Server) Serve(server *transport.Server, log EntryReader) {
 func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, log EntryReader) (*feedpb.FetchResponse, error) {
 	ranges := topology.DecodeRangeSet(request.Ranges)
 	response := &feedpb.FetchResponse{Through: request.After}
-	hasWanted := request.Wanted > request.After
+	isAwaiting := request.AwaitedVersion > request.After
 	var timeout *time.Timer
 	for {
 		previous := response.Through
@@ -146,14 +146,14 @@ func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, log Ent
 		if err != nil {
 			return nil, err
 		}
-		if response.IsTruncated || len(response.Commits) > 0 || hasWanted && response.Through >= request.Wanted {
+		if response.IsTruncated || len(response.Commits) > 0 || isAwaiting && response.Through >= request.AwaitedVersion {
 			return response, nil
 		}
 		if timeout == nil {
 			timeout = time.NewTimer(min(time.Duration(request.MaxWaitMs)*time.Millisecond, maxPollDuration))
 			defer timeout.Stop()
 		}
-		if !hasWanted && response.Through > previous {
+		if !isAwaiting && response.Through > previous {
 			lifetime.Sleep(ctx, idleScanInterval)
 		}
 		select {

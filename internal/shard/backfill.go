@@ -194,7 +194,7 @@ func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, keyR
 	var b backfill
 	var err error
 	for after := r.getJournalFloor(); after < through && err == nil; {
-		options := ChangeOptions{Wanted: through, MaxWait: versionTimeout, MaxBytes: r.options.TransferPageBytes}
+		options := ChangeOptions{AwaitedVersion: through, MaxWait: versionTimeout, MaxBytes: r.options.TransferPageBytes}
 		page, callErr := callReadChanges(ctx, r.env.Peers.GetPeer(source), keyRange, after, options)
 		if errcode.Has(callErr, errcode.JournalTruncated) && errcode.From(callErr).OldestVersion > after {
 			after = errcode.From(callErr).OldestVersion

@@ -16,7 +16,7 @@ import (
 func (c *testCluster) checkChanges(id topology.NodeID, after keyspace.Version) {
 	c.t.Helper()
 	for newest := c.log.getVersion(); after < newest; {
-		changes, err := c.routers[id].ReadChanges(c.t.Context(), keyspace.FullRange, after, ChangeOptions{Wanted: newest, MaxWait: time.Second, MaxBytes: 500})
+		changes, err := c.routers[id].ReadChanges(c.t.Context(), keyspace.FullRange, after, ChangeOptions{AwaitedVersion: newest, MaxWait: time.Second, MaxBytes: 500})
 		if err != nil || changes.Through <= after || !storetest.AreCommitsEqual(changes.Commits, c.log.model.GetChanges(keyspace.FullRange, after, changes.Through)) {
 			c.t.Fatalf("the changes after version %d, through %d, differ from the model; error: %v", after, changes.Through, err)
 		}

@@ -50,7 +50,7 @@ func (l *fakeLog) update(change func()) {
 	l.changed = make(chan struct{})
 }
 
-func (l *fakeLog) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, wanted uint64, maxWait time.Duration) (feed.Page, error) {
+func (l *fakeLog) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awaitedVersion uint64, maxWait time.Duration) (feed.Page, error) {
 	l.mutex.Lock()
 	l.fetchCount++
 	l.mutex.Unlock()
@@ -67,7 +67,7 @@ func (l *fakeLog) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, wa
 		if after < floor {
 			return feed.Page{}, &errcode.Error{Code: errcode.JournalTruncated, OldestVersion: floor}
 		}
-		if isExpired || len(page.Commits) > 0 || wanted > after && page.Through >= wanted {
+		if isExpired || len(page.Commits) > 0 || awaitedVersion > after && page.Through >= awaitedVersion {
 			return page, nil
 		}
 		select {
@@ -325,7 +325,7 @@ func (c *testCluster) checkRouter(id topology.NodeID) []error {
 	}
 
 	after := max(g.DrawVersion(0, newest), 2) - 1
-	changes, changesErr := router.ReadChanges(ctx, options.Range, after, ChangeOptions{Wanted: newest, MaxWait: time.Second, MaxBytes: options.MaxBytes})
+	changes, changesErr := router.ReadChanges(ctx, options.Range, after, ChangeOptions{AwaitedVersion: newest, MaxWait: time.Second, MaxBytes: options.MaxBytes})
 	if changesErr == nil && (changes.Through < min(after+1, newest) || !storetest.AreCommitsEqual(changes.Commits, model.GetChanges(options.Range, after, changes.Through))) {
 		c.t.Fatalf("ReadChanges(%v, %d) returned %+v, which differs from the model", options.Range, after, changes)
 	}

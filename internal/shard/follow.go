@@ -141,11 +141,11 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 	}
 	pollTime := time.Now()
 	// Asking for the very next version serves every waiter: the page ends at the feed's newest.
-	var wanted keyspace.Version
+	var awaitedVersion keyspace.Version
 	if isUrgent {
-		wanted = block.After + 1
+		awaitedVersion = block.After + 1
 	}
-	page, err := r.feed.Fetch(pollContext, block.Ranges, block.After, wanted, idlePollTimeout)
+	page, err := r.feed.Fetch(pollContext, block.Ranges, block.After, awaitedVersion, idlePollTimeout)
 	switch {
 	case err == nil:
 		r.feedFloor.Store(0)

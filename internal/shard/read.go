@@ -200,14 +200,14 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 		return changejournal.Page{}, r.newNotHeldError(keyRange)
 	}
 	deadline, knownVersion := time.Now().Add(options.MaxWait), r.env.View.GetState().Watermarks.Version
-	isUrgent := options.Wanted > after
+	isUrgent := options.AwaitedVersion > after
 	// waitedVersion is the version without which the answer would hide that the replica is stalled.
 	for waitedVersion := after; ; {
 		if err := r.waitForVersion(ctx, waitedVersion); err != nil {
 			return changejournal.Page{}, err
 		}
 		page, err := r.readJournals(keyRange, after, options.MaxBytes)
-		if err != nil || len(page.Commits) > 0 || isUrgent && page.Through >= options.Wanted {
+		if err != nil || len(page.Commits) > 0 || isUrgent && page.Through >= options.AwaitedVersion {
 			return page, err
 		}
 		after = page.Through

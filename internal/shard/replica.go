@@ -30,7 +30,7 @@ const (
 
 // Feed is the source of the commit order. See feed.Client.
 type Feed interface {
-	Fetch(ctx context.Context, ranges keyspace.RangeSet, after, wanted uint64, maxWait time.Duration) (feed.Page, error)
+	Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awaitedVersion uint64, maxWait time.Duration) (feed.Page, error)
 }
 
 // BundleSource returns verified bundles in the order of refs. See blob.Client.

@@ -19,9 +19,9 @@ import (
 
 // ChangeOptions controls the long poll of ReadChanges.
 type ChangeOptions struct {
-	// Wanted, if it is above the version after which changes are read, ends the wait as soon as
+	// AwaitedVersion, if it is above the version after which changes are read, ends the wait as soon as
 	// Through reaches it.
-	Wanted uint64
+	AwaitedVersion uint64
 	// MaxWait bounds the wait for a commit.
 	MaxWait time.Duration
 	// MaxBytes ends the page after the commit that reaches this size. The default is 4 MiB.
@@ -49,7 +49,7 @@ type changeSource struct {
 }
 
 // ReadChanges returns the commits above after that write into keyRange. It returns as soon as there
-// is one, options.Wanted is reached, or options.MaxWait has passed.
+// is one, options.AwaitedVersion is reached, or options.MaxWait has passed.
 //
 // It returns JournalTruncated if no reachable replica of some shard has its changes from after.
 func (r *Router) ReadChanges(ctx context.Context, keyRange keyspace.Range, after uint64, options ChangeOptions) (changes Changes, err error) {
@@ -125,7 +125,7 @@ func (r *Router) readSources(ctx context.Context, sources []*changeSource, after
 	for _, source := range sources {
 		if target != math.MaxUint64 && source.page.Through < target {
 			polls.Go(func() {
-				r.readSource(ctx, source, after, ChangeOptions{Wanted: target, MaxWait: versionTimeout, MaxBytes: options.MaxBytes})
+				r.readSource(ctx, source, after, ChangeOptions{AwaitedVersion: target, MaxWait: versionTimeout, MaxBytes: options.MaxBytes})
 			})
 		}
 	}
@@ -168,7 +168,7 @@ func callReadChanges(ctx context.Context, peer *transport.Peer, keyRange keyspac
 	ctx, cancel := context.WithTimeout(ctx, options.MaxWait+callTimeout)
 	defer cancel()
 	response, err := changesMethod.Call(ctx, peer, &shardpb.ChangesRequest{
-		Range: topology.EncodeRange(keyRange), After: after, Wanted: options.Wanted,
+		Range: topology.EncodeRange(keyRange), After: after, AwaitedVersion: options.AwaitedVersion,
 		MaxWaitUs: uint64(options.MaxWait.Microseconds()), MaxBytes: uint64(options.MaxBytes),
 	})
 	if err != nil {

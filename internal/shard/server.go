@@ -82,7 +82,7 @@ func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) 
 
 func (r *Replica) handleReadChanges(ctx context.Context, request *shardpb.ChangesRequest) (*shardpb.ChangesResponse, error) {
 	page, err := r.readChanges(ctx, topology.DecodeRange(request.Range), request.After, ChangeOptions{
-		Wanted: request.Wanted, MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond, MaxBytes: int(min(request.MaxBytes, maxResponseBytes)),
+		AwaitedVersion: request.AwaitedVersion, MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond, MaxBytes: int(min(request.MaxBytes, maxResponseBytes)),
 	})
 	if err != nil {
 		return nil, err

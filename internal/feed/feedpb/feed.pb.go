@@ -27,10 +27,10 @@ type FetchRequest struct {
 	Ranges []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	After  uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// If above `after`, the voter answers as soon as it has decided this version.
-	Wanted        uint64 `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	MaxWaitMs     uint64 `protobuf:"varint,4,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitedVersion uint64 `protobuf:"varint,3,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
+	MaxWaitMs      uint64 `protobuf:"varint,4,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
@@ -77,9 +77,9 @@ func (x *FetchRequest) GetAfter() uint64 {
 	return 0
 }
 
-func (x *FetchRequest) GetWanted() uint64 {
+func (x *FetchRequest) GetAwaitedVersion() uint64 {
 	if x != nil {
-		return x.Wanted
+		return x.AwaitedVersion
 	}
 	return 0
 }
@@ -157,11 +157,11 @@ var File_internal_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/feed/feedpb/feed.proto\x12\x13quire.internal.feed\x1a+internal/topology/topologypb/topology.proto\"\x97\x01\n" +
+	"\x1finternal/feed/feedpb/feed.proto\x12\x13quire.internal.feed\x1a+internal/topology/topologypb/topology.proto\"\xa8\x01\n" +
 	"\fFetchRequest\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06wanted\x18\x03 \x01(\x04R\x06wanted\x12\x1e\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
+	"\x0fawaited_version\x18\x03 \x01(\x04R\x0eawaitedVersion\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x04 \x01(\x04R\tmaxWaitMs\"f\n" +
 	"\rFetchResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +

@@ -26,7 +26,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	}
 	r := new(FetchRequest)
 	r.After = m.After
-	r.Wanted = m.Wanted
+	r.AwaitedVersion = m.AwaitedVersion
 	r.MaxWaitMs = m.MaxWaitMs
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*topologypb.KeyRange, len(rhs))
@@ -108,8 +108,8 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Wanted != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Wanted))
+	if m.AwaitedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedVersion))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -221,8 +221,8 @@ func (m *FetchRequest) SizeVT() (n int) {
 	if m.After != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.After))
 	}
-	if m.Wanted != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Wanted))
+	if m.AwaitedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedVersion))
 	}
 	if m.MaxWaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWaitMs))
@@ -343,9 +343,9 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wanted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedVersion", wireType)
 			}
-			m.Wanted = 0
+			m.AwaitedVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -355,7 +355,7 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Wanted |= uint64(b&0x7F) << shift
+				m.AwaitedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -617,9 +617,9 @@ func (m *FetchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wanted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedVersion", wireType)
 			}
-			m.Wanted = 0
+			m.AwaitedVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -629,7 +629,7 @@ func (m *FetchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Wanted |= uint64(b&0x7F) << shift
+				m.AwaitedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,8 +50,8 @@ func (l *lineage) followJournal(ctx context.Context) {
 func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bindings.Change, error) {
 	previous := l.getCheckpoint()
 	knownVersion := l.host.config.View.GetState().Watermarks.Version
-	// Wanted ends the poll at a commit in any range, since queries use the minimum over partitions.
-	options := shard.ChangeOptions{Wanted: previous.Through + 1, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
+	// AwaitedVersion ends the poll at a commit in any range, since queries use the minimum over partitions.
+	options := shard.ChangeOptions{AwaitedVersion: previous.Through + 1, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
 	if previous.SourceNodes == nil {
 		options.MaxWait = 0
 	}

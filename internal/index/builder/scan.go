@@ -138,7 +138,7 @@ func (s *snapshotScan) loadEntries(entries []object.Entry) (byteCount int, err e
 func (s *snapshotScan) spoolJournal(ctx context.Context) error {
 	config := &s.lineage.host.config
 	for target := config.Sequencer.GetKnownVersion(); s.spoolThrough < target; {
-		options := shard.ChangeOptions{Wanted: target, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
+		options := shard.ChangeOptions{AwaitedVersion: target, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
 		page, err := config.Shards.ReadChanges(ctx, s.lineage.keyRange, s.spoolThrough, options)
 		if err != nil {
 			return err

@@ -336,14 +336,14 @@ func (x *ListResponse) GetNextStart() []byte {
 }
 
 type ChangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Range         *topologypb.KeyRange   `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	Wanted        uint64                 `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	MaxWaitUs     uint64                 `protobuf:"varint,4,opt,name=max_wait_us,json=maxWaitUs,proto3" json:"max_wait_us,omitempty"`
-	MaxBytes      uint64                 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Range          *topologypb.KeyRange   `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	After          uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	AwaitedVersion uint64                 `protobuf:"varint,3,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
+	MaxWaitUs      uint64                 `protobuf:"varint,4,opt,name=max_wait_us,json=maxWaitUs,proto3" json:"max_wait_us,omitempty"`
+	MaxBytes       uint64                 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangesRequest) Reset() {
@@ -390,9 +390,9 @@ func (x *ChangesRequest) GetAfter() uint64 {
 	return 0
 }
 
-func (x *ChangesRequest) GetWanted() uint64 {
+func (x *ChangesRequest) GetAwaitedVersion() uint64 {
 	if x != nil {
-		return x.Wanted
+		return x.AwaitedVersion
 	}
 	return 0
 }
@@ -783,11 +783,11 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x03 \x01(\fR\tnextStart\"\xb4\x01\n" +
+	"next_start\x18\x03 \x01(\fR\tnextStart\"\xc5\x01\n" +
 	"\x0eChangesRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06wanted\x18\x03 \x01(\x04R\x06wanted\x12\x1e\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
+	"\x0fawaited_version\x18\x03 \x01(\x04R\x0eawaitedVersion\x12\x1e\n" +
 	"\vmax_wait_us\x18\x04 \x01(\x04R\tmaxWaitUs\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\x04R\bmaxBytes\"E\n" +
 	"\x0fChangesResponse\x12\x18\n" +

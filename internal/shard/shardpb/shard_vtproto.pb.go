@@ -165,7 +165,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	}
 	r := new(ChangesRequest)
 	r.After = m.After
-	r.Wanted = m.Wanted
+	r.AwaitedVersion = m.AwaitedVersion
 	r.MaxWaitUs = m.MaxWaitUs
 	r.MaxBytes = m.MaxBytes
 	if rhs := m.Range; rhs != nil {
@@ -658,8 +658,8 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Wanted != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Wanted))
+	if m.AwaitedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedVersion))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1181,8 +1181,8 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	if m.After != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.After))
 	}
-	if m.Wanted != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Wanted))
+	if m.AwaitedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedVersion))
 	}
 	if m.MaxWaitUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWaitUs))
@@ -2130,9 +2130,9 @@ func (m *ChangesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wanted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedVersion", wireType)
 			}
-			m.Wanted = 0
+			m.AwaitedVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2142,7 +2142,7 @@ func (m *ChangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Wanted |= uint64(b&0x7F) << shift
+				m.AwaitedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3762,9 +3762,9 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wanted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedVersion", wireType)
 			}
-			m.Wanted = 0
+			m.AwaitedVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3774,7 +3774,7 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Wanted |= uint64(b&0x7F) << shift
+				m.AwaitedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
