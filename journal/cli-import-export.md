@@ -30,7 +30,9 @@ Import of the tree in batches of up to 128 files or 4 MiB, three alternating run
 | Rename without a sync | 0.36, 0.52, 0.62 |
 | `cp -r`, for scale | 1.25, 1.25, 1.24 |
 
-The sync makes the export five times slower, about 0.2 ms per file. It stays: without it, a power loss can leave an empty or partial file under its final name, and export is not on the commit path.
+The sync makes the export five times slower, about 0.2 ms per file. It cannot go: without it, a power loss can leave an empty or partial file under its final name.
+
+Timing every operation showed this as the worst gap: 29 s for 100,000 small files that import in 2.7 s. On Linux a batch of 16 or more files now shares one `syncfs` before its renames. Alternating on the same tree: 3.63, 4.19 and 4.26 s before; 0.86, 0.77 and 0.81 s after. The price is that `syncfs` also waits for other programs' dirty data on that file system.
 
 ## Prefixes
 

@@ -15,9 +15,12 @@ import (
 	"github.com/palisade-docs/quire/internal/progress"
 )
 
+const minSharedSyncCount = 16
+
 type exporter struct {
 	snapshot *quire.Snapshot
 	root     *os.Root
+	rootInfo fs.FileInfo
 	progress *progress.Counters
 }
 
@@ -39,7 +42,11 @@ func Export(ctx context.Context, snapshot *quire.Snapshot, prefix, directory str
 		return Summary{}, err
 	}
 	defer root.Close()
-	x := exporter{snapshot: snapshot, root: root, progress: options.Progress}
+	rootInfo, err := root.Stat(".")
+	if err != nil {
+		return Summary{}, err
+	}
+	x := exporter{snapshot: snapshot, root: root, rootInfo: rootInfo, progress: options.Progress}
 	summary, err := transferEntries(ctx, "Exporting", scan, x.exportBatch, options)
 	summary.Version, summary.SkippedCount = snapshot.Version(), skippedCount
 	return summary, err
@@ -66,31 +73,68 @@ func (x exporter) exportBatch(ctx context.Context, batch []entry) (Summary, erro
 			return Summary{}, err
 		}
 		defer body.Close()
-		return Summary{}, x.writeEntry(ctx, batch[0], body)
+		return Summary{}, x.writeEntries(ctx, batch, []io.Reader{body})
 	}
 	results, err := x.snapshot.Read(ctx, quire.Reads{Gets: getKeys(batch)})
 	if err != nil {
 		return Summary{}, err
 	}
+	bodies := make([]io.Reader, len(batch))
 	for index, object := range results.Gets {
 		if object == nil {
 			return Summary{}, fmt.Errorf("key %q is listed at version %d, but a read at that version did not find it", batch[index].key, results.Version)
 		}
-		if err := x.writeEntry(ctx, batch[index], bytes.NewReader(object.Body)); err != nil {
-			return Summary{}, err
-		}
+		bodies[index] = bytes.NewReader(object.Body)
 	}
-	return Summary{}, nil
+	return Summary{}, x.writeEntries(ctx, batch, bodies)
 }
 
-func (x exporter) writeEntry(ctx context.Context, e entry, body io.Reader) error {
-	err := writeFileAtomically(x.root, e.path, func(file io.Writer) error {
-		_, err := io.Copy(io.MultiWriter(file, x.progress.NewWriter(ctx)), body)
-		return err
-	})
-	if err == nil {
-		return nil
+// writeEntries writes and syncs each body under a temporary name, and then renames it. A symbolic
+// link at the final path is replaced and not followed.
+func (x exporter) writeEntries(ctx context.Context, batch []entry, bodies []io.Reader) (err error) {
+	// One sync of the file system costs about as much as a few syncs of files.
+	isSyncShared := canSyncFileSystem && len(batch) >= minSharedSyncCount
+	var temporaryPaths []string
+	defer func() {
+		for _, path := range temporaryPaths {
+			err = errors.Join(err, x.root.Remove(path))
+		}
+	}()
+	for index, e := range batch {
+		path := filepath.Join(filepath.Dir(e.path), ".quire-"+rand.Text()+".tmp")
+		file, err := createFile(x.root, path)
+		if err != nil {
+			return x.describeFailure(e, err)
+		}
+		temporaryPaths = append(temporaryPaths, path)
+		if _, err = io.Copy(io.MultiWriter(file, x.progress.NewWriter(ctx)), bodies[index]); err == nil && (!isSyncShared || !x.isOnRootDevice(file)) {
+			err = file.Sync()
+		}
+		if err = errors.Join(err, file.Close()); err != nil {
+			return x.describeFailure(e, err)
+		}
 	}
+	if isSyncShared {
+		if err := syncFileSystem(x.root); err != nil {
+			return fmt.Errorf("sync the files exported to %q: %w", x.root.Name(), err)
+		}
+	}
+	for _, e := range batch {
+		if err := x.root.Rename(temporaryPaths[0], e.path); err != nil {
+			return x.describeFailure(e, err)
+		}
+		temporaryPaths = temporaryPaths[1:]
+	}
+	return nil
+}
+
+// isOnRootDevice is false for a file below another mount point.
+func (x exporter) isOnRootDevice(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && isSameDevice(info, x.rootInfo)
+}
+
+func (x exporter) describeFailure(e entry, err error) error {
 	if link := findUnusableLink(x.root, filepath.Dir(e.path)); link != "" {
 		err = fmt.Errorf("%q is a symbolic link that is absolute, dangling or leads outside the directory; remove it: %w", link, err)
 	}
@@ -109,34 +153,14 @@ func findUnusableLink(root *os.Root, path string) string {
 	return ""
 }
 
-// writeFileAtomically replaces path, below root, by what write produces. It creates the missing
-// parent directories. A symbolic link at path is replaced and not followed.
-func writeFileAtomically(root *os.Root, path string, write func(io.Writer) error) error {
-	parentPath := filepath.Dir(path)
-	parent, err := root.OpenRoot(parentPath)
+// createFile creates path, below root, and its missing parent directories.
+func createFile(root *os.Root, path string) (*os.File, error) {
+	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	file, err := root.OpenFile(path, flags, 0o666)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = root.MkdirAll(parentPath, 0o777); err == nil {
-			parent, err = root.OpenRoot(parentPath)
+		if err = root.MkdirAll(filepath.Dir(path), 0o777); err == nil {
+			return root.OpenFile(path, flags, 0o666)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	defer parent.Close()
-
-	temporaryName := ".quire-" + rand.Text() + ".tmp"
-	file, err := parent.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if err != nil {
-		return err
-	}
-	if err = write(file); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = parent.Rename(temporaryName, filepath.Base(path))
-	}
-	if err != nil {
-		return errors.Join(err, parent.Remove(temporaryName))
-	}
-	return nil
+	return file, err
 }

@@ -8,8 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"pgregory.net/rapid"
+
+	"github.com/palisade-docs/quire/internal/progress"
 )
 
 // The reference compares each key with every accepted key. '-' and '.' sort before '/', so other
@@ -44,10 +47,8 @@ func TestFailedWriteKeepsTheOldFileAndLeavesNoOther(t *testing.T) {
 		t.Fatal(err)
 	}
 	readErr := errors.New("connection lost")
-	err = writeFileAtomically(root, "file", func(file io.Writer) error {
-		_, err := io.WriteString(file, "partial")
-		return errors.Join(err, readErr)
-	})
+	bodies := []io.Reader{strings.NewReader("whole"), io.MultiReader(strings.NewReader("partial"), iotest.ErrReader(readErr))}
+	err = exporter{root: root, progress: &progress.Counters{}}.writeEntries(t.Context(), []entry{{path: "other"}, {path: "file"}}, bodies)
 	body, _ := root.ReadFile("file")
 	entries, _ := os.ReadDir(root.Name())
 	if !errors.Is(err, readErr) || string(body) != "old" || len(entries) != 1 {
