@@ -90,40 +90,46 @@ func (x exporter) exportBatch(ctx context.Context, batch []entry) (Summary, erro
 }
 
 // writeEntries writes and syncs each body under a temporary name, and then renames it. A symbolic
-// link at the final path is replaced and not followed.
-func (x exporter) writeEntries(ctx context.Context, batch []entry, bodies []io.Reader) (err error) {
+// link at the final path is replaced and not followed. The entries before a failed one are kept.
+func (x exporter) writeEntries(ctx context.Context, batch []entry, bodies []io.Reader) error {
 	// One sync of the file system costs about as much as a few syncs of files.
 	isSyncShared := canSyncFileSystem && len(batch) >= minSharedSyncCount
 	var temporaryPaths []string
-	defer func() {
-		for _, path := range temporaryPaths {
-			err = errors.Join(err, x.root.Remove(path))
-		}
-	}()
+	var writeErr, err error
 	for index, e := range batch {
 		path := filepath.Join(filepath.Dir(e.path), ".quire-"+rand.Text()+".tmp")
-		file, err := createFile(x.root, path)
-		if err != nil {
-			return x.describeFailure(e, err)
+		if writeErr = x.writeFile(ctx, path, bodies[index], isSyncShared); writeErr != nil {
+			writeErr = x.describeFailure(e, writeErr)
+			break
 		}
 		temporaryPaths = append(temporaryPaths, path)
-		if _, err = io.Copy(io.MultiWriter(file, x.progress.NewWriter(ctx)), bodies[index]); err == nil && (!isSyncShared || !x.isOnRootDevice(file)) {
-			err = file.Sync()
-		}
-		if err = errors.Join(err, file.Close()); err != nil {
-			return x.describeFailure(e, err)
-		}
 	}
 	if isSyncShared {
-		if err := syncFileSystem(x.root); err != nil {
-			return fmt.Errorf("sync the files exported to %q: %w", x.root.Name(), err)
-		}
+		err = syncFileSystem(x.root)
 	}
-	for _, e := range batch {
-		if err := x.root.Rename(temporaryPaths[0], e.path); err != nil {
-			return x.describeFailure(e, err)
+	for index, path := range temporaryPaths {
+		if err == nil {
+			if err = x.root.Rename(path, batch[index].path); err == nil {
+				continue
+			}
+			err = x.describeFailure(batch[index], err)
 		}
-		temporaryPaths = temporaryPaths[1:]
+		err = errors.Join(err, x.root.Remove(path))
+	}
+	return errors.Join(writeErr, err)
+}
+
+// writeFile creates path, and removes it again after a failure.
+func (x exporter) writeFile(ctx context.Context, path string, body io.Reader, isSyncShared bool) error {
+	file, err := createFile(x.root, path)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(io.MultiWriter(file, x.progress.NewWriter(ctx)), body); err == nil && (!isSyncShared || !x.isOnRootDevice(file)) {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, x.root.Remove(path))
 	}
 	return nil
 }
