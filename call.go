@@ -179,6 +179,11 @@ func (c *call[Request, Response]) beginAttempt(target *gateway) {
 func (c *call[Request, Response]) beginNextAttempt() *gateway {
 	target := c.client.gateways.pickBest(func(candidate *gateway) bool { return c.findRecord(candidate) < 0 })
 	for _, record := range c.records {
+		// The other members cannot relieve an overloaded commit gateway: their small batches cost more.
+		isOverloaded := !record.isInFlight && record.gateway.getRank() == rankCommitGateway && errcode.Has(record.err, errcode.Overloaded)
+		if isOverloaded && target != nil && target.discoveredRank.Load() != rankCommitGateway {
+			target = record.gateway
+		}
 		if !record.isInFlight && (target == nil || !target.peer.IsHealthy() && record.gateway.peer.IsHealthy()) {
 			target = record.gateway
 		}

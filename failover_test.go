@@ -318,3 +318,28 @@ func TestInvalidInputIsRefusedWithoutACall(t *testing.T) {
 		requireEqual(t, "calls", formatMethods(mock.takeCalls()), "")
 	})
 }
+
+func TestLoadStaysOnCommitGatewaysAfterTheyAllRefused(t *testing.T) {
+	const commitGatewayCount = 3
+	for _, code := range []errcode.Code{errcode.Unavailable, errcode.Overloaded} {
+		synctest.Test(t, func(t *testing.T) {
+			mock := startMockCluster(t, 12)
+			mock.otherMemberCount = len(mock.addresses) - commitGatewayCount
+			mock.setStore(createFolderStore(), 0)
+			client := mock.connectClient(t)
+			refusal := refuseWith(code)
+			mock.scriptReplies("Read", refusal, refusal, refusal, refusal)
+			for number := range folderCount {
+				_, err := runFolderTransaction(t.Context(), client, number)
+				requireNoError(t, err)
+				// Only a call that finds every commit gateway unavailable may use another member.
+				mayUseOthers := number == 0 && code == errcode.Unavailable
+				for _, call := range mock.takeCalls() {
+					if call.gatewayIndex >= commitGatewayCount && !mayUseOthers {
+						t.Fatalf("after %v, %s of transaction %d went to member %d", code, call.method, number, call.gatewayIndex)
+					}
+				}
+			}
+		})
+	}
+}

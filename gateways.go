@@ -26,6 +26,9 @@ type gatewayRank = int32
 
 const (
 	rankCommitGateway gatewayRank = iota
+	// rankAvoidedCommitGateway precedes the other members only in pickBest. After a leader change a
+	// client may avoid every commit gateway, and its load on hundreds of nodes would flood the leader.
+	rankAvoidedCommitGateway
 	// rankOther is any other member, or a configured endpoint that no member advertises.
 	rankOther
 	rankReportedDown
@@ -145,7 +148,11 @@ func (s *gatewaySet) pickBest(isEligible func(*gateway) bool) *gateway {
 		if target.discoveredRank.Load() > bestRank || !isEligible(target) {
 			continue
 		}
-		switch rank := target.getRank(); {
+		rank := target.getRank()
+		if rank == rankAvoided && target.discoveredRank.Load() == rankCommitGateway {
+			rank = rankAvoidedCommitGateway
+		}
+		switch {
 		case rank < bestRank:
 			best, bestRank, tieCount = target, rank, 1
 		case rank == bestRank:

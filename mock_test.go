@@ -50,6 +50,8 @@ type interceptor func(ctx context.Context, call mockCall, serve func() (any, err
 type mockCluster struct {
 	network   *simnet.Network
 	addresses []string
+	// otherMemberCount is the number of trailing addresses that are not commit gateways.
+	otherMemberCount int
 
 	mutex  sync.Mutex
 	keys   []string
@@ -207,8 +209,8 @@ func formatMethods(calls []mockCall) string {
 
 func (m *mockCluster) getEndpoints(*quirev1.GetEndpointsRequest) (*quirev1.GetEndpointsResponse, error) {
 	response := &quirev1.GetEndpointsResponse{}
-	for _, address := range m.addresses {
-		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{Address: address, IsCommitGateway: true})
+	for index, address := range m.addresses {
+		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{Address: address, IsCommitGateway: index < len(m.addresses)-m.otherMemberCount})
 	}
 	return response, nil
 }

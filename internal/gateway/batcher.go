@@ -22,8 +22,9 @@ const (
 	batchInterval = time.Millisecond
 	// maxBatchesPerSecond bounds the batches of all gateways together.
 	maxBatchesPerSecond = 5000
-	// storeDepth is how many batches may be on their way to blob groups at once.
-	storeDepth = 8
+	// maxPendingBatches is how many batches may be stored or proposed at once. While the leader is slow
+	// or absent the batches therefore grow, and a new leader gets a bounded number of them.
+	maxPendingBatches = 16
 	// A commit above maxBatchBytes is a batch of its own, and only one such is stored at a time.
 	maxBatchBytes = 1 << 20
 	// storeTimeout bounds queueing and storing a batch, plus storeTimeoutPerMiB for its size.
@@ -61,7 +62,9 @@ type batcher struct {
 	sequencer            *sequencer.Client
 	background           *throttle.Limiter
 	metrics              *metrics
-	storeSlots, bulkSlot chan struct{}
+	batchSlots, bulkSlot chan struct{}
+	// unbatchedSlots bounds the proposals of records without a bundle.
+	unbatchedSlots chan struct{}
 
 	mutex sync.Mutex
 	// open is the batch that still accepts commits, or nil.
@@ -73,7 +76,8 @@ type batcher struct {
 func newBatcher(blobs *blob.Client, sequencerClient *sequencer.Client, background *throttle.Limiter, metrics *metrics) *batcher {
 	return &batcher{
 		blobs: blobs, sequencer: sequencerClient, background: background, metrics: metrics,
-		storeSlots: make(chan struct{}, storeDepth), bulkSlot: make(chan struct{}, 1),
+		batchSlots: make(chan struct{}, maxPendingBatches), bulkSlot: make(chan struct{}, 1),
+		unbatchedSlots: make(chan struct{}, maxPendingBatches),
 	}
 }
 
@@ -119,7 +123,17 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 
 func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) error {
 	startTime := time.Now()
-	ref, err := b.storeBundles(batch, firstItemBytes)
+	storeContext, cancelStore := context.WithTimeout(context.Background(), storeTimeout+time.Duration(firstItemBytes>>20)*storeTimeoutPerMiB)
+	defer cancelStore()
+	slots := b.batchSlots
+	if firstItemBytes > maxBatchBytes {
+		slots = b.bulkSlot
+	}
+	if err := b.closeBatch(storeContext, batch, slots); err != nil {
+		return err
+	}
+	defer func() { <-slots }()
+	ref, err := b.storeBundles(storeContext, batch)
 	if err != nil {
 		return err
 	}
@@ -138,21 +152,14 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) error {
 	return err
 }
 
-// storeBundles waits for a slot, closes the batch and syncs its bundles on a write quorum.
-func (b *batcher) storeBundles(batch *commitBatch, firstItemBytes int) (object.BatchRef, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), storeTimeout+time.Duration(firstItemBytes>>20)*storeTimeoutPerMiB)
-	defer cancel()
-	slots := b.storeSlots
-	if firstItemBytes > maxBatchBytes {
-		slots = b.bulkSlot
-	}
+// closeBatch takes one of slots, unless it returns an error, and closes the batch in either case.
+func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan struct{}) error {
 	timer := startStage(b.metrics.queueSeconds)
 	var err error
 	select {
 	case slots <- struct{}{}:
-		defer func() { <-slots }()
 	case <-ctx.Done():
-		err = errcode.New(errcode.Unavailable, "earlier commits have been waiting for blob holders for %v", storeTimeout)
+		err = errcode.New(errcode.Unavailable, "earlier commits have been waiting for blob holders or the leader for %v", storeTimeout)
 	}
 	timer.stop()
 	b.mutex.Lock()
@@ -160,9 +167,11 @@ func (b *batcher) storeBundles(batch *commitBatch, firstItemBytes int) (object.B
 		b.open, b.latest = nil, pacing.Batch{StartedAt: time.Now(), Size: len(batch.records), Done: batch.done}
 	}
 	b.mutex.Unlock()
-	if err != nil {
-		return object.BatchRef{}, err
-	}
+	return err
+}
+
+// storeBundles syncs the batch's bundles on a write quorum.
+func (b *batcher) storeBundles(ctx context.Context, batch *commitBatch) (object.BatchRef, error) {
 	defer startStage(b.metrics.bundleSeconds).stop()
 	ref, err := b.blobs.PutBatch(ctx, batch.bundles)
 	if err != nil && !errcode.Has(err, errcode.NoSpace) {

@@ -78,6 +78,15 @@ func (g *Gateway) ResolveOutcome(ctx context.Context, request *quirev1.ResolveOu
 
 // certifyWithoutBundle proposes a record that cannot commit.
 func (g *Gateway) certifyWithoutBundle(ctx context.Context, record *certifier.Record) (certifier.Outcome, keyspace.Version, error) {
+	// These records are not batched, and come in bursts after an outage.
+	waitContext, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	select {
+	case g.batcher.unbatchedSlots <- struct{}{}:
+		defer func() { <-g.batcher.unbatchedSlots }()
+	case <-waitContext.Done():
+		return certifier.Outcome{}, 0, errcode.New(errcode.Unavailable, "%d earlier records are waiting for the leader", maxPendingBatches)
+	}
 	batch := certifier.EncodeBatch(object.BatchRef{}, [][]byte{certifier.AppendRecord(nil, record)})
 	outcomes, version, err := g.config.Sequencer.Certify(ctx, batch)
 	if err != nil {

@@ -47,7 +47,7 @@ type Client struct {
 func NewClient(env environment.Environment) *Client {
 	tasks := lifetime.NewGroup()
 	return &Client{
-		nodeID: env.NodeID, leader: &leaderTracker{peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks,
+		nodeID: env.NodeID, leader: &leaderTracker{nodeID: env.NodeID, peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks,
 		roundSlots: make(chan struct{}, maxRunningRounds),
 	}
 }
@@ -131,16 +131,15 @@ func (c *Client) getSummaryAfter() keyspace.Version {
 // ScaleInterval returns the spacing of one gateway's calls to the leader: interval, or more if all
 // gateways together would then exceed maxCallsPerSecond. See journal/fleet.md.
 func (c *Client) ScaleInterval(interval time.Duration, maxCallsPerSecond int) time.Duration {
-	gatewayCount := c.leader.view.GetState().Map.GetCommitGatewayCount()
-	return max(interval, time.Duration(gatewayCount)*time.Second/time.Duration(maxCallsPerSecond))
+	return c.leader.scaleInterval(interval, maxCallsPerSecond)
 }
 
-// hasFrequentRounds reports whether a read round began within the last two round intervals.
+// hasFrequentRounds reports whether a read round is running, or began within the last two round intervals.
 func (c *Client) hasFrequentRounds() bool {
 	interval := c.ScaleInterval(roundInterval, maxRoundsPerSecond)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return time.Since(c.latestRound.StartedAt) < 2*interval
+	return len(c.roundSlots) > 0 || time.Since(c.latestRound.StartedAt) < 2*interval
 }
 
 func (c *Client) applySummary(position *sequencerpb.Position) {

@@ -21,6 +21,8 @@ const (
 	probeInterval = 50 * time.Millisecond
 	probeTimeout  = 500 * time.Millisecond
 	retryDelay    = 25 * time.Millisecond
+	// maxProbesPerSecond bounds how often all gateways together ask each voter.
+	maxProbesPerSecond = 1000
 )
 
 // leadership is the newest leader that this node has heard of.
@@ -34,9 +36,10 @@ type leadership struct {
 
 // leaderTracker finds the leader by asking the voters, only while calls fail or are slow.
 type leaderTracker struct {
-	peers *topology.Peers
-	view  *topology.View
-	tasks *lifetime.Group
+	nodeID topology.NodeID
+	peers  *topology.Peers
+	view   *topology.View
+	tasks  *lifetime.Group
 
 	mutex      sync.Mutex
 	current    leadership
@@ -53,9 +56,21 @@ func (t *leaderTracker) getLeadership() leadership {
 	return t.current
 }
 
+// scaleInterval lengthens interval so that the commit gateways together stay within
+// maxCallsPerSecond. The other members do so too, although clients use them only after failures.
+func (t *leaderTracker) scaleInterval(interval time.Duration, maxCallsPerSecond int) time.Duration {
+	clusterMap := t.view.GetState().Map
+	callerCount := len(clusterMap.Nodes)
+	if clusterMap.FindNode(t.nodeID).GetIsCommitGateway() {
+		callerCount = clusterMap.GetCommitGatewayCount()
+	}
+	return max(interval, time.Duration(callerCount)*time.Second/time.Duration(maxCallsPerSecond))
+}
+
 func (t *leaderTracker) probeVoters() {
+	interval := t.scaleInterval(retryDelay, maxProbesPerSecond)
 	t.mutex.Lock()
-	isDue := time.Since(t.probedAt) >= retryDelay
+	isDue := time.Since(t.probedAt) >= interval
 	if isDue {
 		t.probedAt = time.Now()
 	}
