@@ -41,7 +41,7 @@ Requiring a leader costs no liveness, because f+1 recovered voters elect one by 
 | 5 | 2 | 2 | 1 | 242,153 | none |
 | 3 | 3 | 4 | 4 | 16,395,108 | none |
 | 5 | 3 | 3 | 1 | 13,416,871 | none |
-| 5 | 2 | 2 | 2 | 17,998,553 | none |
+| 5 | 2 | 2 | 2 | 17,998,553 | one, first misreported as none; see test-reviews.md for the corrected model |
 
 The last three rows need `go test ./internal/consensus -run RecoveryRule -consensus.fullmodel`.
 
@@ -54,9 +54,9 @@ The last three rows need `go test ./internal/consensus -run RecoveryRule -consen
 | The leader's answer | The forgotten acknowledgement above |
 | The second look at votes | The forgotten vote above |
 
-The second answer in step 2 rests on an argument, not on the model: with one answer each, B can hear
-from C after C's rollback and from A after A's, although the two were never faulty together. That needs
-5 voters and 3 rollbacks, and the search was stopped unfinished.
+The second answer in step 2 first rested on an argument: with one answer each, B can hear from C after
+C's rollback and from A after A's, although the two were never faulty together. The model has since shown
+that it is needed with 5 voters and 2 rollbacks.
 
 ## Membership
 

@@ -26,7 +26,7 @@ type ruleVariant struct {
 	acknowledgesAppends, acknowledgesHeartbeats bool
 	// keepsStaleVotes counts a vote although its voter restarted before the quorum was complete.
 	keepsStaleVotes bool
-	// keepsStaleAnswers counts an answer although its sender restarted before the set was complete.
+	// keepsStaleAnswers admits a node on one round of answers, whatever restarted during it.
 	keepsStaleAnswers bool
 	ignoresFloor      bool
 	// skipsFence admits a node on the answer of a lost disk without raising the term of the others.
@@ -77,6 +77,14 @@ func (n *modelNode) isAdmitted() bool { return n.role <= roleLeader }
 
 func (n *modelNode) needsAllAnswers() bool {
 	return n.role == roleAskingAll || n.role >= roleAskingRest
+}
+
+// discardAnswers starts a new round. The model has only the second of the two rounds, which fails if a
+// node restarts after the first round and before its own answer.
+func (n *modelNode) discardAnswers() {
+	if n.responders, n.floor = 0, n.log; n.role != roleFencing {
+		n.role, n.heardTerm = roleAskingAll, n.term
+	}
 }
 
 func (n *modelNode) adoptTerm(term uint8) {
@@ -350,9 +358,12 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 			s.restartCount++
 			for j := range s.nodes {
 				other := &s.nodes[j]
-				if other.role == roleCandidate && !m.hasQuorum(other.responders) && !m.keepsStaleVotes ||
-					other.needsAllAnswers() && !m.keepsStaleAnswers {
+				if other.role == roleCandidate && !m.hasQuorum(other.responders) && !m.keepsStaleVotes {
 					other.responders &^= 1 << step.node
+				}
+				// The answer for a lost disk shows no restart.
+				if other.needsAllAnswers() && other.responders>>step.node&1 == 0 && node.isLost == 0 && !m.keepsStaleAnswers {
+					other.discardAnswers()
 				}
 			}
 		})

@@ -1,0 +1,91 @@
+# Reviews of changed tests and rules
+
+A model wrote this review. It had written none of the tests or code under review. The changes that it made itself are
+listed at the end, and nobody else has checked them.
+
+## Tests that were changed after a failure
+
+| Change | Verdict | Result |
+|---|---|---|
+| `TestLeaseLetsASlowTransferFinish` makes 400 commits, not 200 | Stricter than before: it now asserts that the transfer is still running. With the lease disabled it fails | Kept |
+| `TestDamagedFiles` waits one journal retention between nodes | It hid a product defect | Replicas copy the journal back (range-transfer.md), and the wait is gone |
+| 88% of the deleted bytes must return, not 99% | Exact. Packs may stay 90% live, so with half deleted, a ninth of the deleted bytes may remain | Kept |
+| The churn test bounds the shard store absolutely, and later the packs and the chunk index | Too loose; see below | The store has the 25% limit again, and the other two bounds are tighter |
+| The full-disk test stops the load before it waits for space | The stop is right: a pin must keep its bodies. The further minute for a pin's lease hid a product defect | Fixed, and that minute is gone |
+| The load commits only at snapshots within half the outcome retention, and resends only within it | Right: beyond the retention no outcome can be learned, so the history cannot be checked. Half of it, 15 to 90 s, still exceeds the conflict window of 4 s. `TestResendAfterLostReply` covers expiry | Kept |
+
+The repair scenarios did not tell the checker the journal retention, so an early `journal_truncated` passed. They do now.
+
+### Pins that outlived their snapshot
+
+`Close` canceled a pin request in flight and sent the removal at once. The removal could reach the log first, and the pin
+then stayed for its lease of 60 s. `TestCloseDuringThePinRequestLeavesNoPin` reproduced it. The client and the HTTP
+download now wait for the request. A pin still expires instead if its request takes over a second, or the removal fails.
+
+### Churn
+
+garbage-collection.md attributes the store's size to checkpoints. Half of it came from the load, which keeps snapshots
+open for up to 3 minutes, longer than a phase. Peaks of the fourth and later phases:
+
+| Snapshot lifetime | Runs and phases | Stores, MiB | Packs, MiB | Chunk index, KiB |
+|---|---|---|---|---|
+| Up to 3 minutes, with the pin defect | 3 of 13 | 118 to 177 | 13 to 44 | 120 to 226 |
+| Up to 16 s | 4 of 10 | 68 to 82 | 6 to 10 | 69 to 130 |
+
+The test now uses 16 s. The limit for packs fell from 180 to 45 s of writes, and for the index from 270 to 150 s.
+The index still grows by about 7 KiB per phase over three nodes. That is Pebble's manifest, 2 KiB per node and phase,
+which Pebble rotates by size.
+
+## The voter recovery rule
+
+| Change | Verdict |
+|---|---|
+| A recovering voter rejects pre-votes for closed terms | Safe. It grants nothing, and only makes the sender adopt a higher term. The model now lets any admitted node do so |
+| A lost disk answers with an empty log | Safe with 3 voters within the fault limit. **Unsafe with 5**, and too lenient with known damage. Both are fixed |
+
+The model's lost nodes may go on running, since a retired id or another process at an address does not prove that the old
+process has stopped. It found this: leader A replicates to B. B rolls back, takes A as lost, and hears from C, D and E. A
+replicates to C and commits, counting B. B, D and E elect B.
+
+| Fix | Verdict |
+|---|---|
+| Use the answer only if f disks are lost | Five voters would wait for an operator after a power cut with one dead disk |
+| The others ignore the lost id | A restart forgets it, and a disk that was only mounted late is shut out |
+| The others first adopt a term above all that were heard | Chosen. It costs one more round of queries |
+
+A damaged voter and a lost one formed a majority with the third, although both faults were known. A lost disk now counts
+as damaged, so that cluster waits. `internal/consensus/lostdisk_test.go` has a test for each fix, which fails without it.
+
+A lost disk and an old image on 3 voters still lose commits, as two old images do. The model has a fixed configuration. By
+argument, a removed voter whose address is reused also counts as lost for voters that missed its removal.
+
+### The model
+
+voter-recovery.md reported no violation for 5 voters, 2 terms, 2 campaigns and 2 restarts. That was wrong: the unchanged
+model stops at the listed 17,998,553 states with one. B rolls back and hears from C, A commits on C and rolls back, and B
+hears from A, D and E. The node is not affected, because its second round asks C again. The model had one round, and
+discarded only the restarted node's answer. It now has the real condition, and the one-round rule is a test that must fail.
+
+| Voters | Lost | Terms | Campaigns | Restarts | States | Violation |
+|---|---|---|---|---|---|---|
+| 3 | 0 | 3 | 4 | 4 | 10,831,178 | none |
+| 3 | 1 | 3 | 3 | 2 | 1,395,141 | none |
+| 5 | 0 | 3 | 3 | 1 | 25,729,156 | none |
+| 5 | 0 | 2 | 2 | 2 | 65,841,788 | none |
+| 5 | 1 | 3 | 2 | 1 | 4,776,820 | none |
+| 5 | 2 | 3 | 2 | 1 | 6,465,127 | none |
+
+The model treats the fence term as synced, and the node does not wait for that sync. A voter that loses it has restarted,
+and recovers first. That case rests on this argument only.
+
+## Random simulation
+
+`TestRandomFaults` passed on seeds 100000 to 100999 before these changes, and on 541 seeds from 101000 after them. Each seed
+ran one cluster size: 3 and 5 nodes for 40% of them each, and 1 and 12 nodes for 10% each.
+
+## Changes by this review that need a second reader
+
+- `TestSteadyChurnLevelsOff` and the model, as above.
+- `TestChangesComeFromAnyReplicaThatHasThem` throttles the new replica, which otherwise has the journal at once.
+- `TestHotTenantSplitsByLoad` reads distinct keys. The gateways' read cache had begun to absorb its 200 repeated ones, so
+  no replica had any load.
