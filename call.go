@@ -178,12 +178,10 @@ func (c *call[Request, Response]) beginAttempt(target *gateway) {
 // requires c.mutex.
 func (c *call[Request, Response]) beginNextAttempt() *gateway {
 	target := c.client.gateways.pickBest(func(candidate *gateway) bool { return c.findRecord(candidate) < 0 })
+	if target != nil && target.discoveredRank.Load() != rankCommitGateway && !c.mayUseOtherMember() {
+		target = nil
+	}
 	for _, record := range c.records {
-		// The other members cannot relieve an overloaded commit gateway: their small batches cost more.
-		isOverloaded := !record.isInFlight && record.gateway.getRank() == rankCommitGateway && errcode.Has(record.err, errcode.Overloaded)
-		if isOverloaded && target != nil && target.discoveredRank.Load() != rankCommitGateway {
-			target = record.gateway
-		}
 		if !record.isInFlight && (target == nil || !target.peer.IsHealthy() && record.gateway.peer.IsHealthy()) {
 			target = record.gateway
 		}
@@ -192,6 +190,22 @@ func (c *call[Request, Response]) beginNextAttempt() *gateway {
 		c.beginAttempt(target)
 	}
 	return target
+}
+
+// mayUseOtherMember reports whether the next attempt may go to a member that is no commit gateway.
+// While commit gateways are reachable and refuse, the fault is almost always the cluster's, and the
+// load of all calls on hundreds of members would flood the leader. It requires c.mutex.
+func (c *call[Request, Response]) mayUseOtherMember() bool {
+	hasReachableGateway := false
+	for _, record := range c.records {
+		if record.gateway.discoveredRank.Load() == rankCommitGateway && record.gateway.peer.IsHealthy() {
+			if errcode.Has(record.err, errcode.Overloaded) {
+				return false
+			}
+			hasReachableGateway = true
+		}
+	}
+	return !hasReachableGateway || c.client.gateways.admitOtherMemberAttempt()
 }
 
 // endAttempt records a reply and reports whether the chain is over.

@@ -19,6 +19,8 @@ const (
 	minProbeInterval     = time.Second
 	maxProbeInterval     = 8 * time.Second
 	probeTimeout         = time.Second
+	// otherMemberInterval spaces a client's attempts at other members while commit gateways are reachable.
+	otherMemberInterval = 50 * time.Millisecond
 )
 
 // gatewayRank orders gateways by preference. Calls are spread over the gateways of the lowest rank.
@@ -73,6 +75,8 @@ type gatewaySet struct {
 	seeds           []string
 	list            atomic.Pointer[gatewayList]
 	refreshRequests chan struct{}
+	// otherMemberTime is the time of the last such attempt.
+	otherMemberTime atomic.Pointer[time.Time]
 }
 
 func newGatewaySet(pool *transport.Pool, seeds []string) *gatewaySet {
@@ -162,6 +166,12 @@ func (s *gatewaySet) pickBest(isEligible func(*gateway) bool) *gateway {
 		}
 	}
 	return best
+}
+
+// admitOtherMemberAttempt returns true at most once in otherMemberInterval.
+func (s *gatewaySet) admitOtherMemberAttempt() bool {
+	previous, now := s.otherMemberTime.Load(), time.Now()
+	return (previous == nil || now.Sub(*previous) >= otherMemberInterval) && s.otherMemberTime.CompareAndSwap(previous, &now)
 }
 
 func (s *gatewaySet) requestRefresh() {

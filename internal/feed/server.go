@@ -21,6 +21,7 @@ const (
 	maxPageBytes            = 2048 * minCommitBytes
 	maxSummarizedBatches    = 256
 	maxSummarizedEntryBytes = 1 << 20
+	maxSummaryBytes         = 64 << 10
 	maxPollDuration         = 10 * time.Second
 	// idleScanInterval keeps a poll that matches nothing from waking for every log entry. A read
 	// never waits for it, because a poll with an awaited version does not pause.
@@ -117,13 +118,14 @@ func (s *Server) SummarizeWrites(after, through keyspace.Version) (summary []byt
 	}
 	summarizedAfter = through
 	var buffer [maxSummarizedBatches][]byte
-	parts := buffer[:0]
+	parts, byteCount := buffer[:0], 0
 	for _, batch := range slices.Backward(batches[max(0, end-maxSummarizedBatches):end]) {
 		parsed := batch.cached.Load()
-		if summarizedAfter <= after || parsed == nil || batch.entryBytes > maxSummarizedEntryBytes {
+		if summarizedAfter <= after || parsed == nil || batch.entryBytes > maxSummarizedEntryBytes || byteCount >= maxSummaryBytes {
 			break
 		}
 		parts, summarizedAfter = append(parts, parsed.getSummary()), batch.FirstVersion-1
+		byteCount += len(parsed.getSummary())
 	}
 	return slices.Concat(parts...), summarizedAfter
 }

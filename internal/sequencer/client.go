@@ -6,9 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/pacing"
@@ -18,8 +21,13 @@ import (
 	"github.com/palisade-docs/quire/internal/transport"
 )
 
-// maxLogTimeAge is how old the log time that GetLogTime returns may be.
-const maxLogTimeAge = time.Second
+const (
+	// maxLogTimeAge is how old the log time that GetLogTime returns may be.
+	maxLogTimeAge = time.Second
+	// maxProposedBytes bounds the batches in flight from all gateways together, beyond one from each.
+	// The backlog of an outage would otherwise delay a new leader's heartbeats until it is deposed.
+	maxProposedBytes = 4 << 20
+)
 
 // Client is any node's side of the sequencer.
 type Client struct {
@@ -30,6 +38,8 @@ type Client struct {
 	leader     *leaderTracker
 	tasks      *lifetime.Group
 	roundSlots chan struct{}
+	// proposedBytes is charged each batch's size times the number of gateways.
+	proposedBytes *semaphore.Weighted
 	// witnessRotation advances after an unconfirmed read round, which moves off a slow follower.
 	witnessRotation atomic.Uint64
 
@@ -48,7 +58,7 @@ func NewClient(env environment.Environment) *Client {
 	tasks := lifetime.NewGroup()
 	return &Client{
 		nodeID: env.NodeID, leader: &leaderTracker{nodeID: env.NodeID, peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks,
-		roundSlots: make(chan struct{}, maxRunningRounds),
+		roundSlots: make(chan struct{}, maxRunningRounds), proposedBytes: semaphore.NewWeighted(maxProposedBytes),
 	}
 }
 
@@ -58,6 +68,15 @@ func (c *Client) Close() { c.tasks.Stop() }
 // Certify appends an encoded record batch to the log. It returns one outcome for each record, and
 // the version after the batch.
 func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome, keyspace.Version, error) {
+	weight := min(int64(len(batch))*int64(c.leader.getCallerCount()), maxProposedBytes)
+	if !c.proposedBytes.TryAcquire(weight) {
+		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		if c.proposedBytes.Acquire(waitContext, weight) != nil {
+			return nil, 0, errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority in time: earlier proposals are still waiting")
+		}
+	}
+	defer c.proposedBytes.Release(weight)
 	request := &sequencerpb.ProposeRequest{Body: batch}
 	// Every call in flight would get nearly the same summary, so frequent read rounds alone carry it.
 	needsSummary := !c.hasFrequentRounds()

@@ -56,15 +56,18 @@ func (t *leaderTracker) getLeadership() leadership {
 	return t.current
 }
 
-// scaleInterval lengthens interval so that the commit gateways together stay within
-// maxCallsPerSecond. The other members do so too, although clients use them only after failures.
-func (t *leaderTracker) scaleInterval(interval time.Duration, maxCallsPerSecond int) time.Duration {
+// getCallerCount returns the number of nodes with which this one shares a limit on calls to the
+// voters: the commit gateways, or all members if it is none of them.
+func (t *leaderTracker) getCallerCount() int {
 	clusterMap := t.view.GetState().Map
-	callerCount := len(clusterMap.Nodes)
 	if clusterMap.FindNode(t.nodeID).GetIsCommitGateway() {
-		callerCount = clusterMap.GetCommitGatewayCount()
+		return clusterMap.GetCommitGatewayCount()
 	}
-	return max(interval, time.Duration(callerCount)*time.Second/time.Duration(maxCallsPerSecond))
+	return len(clusterMap.Nodes)
+}
+
+func (t *leaderTracker) scaleInterval(interval time.Duration, maxCallsPerSecond int) time.Duration {
+	return max(interval, time.Duration(t.getCallerCount())*time.Second/time.Duration(maxCallsPerSecond))
 }
 
 func (t *leaderTracker) probeVoters() {
