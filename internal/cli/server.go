@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -111,6 +112,9 @@ func (inv *invocation) buildNodeConfig(flags serverFlags) (node.Config, error) {
 	}
 	if flags.clusterKeyFile != "" {
 		config.ClusterKey, err = clientflags.ReadClusterKey(flags.clusterKeyFile)
+	} else if os.Getenv("QUIRE_CLUSTER_KEY") != "" {
+		// The variable is not a default for the flag, because the keyless nodes of "quire dev" inherit it.
+		config.Logger.Warn("QUIRE_CLUSTER_KEY applies only to clients; without --cluster-key this node has no TLS or authentication")
 	}
 	return config, err
 }
