@@ -89,18 +89,7 @@ func (b *decidedBatch) getLastVersion() keyspace.Version {
 }
 
 // appendMatches appends the commits above after that may write into ranges.
-func (b *decidedBatch) appendMatches(buffer []byte, ranges keyspace.RangeSet, after keyspace.Version, log EntryReader) ([]byte, error) {
-	if len(ranges) == 0 {
-		return buffer, nil
-	}
-	parsed := b.cached.Load()
-	if parsed == nil {
-		entry, err := log.ReadEntry(b.LogIndex)
-		if err != nil {
-			return nil, fmt.Errorf("read log entry %d for the feed: %w", b.LogIndex, err)
-		}
-		parsed = b.parseEntry(entry)
-	}
+func (b *decidedBatch) appendMatches(buffer []byte, ranges keyspace.RangeSet, after keyspace.Version, parsed *parsedEntry) ([]byte, error) {
 	batch, err := parsed.getBatch()
 	if err != nil {
 		return nil, fmt.Errorf("decode log entry %d for the feed: %w", b.LogIndex, err)

@@ -49,7 +49,7 @@ func TestScanMissesNoCommitInRange(t *testing.T) {
 			server.evictOldest()
 		}
 		response := &feedpb.FetchResponse{Through: keyspace.InitialVersion}
-		if _, err := server.scan(response, ranges, log); err != nil || response.Through != 9 {
+		if _, err := server.scan(t.Context(), response, ranges, log); err != nil || response.Through != 9 {
 			t.Fatalf("scanned through %d with error %v", response.Through, err)
 		}
 		commits, err := decodeCommits(response.Commits)

@@ -17,8 +17,10 @@ import (
 
 const (
 	// maxCachedEntryBytes bounds the log entries kept in memory. Older ones are read from the log.
-	maxCachedEntryBytes     = 32 << 20
-	maxPageBytes            = 2048 * minCommitBytes
+	maxCachedEntryBytes = 32 << 20
+	maxPageBytes        = 2048 * minCommitBytes
+	// maxPageReloads bounds the work of one poll, which is lost if the poll is abandoned.
+	maxPageReloads          = 256
 	maxSummarizedBatches    = 256
 	maxSummarizedEntryBytes = 1 << 20
 	maxSummaryBytes         = 64 << 10
@@ -44,10 +46,14 @@ type Server struct {
 	firstCached, cachedBytes int
 	// advanced is closed when version changes. It is nil while no poll waits.
 	advanced chan struct{}
+
+	reloaded reloadCache
 }
 
 // NewServer returns a Server that has no commits yet.
-func NewServer() *Server { return &Server{} }
+func NewServer() *Server {
+	return &Server{reloaded: reloadCache{slots: make(chan struct{}, maxParallelReloads)}}
+}
 
 // Reset discards all commits. The next published one is version + 1.
 func (s *Server) Reset(version keyspace.Version) {
@@ -85,6 +91,7 @@ func (s *Server) Trim(floor keyspace.Version) {
 	s.floor = s.batches[dropCount-1].getLastVersion()
 	s.batches = s.batches[dropCount:]
 	s.firstCached -= dropCount
+	s.reloaded.evictThrough(s.floor)
 }
 
 func (s *Server) evictOldest() {
@@ -144,11 +151,11 @@ func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, log Ent
 	var timeout *time.Timer
 	for {
 		previous := response.Through
-		advanced, err := s.scan(response, ranges, log)
+		advanced, err := s.scan(ctx, response, ranges, log)
 		if err != nil {
 			return nil, err
 		}
-		if response.IsTruncated || len(response.Commits) > 0 || isAwaiting && response.Through >= request.AwaitedVersion {
+		if advanced == nil || response.IsTruncated || len(response.Commits) > 0 || isAwaiting && response.Through >= request.AwaitedVersion {
 			return response, nil
 		}
 		if timeout == nil {
@@ -161,7 +168,7 @@ func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, log Ent
 		select {
 		case <-advanced:
 		case <-timeout.C:
-			_, err := s.scan(response, ranges, log)
+			_, err := s.scan(ctx, response, ranges, log)
 			return response, err
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -169,8 +176,9 @@ func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, log Ent
 	}
 }
 
-// scan extends response past response.Through. The channel is closed once there is more to scan.
-func (s *Server) scan(response *feedpb.FetchResponse, ranges keyspace.RangeSet, log EntryReader) (<-chan struct{}, error) {
+// scan extends response past response.Through. The channel is closed once there is more to scan,
+// and is nil if the page is full.
+func (s *Server) scan(ctx context.Context, response *feedpb.FetchResponse, ranges keyspace.RangeSet, log EntryReader) (<-chan struct{}, error) {
 	s.mutex.Lock()
 	batches, floor, version := s.batches, s.floor, s.version
 	if s.advanced == nil {
@@ -183,14 +191,26 @@ func (s *Server) scan(response *feedpb.FetchResponse, ranges keyspace.RangeSet, 
 		response.IsTruncated, response.Through = true, version
 		return advanced, nil
 	}
+	if len(ranges) == 0 {
+		response.Through = max(response.Through, version)
+		return advanced, nil
+	}
+	reloadCount := 0
 	for _, batch := range batches[findFirstAbove(batches, response.Through):] {
-		var err error
-		if response.Commits, err = batch.appendMatches(response.Commits, ranges, response.Through, log); err != nil {
+		parsed, err := batch.cached.Load(), ctx.Err()
+		if parsed == nil && err == nil {
+			reloadCount++
+			parsed, err = s.reloaded.loadEntry(ctx, batch, log)
+		}
+		if err == nil {
+			response.Commits, err = batch.appendMatches(response.Commits, ranges, response.Through, parsed)
+		}
+		if err != nil {
 			return nil, err
 		}
 		response.Through = batch.getLastVersion()
-		if len(response.Commits) >= maxPageBytes {
-			break
+		if len(response.Commits) >= maxPageBytes || reloadCount >= maxPageReloads {
+			return nil, nil
 		}
 	}
 	return advanced, nil
