@@ -1,0 +1,81 @@
+# 300 nodes and 60 million objects
+
+Separate virtual machines, three zones, f = 2, TLS, notes of 256 bytes. Every figure is one run on shared hosts. Time
+did not allow alternating runs, so changes that were deployed together have only a common figure.
+
+## 48 storage nodes
+
+5 voters (4 cores), 3 gateways (8), 48 storage nodes (1), 6 million objects. A round trip took 1.8 to 3.1 ms and a sync
+1.2 to 3.5 ms, so seven round trips give one client a p50 of 25 ms. Loading ran at 130,000 objects/s, and the indexes
+were complete 4 minutes later. p50 and p99: 34 and 268 ms at 2,000/s; 34 and 302 ms at 3,000/s; 56 ms and 6 s at 4,000/s,
+with 3,599 committed and 129 failures in one small hot tenant. Storage nodes were at 56% CPU and under 700 MB.
+
+At 1,000/s with a voter and a storage node destroyed, a gateway's disk at 20 IOPS, a zone cut off for 12 s and power loss
+on all storage nodes, the audit and 29,779 operations were clean, 68 transactions timed out and the longest gap was
+3.5 s. The slow disk cost a second without commits. Redundancy returned after 70 s, with a repair delay of 60 s.
+
+Two changes followed, not measured alone: builders fetch many bodies in one call, and partial replicas space their polls.
+
+## Throughput
+
+[The results page](../docs/fleet-performance.md) has the set-up, the load and the last figures.
+
+| Step | Offered/s | Committed/s | p50 ms | p99 ms | Failed |
+|---|---|---|---|---|---|
+| Start | 10,000 | 9,861 | 50 | 1,484 | 123 |
+| Start | 25,000 | 20,630 | 808 | Timeout | 46,819 |
+| Start, folders capped at 2/s | 25,000 | 24,700 | 289 | 2,689 | 71 |
+| A | 25,000 | 24,440 | 103 | 6,447 | 2,538 |
+| A, `peak` | 8,000 | 6,093 | 248 | Timeout | 36,723 |
+| B | 5,000 | 4,947 | 50 | 147 | 0 |
+| B | 15,000 | 14,910 | 54 | 487 | 100 |
+| C, `peak` | 8,000 | 7,702 | 85 | 8,864 | 1,312 |
+| D | 15,000 | 14,850 | 46 | 619 | 454 |
+| D | 25,000 | 24,500 | 71 | 2,679 | 1,079 |
+
+- **A.** No node was short of CPU; the gateways' and the leader's message rates were the limit. One recipient now forwards
+  a batch's pushes. Batch and read round intervals grow with the gateway count. Only read rounds carry summaries, where
+  every call in flight had carried nearly the same one. Feed polls avoid the leader. Read hedges follow the mean latency.
+- **B.** Two gateways whose hosts withheld 22% and 60% of the CPU time were drained.
+- **C.** Gateways cache repeated reads. The mean read stage fell from 250-390 ms to 5-44 ms (with B).
+- **D.** Bundle writes avoid slow members: on most gateways 9-16 ms, from 15-50 ms. Read rounds change their witnesses
+  after a miss. That showed no gain: snapshots took 13-15 ms everywhere, after 6-8 ms on some gateways and 18-23 on others.
+
+A restart with a newer index format rebuilt every partition by itself in about two minutes. With the same format, the
+indexes followed within seconds of the restart of all nodes.
+
+## Three collapses at 15,000/s
+
+| Run | Result | Change |
+|---|---|---|
+| 1 | The leader's loss began about 60 elections, and 2.7 million transactions failed. Clients had spread over all 300 nodes, and leaders held 65,536 proposals | Clients stay on commit gateways; 16 batches in flight per gateway; probes scale with the node count |
+| 2 | The leader's loss cost a third of one second's commits. Latency rose to 1 s when the zone returned, and commits stopped for 25 s after another zone lost power | 4 MiB of proposals in all, 64 KiB per summary, and 20 attempts/s at other members. **Wrong guess**: this was not the main cause |
+| 3 | Commits stopped when the zone returned, without any election | See below |
+
+A profile after a fourth partition, at 10,000/s, showed over 80% of the leader's and a follower's CPU time in the feed, with 600 to 900
+scans at once on each. 92 replicas were 15 s behind, the cache held less than that, and each poll read and parsed every
+entry again. A poll took seconds and was hedged after 50 ms, and abandoned scans kept running. Scans now stop with their
+call, load at most 256 entries per page, two at a time, and share them. **This fix has only a unit test.** Repeat run 3.
+
+Run 1 also had power loss on 149 nodes. Two gateways and two storage nodes were destroyed while its outcomes were being
+resolved, and redundancy was full about two minutes later. Its audit could not resolve its outcomes, and so failed. Its
+history had 706 violations with 60 ids unresolved; with their outcomes added, only the missing final read remains. The
+audits of runs 2 and 3 found every file once, and their histories (33,596 and 26,871 operations) were clean.
+
+The fourth partition hit the run in which the indexes had been dropped. That run had not reported 95 s after its end,
+when the machines were released, so it has no audit and no commit p99. Resolves are not batched, and ran at about 9,500/s.
+
+Not run: `peak` for 10 minutes or above 8,000/s, rates above 25,000/s, `old-snapshots`, holders destroyed under load, an
+outage beyond the retention, 192 nodes, and an hour of memory figures.
+
+## At ten times the size
+
+These are extrapolations, in the order in which the limits would be reached.
+
+| Limit | Evidence | Design change |
+|---|---|---|
+| Hot folders | They time out from 5,000/s on. Turns are local to a gateway, and inbound moves come through all others | Take the turn on the destination too; resolve moves from the cached listing to save a round trip |
+| The leader's network | Certifying takes 18 ms on a gateway and 7 ms on the leader. Summaries grow with gateways times commits | Learners that serve summaries, the feed and heartbeats, so that the leader only orders |
+| The feed | Every commit is tested against every replica: 18% of the first leader's CPU time, and a hundred times the work | Route each commit once by shard, into per-shard queues on those learners |
+| The cluster map | Every node fetches all of it on each change, and both factors grow | Send differences |
+| The certifier | 0.2 cores at 25,000/s on one goroutine, so about 125,000/s | Check conflicts in parallel by key range |
