@@ -58,7 +58,7 @@ entry again. A poll took seconds and was hedged after 50 ms, and abandoned scans
 call, load at most 256 entries per page, two at a time, and share them. **This fix has only a unit test.** Repeat run 3.
 
 Run 1 also had power loss on 149 nodes. Two gateways and two storage nodes were destroyed while its outcomes were being
-resolved, and redundancy was full about two minutes later. Its audit could not resolve its outcomes, and so failed. Its
+resolved, and redundancy was full within about two minutes. Its audit could not resolve its outcomes, and so failed. Its
 history had 706 violations with 60 ids unresolved; with their outcomes added, only the missing final read remains. The
 audits of runs 2 and 3 found every file once, and their histories (33,596 and 26,871 operations) were clean.
 
