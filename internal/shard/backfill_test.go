@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/shard/store/storetest"
@@ -84,5 +85,39 @@ func TestDamagedJournalIsCopiedBack(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		c.checkChanges(1, keyspace.InitialVersion)
+	})
+}
+
+// A partitioned replica cannot fill its gap, but the other replica retains the commits.
+func TestPartitionedReplicaWithAGapTruncatesNothing(t *testing.T) {
+	runCluster(t, 4, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+		c.fillAndTruncate(200)
+		disk := c.stopNode(2)
+		if err := storetest.CorruptLargestFile(disk, path.Join(replicaDirectory, journalDirectory)); err != nil {
+			t.Fatal(err)
+		}
+		c.Network.SetBlocked(environmenttest.GetAddress(1), environmenttest.GetAddress(2), true)
+		c.startNode(2, disk)
+		readChanges := func(after keyspace.Version, options ChangeOptions) error {
+			_, err := c.routers[2].ReadChanges(t.Context(), keyspace.FullRange, after, options)
+			return err
+		}
+		c.waitUntil("node 2 has failed to fill its gap", func() bool {
+			return errcode.Has(readChanges(keyspace.InitialVersion, ChangeOptions{}), errcode.JournalTruncated)
+		})
+		// One of these routers asks node 2 first, and must go on to node 1.
+		c.checkChanges(3, keyspace.InitialVersion)
+		c.checkChanges(4, keyspace.InitialVersion)
+		options := ChangeOptions{NeedsAllReplicasForTruncation: true}
+		if err := readChanges(keyspace.InitialVersion, options); !errcode.Has(err, errcode.Unavailable) {
+			t.Errorf("a read above the floor returned error %v, expected Unavailable", err)
+		}
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = 3 })
+		if err := readChanges(2, options); !errcode.Has(err, errcode.JournalTruncated) {
+			t.Errorf("a read below the floor returned error %v, expected JournalTruncated", err)
+		}
+		c.Network.SetBlocked(environmenttest.GetAddress(1), environmenttest.GetAddress(2), false)
+		c.waitUntil("the changes are readable", func() bool { return readChanges(3, options) == nil })
+		c.checkChanges(2, 3)
 	})
 }

@@ -26,6 +26,9 @@ type ChangeOptions struct {
 	MaxWait time.Duration
 	// MaxBytes ends the page after the commit that reaches this size. The default is 4 MiB.
 	MaxBytes int
+	// NeedsAllReplicasForTruncation returns Unavailable instead of JournalTruncated for changes within
+	// the retention, unless every replica has answered that it lacks them.
+	NeedsAllReplicasForTruncation bool
 }
 
 // Changes holds every commit in (after, Through] that writes into a range.
@@ -122,11 +125,10 @@ func (r *Router) readSources(ctx context.Context, sources []*changeSource, after
 			target = min(target, source.page.Through)
 		}
 	}
+	options.AwaitedVersion, options.MaxWait = target, versionTimeout
 	for _, source := range sources {
 		if target != math.MaxUint64 && source.page.Through < target {
-			polls.Go(func() {
-				r.readSource(ctx, source, after, ChangeOptions{AwaitedVersion: target, MaxWait: versionTimeout, MaxBytes: options.MaxBytes})
-			})
+			polls.Go(func() { r.readSource(ctx, source, after, options) })
 		}
 	}
 	polls.Wait()
@@ -151,6 +153,10 @@ func (r *Router) readSource(ctx context.Context, source *changeSource, after key
 			break
 		}
 		options.MaxWait = max(time.Until(deadline), 0)
+	}
+	if options.NeedsAllReplicasForTruncation && after >= r.env.View.GetState().Watermarks.JournalFloor &&
+		slices.ContainsFunc(failures, func(err error) bool { return !errcode.Has(err, errcode.JournalTruncated) }) {
+		truncation = nil
 	}
 	if source.err = newUnavailableError(ctx, source.candidates, errors.Join(failures...)); truncation != nil {
 		source.err = truncation
