@@ -39,3 +39,14 @@ that synced 1 KiB appends into a recycled file was charged 2 MiB each. It overst
 | 2 million objects, 1,000/s, 3 nodes, leader killed | Longest gap 894 ms, no failure, audit and 34,770 checked operations clean |
 | The same on 5 nodes, two killed | Longest gap 366 ms, no failure, audit and 48,721 checked operations clean |
 | Five separate 4-core machines with TLS: power loss on the leader, a 2/3 partition, then power loss on all five | Longest gap 3.4 s, one transaction timed out, audit and 15,215 checked operations clean, the tree still equal |
+
+## Later runs of this commit
+
+On an idle machine with 2 million objects: 11,110/s with 384 clients at 1,395 µs per commit, and a p99 of 1.3 s at
+4,000/s. So without steal, too, the baseline has no capacity of 5,000/s within 25 ms.
+
+## With indexes
+
+Commit `2987973` is the first that runs the main job with all three indexes on. Profiles soon after it put them at about
+120 µs per commit at 15,000/s offered, a fifth of the server's CPU, and at 222 µs at 8,000/s. Tuning brought that to 67 to
+75 µs ([index-tuning.md](index-tuning.md)). There is no timed run with and without them.
