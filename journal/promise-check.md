@@ -98,3 +98,40 @@ store was checked through the workloads, and hardly read. Processes were killed,
   asserts that the recovery outlasted the retention. The second stall that was removed could not be observed. The killed
   case still interrupts twice, and both cases require convergence and pass the history check. If the partition has moved,
   the test interrupts a rebuild instead of a comparison.
+
+## Second check, after the last fixes
+
+A model-made check by another model, which wrote none of the product before finding 6. All runs used real processes on
+loopback, two at a time on 10 shared cores. No run lost unsynced writes. The own workloads are the program above, with
+all its fault kinds. `quire-chaos run` had kills, pauses, partitions and the three index faults.
+
+| Commit | Nodes | Faults | Last version | Register reads | Idempotency keys | Searches | Pinned snapshots | Shards | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 170b25a | 12 | 17 | 11,375 | 30,198 | 543 | 270 | 15 | 16 to 42 | 0 |
+| 170b25a | 5 | 10 | 10,504 | 24,317 | 360 | 202 | 9 | 6 to 17 | 0 |
+| 170b25a | 3 | 9 | 11,307 | 23,337 | 283 | 175 | 9 | 4 to 9 | 0 |
+| aa8b4a1 | 5 | 7 | 5,597 | 15,765 | 223 | 147 | 9 | 6 to 13 | 0 |
+
+| Commit | Nodes | Seed | Faults | Operations | Commits | Violations |
+|---|---|---|---|---|---|---|
+| 170b25a | 3 | 990031 | 17 | 118,000 | 19,946 | 0 |
+| 170b25a | 5 | 990051 | 20 | 84,915 | 13,861 | 0 |
+| 170b25a | 12 | 990121 | 23 | 52,720 | 8,672 | 0 |
+| 170b25a | 12 | 990122 | 19 | 80,211 | 13,326 | 0 |
+| aa8b4a1 | 12 | 990123 | 15 | 41,472 | 6,792 | 0 |
+
+6. **`journal_truncated` inside the retention; fixed in aa8b4a1.** Found by reading, and reproduced in `internal/shard`.
+   A moved or damaged replica that is partitioned before it has copied its journal reports the gap as truncated. The
+   router preferred that answer to the other replicas' silence, so a watch through that node ended instead of failing
+   over. A watch now gets `unavailable`, unless its version is below the journal floor or every replica reports the
+   truncation. `TestPartitionedReplicaWithAGapTruncatesNothing` fails without that. The cost: a watch that is past the
+   byte limit gets `unavailable` while a replica is down, at most until the retention ends. Index builders keep the old
+   rule, because they can recover by comparison. Nobody else has checked this fix.
+7. **Open, by reading only:** if every assigned replica has failed to copy the journal because its former holder is
+   unreachable, they all report the truncation, and a watch still ends early.
+8. **Open, availability only, by reading:** while commit gateways are reachable and refuse, a client tries other members
+   at most every 50 ms. If all commit gateways are on the minority side, that limits it to about 20 calls a second.
+
+Reading gave no counterexample in the gateway read cache, local reads at an equivalent version, summaries and their size
+limit, witness rotation, the fence, the pre-vote tie-break, partition handover, forwarded pushes, the limits on proposals
+and feed reloads. Finding 2 remains open.

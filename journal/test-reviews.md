@@ -89,3 +89,17 @@ ran one cluster size: 3 and 5 nodes for 40% of them each, and 1 and 12 nodes for
 - `TestChangesComeFromAnyReplicaThatHasThem` throttles the new replica, which otherwise has the journal at once.
 - `TestHotTenantSplitsByLoad` reads distinct keys. The gateways' read cache had begun to absorb its 200 repeated ones, so
   no replica had any load.
+
+## Second reading
+
+Another model, which wrote none of these changes, read them at 170b25a.
+
+| Change | Verdict |
+|---|---|
+| `TestSteadyChurnLevelsOff` | Accepted. Its premise needs pins that are shorter than a phase, and `TestCollectionKeepsPinnedChunks` covers pinned bodies. In one run packs peaked at 12.7 and 8.3 MB against a limit of 17.3, and the index at 101 and 91 KB against 143, so the bounds have little margin to remove. A pack leak below about 3% of the stored bytes passes |
+| The model with two rounds | Accepted. Discarding a round when a voter restarts before its answer matches `isStableSince`, and the one-round rule is a negative test. Read only: the large bounds were not run again |
+| The fence | Accepted; no counterexample. The model raises later voters to the highest term heard, whereas the node sends a fixed term. Five voters with a lost disk are checked only with `-consensus.fullmodel`, and with one restart. The unsynced fence term still rests on the argument above |
+| `TestChangesComeFromAnyReplicaThatHasThem` | **Weaker than before.** The throttled replica answers `unavailable`, not `journal_truncated`. A router that stops at the first truncation passed every earlier test of the package. `TestPartitionedReplicaWithAGapTruncatesNothing` now fails for it |
+| `TestHotTenantSplitsByLoad` | As strict. The folders, request rate, timeout and assertion are unchanged, and reads that a gateway answers are no load on a shard |
+| The builder's three recovery tests with fixed placement | As strict. No assertion changed, and their premise is that the partition stays on its builder. `internal/indextest` covers outages with the real placement |
+| Resends stop at half the outcome retention | Right. Only retentions below 60 s are affected, and the guarantees let a later resend run again. The load does not resend in the second half of such a retention |
