@@ -79,3 +79,11 @@ These are extrapolations, in the order in which the limits would be reached.
 | The feed | Every commit is tested against every replica: 18% of the first leader's CPU time, and a hundred times the work | Route each commit once by shard, into per-shard queues on those learners |
 | The cluster map | Every node fetches all of it on each change, and both factors grow | Send differences |
 | The certifier | 0.2 cores at 25,000/s on one goroutine, so about 125,000/s | Check conflicts in parallel by key range |
+
+## The zone's return, with the fix
+
+One run on 164 nodes (5 voters and 9 gateways with 8 cores, 150 storage nodes with 2), 4 million objects of 256 bytes,
+15,000/s offered for 65 s, one zone of 54 nodes cut off for 15 s. 14,516/s committed with a p50 of 74 ms; 679 timed out.
+The cut stopped commits for 2.1 s and its backlog drained in 10 s. The return lowered the rate to 9,500/s for one second
+and raised the median to 0.7 s; it was back under 100 ms after about 6 s and normal after 8 s. The audit and a history of
+21,134 operations were clean. The unfixed code was not run at this size, so the run does not prove that it would have failed.
