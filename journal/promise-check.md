@@ -126,7 +126,7 @@ all its fault kinds. `quire-chaos run` had kills, pauses, partitions and the thr
    over. A watch now gets `unavailable`, unless its version is below the journal floor or every replica reports the
    truncation. `TestPartitionedReplicaWithAGapTruncatesNothing` fails without that. The cost: a watch that is past the
    byte limit gets `unavailable` while a replica is down, at most until the retention ends. Index builders keep the old
-   rule, because they can recover by comparison. Nobody else has checked this fix.
+   rule, because they can recover by comparison. A second model read the fix and found no defect; it ran no faults against it.
 7. **Open, by reading only:** if every assigned replica has failed to copy the journal because its former holder is
    unreachable, they all report the truncation, and a watch still ends early.
 8. **Open, availability only, by reading:** while commit gateways are reachable and refuse, a client tries other members
