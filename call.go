@@ -177,9 +177,18 @@ func (c *call[Request, Response]) beginAttempt(target *gateway) {
 // tried one, with healthy ones first. It returns nil if every gateway has an attempt in flight. It
 // requires c.mutex.
 func (c *call[Request, Response]) beginNextAttempt() *gateway {
-	target := c.client.gateways.pickBest(func(candidate *gateway) bool { return c.findRecord(candidate) < 0 })
-	if target != nil && target.discoveredRank.Load() != rankCommitGateway && !c.mayUseOtherMember() {
-		target = nil
+	gateways := c.client.gateways
+	target := gateways.pickBest(func(candidate *gateway) bool { return c.findRecord(candidate) < 0 })
+	switch {
+	case target == nil:
+	case !target.isCommitGateway():
+		if !c.mayUseOtherMember() {
+			target = nil
+		}
+	case len(c.records) >= commitGatewayAttemptCount && c.records[len(c.records)-1].gateway.isCommitGateway() && c.mayUseOtherMember():
+		target = cmp.Or(gateways.pickBest(func(candidate *gateway) bool {
+			return candidate.getRank() == rankOther && c.findRecord(candidate) < 0
+		}), target)
 	}
 	for _, record := range c.records {
 		if !record.isInFlight && (target == nil || !target.peer.IsHealthy() && record.gateway.peer.IsHealthy()) {
@@ -198,7 +207,7 @@ func (c *call[Request, Response]) beginNextAttempt() *gateway {
 func (c *call[Request, Response]) mayUseOtherMember() bool {
 	hasReachableGateway := false
 	for _, record := range c.records {
-		if record.gateway.discoveredRank.Load() == rankCommitGateway && record.gateway.peer.IsHealthy() {
+		if record.gateway.isCommitGateway() && record.gateway.peer.IsHealthy() {
 			if errcode.Has(record.err, errcode.Overloaded) {
 				return false
 			}
@@ -220,6 +229,9 @@ func (c *call[Request, Response]) endAttempt(target *gateway, response *Response
 		if c.response == nil {
 			c.response, c.options.gateway = response, target
 			c.avoidGateways(c.records[:index])
+			if index > 0 && !target.isCommitGateway() {
+				c.client.gateways.fallback.Store(target)
+			}
 			c.cancel()
 		}
 		return true

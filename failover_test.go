@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/lifetime"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -342,4 +343,50 @@ func TestLoadStaysOnCommitGatewaysAfterTheyAllRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneOtherMemberReplacesCommitGatewaysInAMinority(t *testing.T) {
+	const commitGatewayCount, minorityCount, memberCount = 12, 14, 30
+	synctest.Test(t, func(t *testing.T) {
+		mock := startMockCluster(t, memberCount)
+		mock.otherMemberCount = memberCount - commitGatewayCount
+		mock.setStore(createFolderStore(), 0)
+		client := mock.connectClient(t)
+		mock.setInterceptor(func(ctx context.Context, call mockCall, serve func() (any, error)) (any, error) {
+			if call.gatewayIndex >= minorityCount || call.method == "GetEndpoints" {
+				return serve()
+			}
+			// A node refuses after it has searched for a leader this long.
+			lifetime.Sleep(ctx, 2*time.Second)
+			return refuseWith(errcode.Unavailable)(ctx, call, serve)
+		})
+		runTransactions := func(count int) (usedIndexes map[int]bool) {
+			mock.takeCalls()
+			usedIndexes = map[int]bool{}
+			for number := range count {
+				_, err := runFolderTransaction(t.Context(), client, number)
+				requireNoError(t, err)
+			}
+			for _, call := range mock.takeCalls() {
+				// A probe is a read without operations.
+				if request, isRead := call.request.(*quirev1.ReadRequest); !isRead || len(request.Lists) > 0 {
+					usedIndexes[call.gatewayIndex] = true
+				}
+			}
+			return usedIndexes
+		}
+		runTransactions(2 * commitGatewayCount)
+		time.Sleep(3 * time.Second)
+		startTime := time.Now()
+		requireEqual(t, "members used during the partition", len(runTransactions(1000)), 1)
+		requireEqual(t, "simulated wait of 1,000 transactions", time.Since(startTime), 0)
+
+		mock.setInterceptor(nil)
+		time.Sleep(10 * time.Second)
+		for index := range runTransactions(100) {
+			if index >= commitGatewayCount {
+				t.Fatalf("member %d was used after the partition; expected only commit gateways", index)
+			}
+		}
+	})
 }

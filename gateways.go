@@ -21,6 +21,9 @@ const (
 	probeTimeout         = time.Second
 	// otherMemberInterval spaces a client's attempts at other members while commit gateways are reachable.
 	otherMemberInterval = 50 * time.Millisecond
+	// After commitGatewayAttemptCount gateways have failed a call, it alternates between commit gateways
+	// and other members. It would time out before it had tried every commit gateway of a large cluster.
+	commitGatewayAttemptCount = 3
 )
 
 // gatewayRank orders gateways by preference. Calls are spread over the gateways of the lowest rank.
@@ -28,9 +31,12 @@ type gatewayRank = int32
 
 const (
 	rankCommitGateway gatewayRank = iota
-	// rankAvoidedCommitGateway precedes the other members only in pickBest. After a leader change a
-	// client may avoid every commit gateway, and its load on hundreds of nodes would flood the leader.
+	// The next three ranks occur only in pickBest. After a leader change a client may avoid every commit
+	// gateway, and its load on hundreds of nodes would flood the leader. So avoided commit gateways
+	// precede all other members but the fallback, which replaces those that have also failed a probe.
 	rankAvoidedCommitGateway
+	rankFallback
+	rankFailedCommitGateway
 	// rankOther is any other member, or a configured endpoint that no member advertises.
 	rankOther
 	rankReportedDown
@@ -45,9 +51,13 @@ type gateway struct {
 	discoveredRank atomic.Int32
 	// isAvoided is set from a failover until a probe succeeds.
 	isAvoided atomic.Bool
+	// hasFailedProbe is set from the first failed probe until one succeeds.
+	hasFailedProbe atomic.Bool
 	// successCount distinguishes a busy gateway from a stalled one.
 	successCount atomic.Uint64
 }
+
+func (g *gateway) isCommitGateway() bool { return g.discoveredRank.Load() == rankCommitGateway }
 
 func (g *gateway) getRank() gatewayRank {
 	switch {
@@ -77,6 +87,8 @@ type gatewaySet struct {
 	refreshRequests chan struct{}
 	// otherMemberTime is the time of the last such attempt.
 	otherMemberTime atomic.Pointer[time.Time]
+	// fallback is the other member that last answered in place of a failed gateway, or nil.
+	fallback atomic.Pointer[gateway]
 }
 
 func newGatewaySet(pool *transport.Pool, seeds []string) *gatewaySet {
@@ -147,13 +159,19 @@ func (s *gatewaySet) pickFirst(previous *gateway) *gateway {
 // pickBest returns a random gateway of the lowest rank among the eligible ones, or nil.
 func (s *gatewaySet) pickBest(isEligible func(*gateway) bool) *gateway {
 	var best *gateway
-	bestRank, tieCount := rankUnhealthy+1, 0
+	bestRank, tieCount, fallback := rankUnhealthy+1, 0, s.fallback.Load()
 	for _, target := range s.list.Load().all {
-		if target.discoveredRank.Load() > bestRank || !isEligible(target) {
+		if target != fallback && target.discoveredRank.Load() > bestRank || !isEligible(target) {
 			continue
 		}
 		rank := target.getRank()
-		if rank == rankAvoided && target.discoveredRank.Load() == rankCommitGateway {
+		switch {
+		case rank == rankOther && target == fallback:
+			rank = rankFallback
+		case rank != rankAvoided || !target.isCommitGateway():
+		case target.hasFailedProbe.Load():
+			rank = rankFailedCommitGateway
+		default:
 			rank = rankAvoidedCommitGateway
 		}
 		switch {
@@ -211,10 +229,12 @@ func (c *Client) avoidGateway(target *gateway) {
 	c.gateways.requestRefresh()
 	c.tasks.Start(func(ctx context.Context) {
 		defer target.isAvoided.Store(false)
+		defer target.hasFailedProbe.Store(false)
 		for interval := minProbeInterval; lifetime.Sleep(ctx, addJitter(interval)); interval = min(2*interval, maxProbeInterval) {
 			if !slices.Contains(c.gateways.list.Load().all, target) || probeGateway(ctx, target) {
 				return
 			}
+			target.hasFailedProbe.Store(true)
 		}
 	})
 }

@@ -33,3 +33,14 @@ In simulated time (`TestFailedGatewayIsAvoidedUntilItRecovers`), with one of thr
 A refusal such as `not_found` can follow an attempt that is still in flight. The client then resolves the id, and returns
 the refusal only if the resolution is what got logged. For the same reason, a `Transact` under an idempotency key that
 ends without a commit resolves its current id: the request of a crashed caller could otherwise commit after the error.
+
+## Commit gateways in a minority
+
+The limit of 20 attempts/s at other members, added after the collapse in [fleet.md](fleet.md), also capped a client whose
+commit gateways were all reachable but cut off. With many gateways a call could even time out before it had tried them all.
+
+Lifting the limit once gateways are avoided would restore the collapse, because an election makes a client avoid all of
+them. So a client keeps **one** fallback member, the last that answered in place of a gateway, and prefers it only to
+gateways that have also failed a probe, which begins at least 0.5 s later. After three gateways a call alternates with
+other members, within the same limit. In `TestOneOtherMemberReplacesCommitGatewaysInAMinority` (12 cut-off gateways, 30
+members), 1,000 transactions use one member and never wait; before, they went to 28 members.
