@@ -72,7 +72,7 @@ So did `TestRandomFaults`, and the defect is now in `internal/plantedtest`.
    seconds all agreed, because they read at an older equivalent version. The recovery now asks every member, and refuses
    if one has seen a version or a log index beyond the reachable voters' logs.
    `TestForcedRecoveryRefusesToDropAppliedCommits` fails without that.
-2. **Open: a node that does not answer during that recovery is not fenced.** Restarted voters with dropped entries
+2. **A node that does not answer during that recovery was not fenced; [since fixed](voter-recovery.md#fencing-a-forced-recovery).** Restarted voters with dropped entries
    exited within 0.3 s, and no wrong answer from them was seen. By the code, a node that is no voter has no such check.
    The version bound also counts each unapplied record as a commit, so it can miss a restarted node that is only a few
    versions ahead. A complete fix needs a recovery number in the connection handshake. The command and the documents
@@ -134,4 +134,4 @@ all its fault kinds. `quire-chaos run` had kills, pauses, partitions and the thr
 
 Reading gave no counterexample in the gateway read cache, local reads at an equivalent version, summaries and their size
 limit, witness rotation, the fence, the pre-vote tie-break, partition handover, forwarded pushes, the limits on proposals
-and feed reloads. Finding 2 remains open.
+and feed reloads.

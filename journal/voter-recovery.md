@@ -90,3 +90,30 @@ so that a removed dead voter is not waited for after a power loss.
   term commits need not be in the log of a leader between the two terms.
 - A test of the floor stalled the disk of the only voter with the entry, to keep it from winning. It won on
   the other two votes, replicated, and handed over, which is correct. The test now stops that voter.
+
+## Fencing a forced recovery
+
+**Problem.** A forced recovery may drop commits and use their versions again. A node that did not answer could later
+serve or pass on the dropped ones. The check of the nodes that did answer was also inexact: it counted every unapplied
+record as a commit, and compared log indexes without terms.
+
+| Option | Verdict |
+|---|---|
+| Exclude every node that did not answer | Sound, but a storage node that is merely down would have to be emptied, with perhaps the last copy of a chunk |
+| Jump the version counter, so that no version is reused | Needs no clock. But every replica would seem 2^32 commits behind at once, and a replica that far behind stops holding the log back |
+| Put the recovery into the cluster id of peer connections, and let each node prove that it has seen nothing dropped | Chosen. The transport already compares that id |
+
+The proof is a `CommitPosition`: a version and map epoch, with a log index and a term at or above those of their commit.
+Feed pages, leader answers and heartbeats carry one, and each journal block stores the newest. A log whose last term and
+index are both at least as high contains those entries. The term is the voter's current one, not the entry's: an entry
+of term 5 that term 8 committed may be missing from a log that ends in term 6.
+
+Without positions the only exact bound is the voters' durable commit index, which lags the acknowledged commits after
+any crash under load. Harmless recoveries would be refused. `TestForcedRecoveryAfterACrashUnderLoadKeepsEveryNode` covers that.
+
+A fenced node that keeps running cannot learn of the recovery, and a client may bring it a version from the new history.
+No message can prevent that, so this one case uses a clock: 5 s after its last confirmed round, a gateway needs a new one
+before it accepts a version. Indexes are dropped, because a builder may have read further than any replica that answered.
+
+The test's first form emptied both divergent nodes and expected full health. With f = 1 they were two of a blob group's
+three members, so the status rightly reported possible loss. The node's last message now says to look at the status first.

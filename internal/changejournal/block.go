@@ -10,10 +10,12 @@ import (
 	"github.com/palisade-docs/quire/internal/codec"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/wal"
 )
 
-const blockFormatVersion = 1
+// Blocks of format version 1 have no Position.
+const blockFormatVersion = 2
 
 const (
 	compressionNone = iota
@@ -25,6 +27,8 @@ type Block struct {
 	After, Through keyspace.Version
 	Ranges         keyspace.RangeSet
 	Commits        []object.Commit
+	// Position is the newest that the node had observed when it wrote the block. Flush sets it.
+	Position topology.CommitPosition
 	// Bundles is nil, or has for each commit nil or the encoding of its mutations, to save that work.
 	Bundles [][]byte
 }
@@ -44,6 +48,9 @@ func (e *blockEncoder) encode(block Block) (header, body []byte) {
 	}
 	header = binary.AppendUvarint(append(e.header[:0], blockFormatVersion), block.After)
 	header = binary.AppendUvarint(header, block.Through-block.After)
+	for _, field := range []uint64{block.Position.Version, block.Position.MapEpoch, block.Position.Term, block.Position.LogIndex} {
+		header = binary.AppendUvarint(header, field)
+	}
 	header = binary.AppendUvarint(header, uint64(len(block.Ranges)))
 	previous := ""
 	for _, keyRange := range block.Ranges {
@@ -58,11 +65,15 @@ func (e *blockEncoder) encode(block Block) (header, body []byte) {
 // decodeHeader returns a block without its commits, and the input of decodeBody.
 func decodeHeader(record []byte) (block Block, body []byte, err error) {
 	reader := codec.NewReader(record)
-	if version := reader.ReadUint8(); version != blockFormatVersion {
-		return Block{}, nil, fmt.Errorf("journal block has format version %d, expected %d", version, blockFormatVersion)
+	version := reader.ReadUint8()
+	if version < 1 || version > blockFormatVersion {
+		return Block{}, nil, fmt.Errorf("journal block has format version %d, expected 1 to %d", version, blockFormatVersion)
 	}
 	block.After = reader.ReadUvarint()
 	block.Through = block.After + reader.ReadUvarint()
+	if version >= 2 {
+		block.Position = topology.CommitPosition{Version: reader.ReadUvarint(), MapEpoch: reader.ReadUvarint(), Term: reader.ReadUvarint(), LogIndex: reader.ReadUvarint()}
+	}
 	var bound []byte
 	for range reader.ReadCount() {
 		bound = reader.ReadKey(bound)

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/shard/versionmap"
+	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/wal"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	MaxBytes int64
 	// MemoryBytes bounds the written commits that stay in memory for readers. The default is 64 MiB.
 	MemoryBytes int
+	// Observed, unless it is nil, is stored with each block, and restored by Open.
+	Observed *topology.PositionTracker
 }
 
 // storedBlock locates a written block.
@@ -99,6 +102,9 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 	if config.MemoryBytes == 0 {
 		config.MemoryBytes = defaultMemoryBytes
 	}
+	if config.Observed == nil {
+		config.Observed = new(topology.PositionTracker)
+	}
 	j := &Journal{config: config}
 	j.resetIndex(0)
 	options := wal.Options{
@@ -113,6 +119,7 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 		if err != nil {
 			return err
 		}
+		config.Observed.Observe(block.Position)
 		if block.After != j.through {
 			j.resetIndex(block.After)
 		}
@@ -266,6 +273,7 @@ func (j *Journal) Flush() error {
 			bundles, byteCount = append(bundles, detail.bundle), byteCount+detail.byteCount
 		}
 		block.Bundles, bundles = bundles, bundles[:0]
+		block.Position = j.config.Observed.GetPosition()
 		position, err := j.log.Append(j.encoder.encode(block))
 		if err != nil {
 			return err

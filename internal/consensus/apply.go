@@ -62,7 +62,23 @@ func (n *Node) getNextCommitted() *raftpb.Entry {
 	if n.isStopped || index > n.log.State.Commit {
 		return nil
 	}
+	n.advanceCommitPosition(index)
 	return n.log.GetEntry(index)
+}
+
+// advanceCommitPosition must be called before the state machine exposes the entry at index.
+func (n *Node) advanceCommitPosition(index uint64) {
+	if index > n.commitIndex.Load() {
+		n.commitTerm.Store(n.log.State.Term)
+		n.commitIndex.Store(index)
+	}
+}
+
+// GetCommitPosition returns a committed index at or above every entry that the state machine has
+// exposed, and a term at or above the one in which it was committed. It takes no lock.
+func (n *Node) GetCommitPosition() (term, index uint64) {
+	index = n.commitIndex.Load()
+	return n.commitTerm.Load(), index
 }
 
 func isProposal(entry *raftpb.Entry) bool {
@@ -108,25 +124,4 @@ func (n *Node) ReadEntry(index uint64) ([]byte, error) {
 		return nil, errcode.New(errcode.InvalidArgument, "the log entry at index %d is not a proposal", index)
 	}
 	return n.loadData(entry)
-}
-
-// VisitProposals calls visit with the data of each proposal in the log above index after, committed
-// or not. It returns ErrCompacted if the log loses one of them meanwhile.
-func (n *Node) VisitProposals(after uint64, visit func(data []byte)) error {
-	var proposals []*raftpb.Entry
-	n.mutex.Lock()
-	for index := max(after, n.log.GetBaseIndex()) + 1; index <= n.log.GetLastIndex(); index++ {
-		if entry := n.log.GetEntry(index); isProposal(entry) {
-			proposals = append(proposals, entry)
-		}
-	}
-	n.mutex.Unlock()
-	for _, entry := range proposals {
-		data, err := n.loadData(entry)
-		if err != nil {
-			return err
-		}
-		visit(data)
-	}
-	return nil
 }

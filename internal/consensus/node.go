@@ -108,6 +108,8 @@ type Node struct {
 	appendedBytes atomic.Uint64
 	// appliedIndex is written with machineLock and mutex held. It may exceed the log's last index.
 	appliedIndex atomic.Uint64
+	// commitTerm and commitIndex are those of GetCommitPosition. They are written with the mutex held.
+	commitTerm, commitIndex atomic.Uint64
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -159,6 +161,7 @@ func Open(config Config) (*Node, error) {
 		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{},
 	}
 	n.appliedIndex.Store(checkpointIndex)
+	n.advanceCommitPosition(max(checkpointIndex, n.log.State.Commit))
 	if n.raft, err = raft.NewRawNode(newRaftConfig(config.NodeID, store.Log)); err != nil {
 		return nil, errors.Join(err, store.Files.Close())
 	}
@@ -208,6 +211,9 @@ func (n *Node) GetStatus() Status {
 	status.AppliedIndex, status.AppendedBytes = n.appliedIndex.Load(), n.appendedBytes.Load()
 	return status
 }
+
+// IsLeader returns GetStatus().IsLeader.
+func (n *Node) IsLeader() bool { return n.status.Load().IsLeader }
 
 func (n *Node) publishStatus() {
 	waitReason := n.describeWait()

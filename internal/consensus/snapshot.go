@@ -174,6 +174,7 @@ func (n *Node) restoreSnapshot(offer *consensuspb.SnapshotPiece, reader io.Reade
 	index := offer.Base.Index
 	// An applied index comes from the committed log or from a checkpoint, so it needs no restore.
 	if index > n.appliedIndex.Load() {
+		n.runLocked(func() { n.advanceCommitPosition(index) })
 		if err := n.config.Machine.RestoreSnapshot(index, reader); err != nil {
 			return fmt.Errorf("restore the snapshot at index %d: %w", index, err)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/membership"
 	"github.com/palisade-docs/quire/internal/sequencer"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/transport"
@@ -26,6 +27,8 @@ var (
 type Client struct {
 	env    environment.Environment
 	leader *sequencer.Client
+	// fence is set by ServeRecoveries.
+	fence *membership.Fence
 }
 
 // NewClient returns a Client that finds the leader through leader.

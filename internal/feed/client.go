@@ -68,6 +68,9 @@ func (c *Client) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awa
 		c.substitute, c.substituteUntil = voters[result.voterIndex], time.Now().Add(substituteDuration)
 		c.mutex.Unlock()
 	}
+	if result.Through > after {
+		c.env.View.Observed.Observe(topology.CommitPosition{Version: result.Through, Term: result.Term, LogIndex: result.LogIndex})
+	}
 	if result.IsTruncated {
 		truncated := errcode.New(errcode.JournalTruncated, "the feed no longer has the commits after version %d", after)
 		truncated.OldestVersion = result.Through

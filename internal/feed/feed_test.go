@@ -23,6 +23,8 @@ type testLog map[uint64][]byte
 
 func (l testLog) ReadEntry(index uint64) ([]byte, error) { return l[index], nil }
 
+func (testLog) GetCommitPosition() (term, index uint64) { return 7, 100 }
+
 func (l testLog) publishCommit(server *Server, version keyspace.Version, keys ...string) {
 	aborted := certifier.AppendRecord(nil, &certifier.Record{Snapshot: 1, WriteKeys: []string{"aborted"}})
 	committed := certifier.AppendRecord(nil, &certifier.Record{Snapshot: 1, WriteKeys: keys, BundleHash: object.BundleHash{byte(version)}})

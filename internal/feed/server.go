@@ -35,6 +35,12 @@ type EntryReader interface {
 	ReadEntry(index uint64) ([]byte, error)
 }
 
+// Log is the voter's consensus.Node.
+type Log interface {
+	EntryReader
+	GetCommitPosition() (term, index uint64)
+}
+
 // Server is a voter's side of the feed. It implements certifier.Listener.
 type Server struct {
 	mutex sync.Mutex
@@ -138,9 +144,14 @@ func (s *Server) SummarizeWrites(after, through keyspace.Version) (summary []byt
 }
 
 // Serve answers polls on server, and reads entries that have left memory from log.
-func (s *Server) Serve(server *transport.Server, log EntryReader) {
+func (s *Server) Serve(server *transport.Server, log Log) {
 	fetchMethod.Handle(server, func(ctx context.Context, request *feedpb.FetchRequest) (*feedpb.FetchResponse, error) {
-		return s.poll(ctx, request, log)
+		response, err := s.poll(ctx, request, log)
+		// A voter that is behind the caller repeats the caller's version, of which it knows nothing.
+		if err == nil && response.Through > request.After {
+			response.Term, response.LogIndex = log.GetCommitPosition()
+		}
+		return response, err
 	})
 }
 

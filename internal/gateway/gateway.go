@@ -60,7 +60,7 @@ func getPrincipalName(ctx context.Context) string {
 
 // ChooseSnapshot returns a fresh snapshot for 0, and otherwise requested if it is not in the future.
 func (g *Gateway) ChooseSnapshot(ctx context.Context, requested keyspace.Version) (keyspace.Version, error) {
-	if requested != 0 && requested <= g.config.Sequencer.GetKnownVersion() {
+	if requested != 0 && g.config.Sequencer.IsVersionConfirmed(requested) {
 		return requested, nil
 	}
 	defer startStage(g.metrics.snapshotSeconds).stop()

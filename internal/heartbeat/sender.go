@@ -71,6 +71,13 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 	return s
 }
 
+// HasHeardLeader reports whether a leader has answered a heartbeat recently, or the node has just started.
+func (s *Sender) HasHeardLeader() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.leaderHeardAt) <= silenceLimit
+}
+
 // Close stops reporting.
 func (s *Sender) Close() { s.tasks.Stop() }
 
@@ -112,6 +119,7 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 	if err != nil {
 		return
 	}
+	s.env.View.Observed.Observe(topology.DecodeCommitPosition(response.Position))
 	if response.MapEpoch > s.env.View.GetState().Map.Epoch {
 		s.startMapFetch(getLogMapMethod, voter)
 	}

@@ -37,6 +37,19 @@ type ReplicatedState interface {
 	GetWatermarks() *topologypb.Watermarks
 }
 
+// Log is the voter's part in consensus.
+type Log interface {
+	IsLeader() bool
+	GetCommitPosition() (term, index uint64)
+}
+
+// GetAppliedPosition returns the position of what state has applied from log.
+func GetAppliedPosition(state ReplicatedState, log Log) topology.CommitPosition {
+	position := topology.CommitPosition{Version: state.GetWatermarks().Version, MapEpoch: state.GetMap().Epoch}
+	position.Term, position.LogIndex = log.GetCommitPosition()
+	return position
+}
+
 // Observation is what a voter knows about one member.
 type Observation struct {
 	// Report is the latest one, or nil.
@@ -55,8 +68,8 @@ type lastBeat struct {
 
 // Tracker is a voter's side of the heartbeats.
 type Tracker struct {
-	state    ReplicatedState
-	isLeader func() bool
+	state ReplicatedState
+	log   Log
 
 	mutex sync.Mutex
 	beats map[topology.NodeID]lastBeat
@@ -68,18 +81,19 @@ type Tracker struct {
 }
 
 // NewTracker registers the voter's heartbeat calls.
-func NewTracker(env environment.Environment, state ReplicatedState, isLeader func() bool) *Tracker {
-	tracker := &Tracker{state: state, isLeader: isLeader, beats: map[topology.NodeID]lastBeat{}}
+func NewTracker(env environment.Environment, state ReplicatedState, log Log) *Tracker {
+	tracker := &Tracker{state: state, log: log, beats: map[topology.NodeID]lastBeat{}}
 	beatMethod.Handle(env.Server, tracker.receiveBeat)
 	serveMap(env.Server, getLogMapMethod, state.GetMap)
 	return tracker
 }
 
 func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatRequest) (*heartbeatpb.BeatResponse, error) {
-	response := &heartbeatpb.BeatResponse{MapEpoch: t.state.GetMap().Epoch, IsLeader: t.isLeader()}
+	response := &heartbeatpb.BeatResponse{MapEpoch: t.state.GetMap().Epoch, IsLeader: t.log.IsLeader()}
 	if watermarks := t.state.GetWatermarks(); watermarks.LogIndex > request.LogIndex {
 		response.Watermarks = watermarks
 	}
+	response.Position = GetAppliedPosition(t.state, t.log).Encode()
 	report := request.Report.CloneVT()
 	if report == nil {
 		return nil, errcode.New(errcode.InvalidArgument, "the heartbeat has no report")

@@ -6,4 +6,6 @@
 //     memory. It accepts only an identity whose map contains that disk id. An emptied directory can
 //     therefore never regain its former node id, and the process that stores an identity knows that
 //     no earlier process has acted under it.
+//   - Nodes exchange calls only if they have adopted the same forced recoveries. A node adopts one
+//     only if it retained everything that the node has seen, and stops otherwise.
 package membership

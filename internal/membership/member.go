@@ -52,6 +52,8 @@ type Member struct {
 	IsFirstStart bool
 	// adopted is closed once identity is set.
 	adopted chan struct{}
+	// updateSlot admits one call of updateIdentity at a time.
+	updateSlot chan struct{}
 
 	mutex    sync.Mutex
 	identity *membershippb.Identity
@@ -63,7 +65,7 @@ func Open(config Config) (*Member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; empty the data directory to let this node join as a new member", err)
 	}
-	m := &Member{config: config, IsFirstStart: identity == nil, adopted: make(chan struct{})}
+	m := &Member{config: config, IsFirstStart: identity == nil, adopted: make(chan struct{}), updateSlot: make(chan struct{}, 1)}
 	if identity == nil {
 		m.config.Node = config.Node.CloneVT()
 		m.config.Node.DiskId = rand.Text()
@@ -140,7 +142,7 @@ func (m *Member) adoptIdentity(offer *membershippb.Identity) error {
 	if node == nil || offer.InitialMap == nil {
 		return errcode.New(errcode.InvalidArgument, "node %s restarted during the initialization", m.config.Node.Address)
 	}
-	if err := m.storeIdentity(&membershippb.Identity{NodeId: node.Id, InitialMap: offer.InitialMap, Map: offer.Map}); err != nil {
+	if err := m.storeIdentity(&membershippb.Identity{NodeId: node.Id, InitialMap: offer.InitialMap, Map: offer.Map, Recoveries: offer.Recoveries}); err != nil {
 		return err
 	}
 	close(m.adopted)
@@ -190,15 +192,23 @@ func (m *Member) ServeJoins(admit func(context.Context, *topologypb.Node) (*topo
 			return nil, errcode.New(errcode.InvalidArgument, "the joining node has no disk id")
 		}
 		clusterMap, err := admit(ctx, request.Node)
-		return &membershippb.Identity{InitialMap: m.getIdentity().InitialMap, Map: clusterMap}, err
+		own := m.getIdentity()
+		return &membershippb.Identity{InitialMap: own.InitialMap, Map: clusterMap, Recoveries: own.Recoveries}, err
 	})
 }
 
 // SaveMap makes clusterMap durable as the newest map that this node has seen.
-// Calls must not be concurrent. It holds no lock while it writes, since the disk may be stalled.
 func (m *Member) SaveMap(clusterMap *topologypb.ClusterMap) error {
+	return m.updateIdentity(func(next *membershippb.Identity) { next.Map = clusterMap })
+}
+
+// updateIdentity does not hold the mutex while it writes, since the disk may be stalled.
+func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
+	m.updateSlot <- struct{}{}
+	defer func() { <-m.updateSlot }()
 	previous := m.getIdentity()
-	next := &membershippb.Identity{NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: clusterMap}
+	next := &membershippb.Identity{NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: previous.Map, Recoveries: previous.Recoveries}
+	change(next)
 	if err := writeIdentity(m.config.FS, m.config.Directory, next); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/heartbeat"
 	"github.com/palisade-docs/quire/internal/index/builder"
 	"github.com/palisade-docs/quire/internal/index/query"
+	"github.com/palisade-docs/quire/internal/membership"
 	"github.com/palisade-docs/quire/internal/publicapi"
 	"github.com/palisade-docs/quire/internal/sequencer"
 	"github.com/palisade-docs/quire/internal/shard"
@@ -48,13 +49,12 @@ func (n *Node) runMember(ctx context.Context) error {
 	}
 	view := topology.NewView(topology.NewMap(identity.Map))
 	pool := n.newPool()
-	pool.SetClusterID(identity.Map.ClusterId)
-	n.peerServer.SetIdentity(identity.Map.ClusterId, identity.NodeId)
 	env := environment.Environment{
 		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: view, Peers: topology.NewPeers(view, pool), Server: n.peerServer,
 		Logger: n.config.Logger.With("node", identity.NodeId), Metrics: n.registry,
 		Background: throttle.NewAdaptiveLimiter(minBackgroundRate, maxBackgroundRate), OnFatal: n.recordError,
 	}
+	fence := n.member.NewFence(env, pool)
 	n.closers = append(n.closers, n.stopVoter)
 	for isStarted := false; ; isStarted = true {
 		state := view.GetState()
@@ -70,7 +70,7 @@ func (n *Node) runMember(ctx context.Context) error {
 			}
 		}
 		if !isStarted {
-			if err := n.startComponents(env); err != nil {
+			if err := n.startComponents(env, fence); err != nil {
 				return err
 			}
 			env.Logger.Info("serving", "cluster", state.Map.ClusterId, "address", n.config.AdvertiseAddress)
@@ -102,7 +102,7 @@ func (n *Node) hasPath(name string) bool {
 }
 
 // startComponents starts what every node runs. A component with nothing assigned to it is idle.
-func (n *Node) startComponents(env environment.Environment) error {
+func (n *Node) startComponents(env environment.Environment, fence *membership.Fence) error {
 	holder, err := blob.OpenHolder(env, n.getPath(blobDirectory))
 	if err != nil {
 		return fmt.Errorf("open the blob holder: %w", err)
@@ -137,7 +137,8 @@ func (n *Node) startComponents(env environment.Environment) error {
 	n.deferClose(garbage.Close)
 
 	controllerClient := controller.NewClient(env, leader)
-	controllerClient.ServeMemberState(replica.GetAppliedVersion)
+	controllerClient.ServeRecoveries(fence, replica.GetAppliedVersion, heartbeats.HasHeardLeader)
+	n.deferClose(fence.Close)
 	n.member.ServeJoins(controllerClient.AdmitNode)
 	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
 	tokens := tokenregistry.Start(env.View, leader, n.deriveSecret(env, "access tokens"))

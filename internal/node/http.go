@@ -94,6 +94,8 @@ func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, c
 		n.peerServer.ServeHTTP(writer, request)
 	case path == transport.PeerPath:
 		err = errcode.New(errcode.Unauthenticated, "peers must present a certificate issued from this node's cluster key")
+	case strings.HasPrefix(path, transport.PeerPathPrefix):
+		err = errcode.New(errcode.Unavailable, "this node serves peers at %s, not %s; all nodes must run the same release", transport.PeerPath, path)
 	case strings.HasPrefix(path, publicapi.PlainPathPrefix):
 		err = n.serveClient(writer, request, n.public)
 	default:

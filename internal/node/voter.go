@@ -52,7 +52,7 @@ func (n *Node) stopVoter() error {
 
 func (n *Node) isLeader() bool {
 	running := n.voter.Load()
-	return running != nil && running.log.GetStatus().IsLeader
+	return running != nil && running.log.IsLeader()
 }
 
 func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.ClusterMap) (err error) {
@@ -85,7 +85,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	started.hasQuarantine = n.hasPath(env.FS.PathJoin(voterDirectory, damagedCertifierDirectory))
 
 	feedServer.Serve(env.Server, log)
-	heartbeats := heartbeat.NewTracker(env, machine, func() bool { return log.GetStatus().IsLeader })
+	heartbeats := heartbeat.NewTracker(env, machine, log)
 	sequencerServer := sequencer.NewServer(env, log, machine, feedServer, heartbeats.CheckMajority)
 	started.deferClose(sequencerServer.Close)
 	started.deferClose(controller.Start(controller.Config{

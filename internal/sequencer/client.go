@@ -22,6 +22,9 @@ import (
 )
 
 const (
+	// ConfirmationLifetime is how long a node serves versions that it knows without reaching a majority of
+	// the voters. A forced recovery waits this long, since it assigns lost versions to other commits.
+	ConfirmationLifetime = 5 * time.Second
 	// maxLogTimeAge is how old the log time that GetLogTime returns may be.
 	maxLogTimeAge = time.Second
 	// maxProposedBytes bounds the batches in flight from all gateways together, beyond one from each.
@@ -48,6 +51,8 @@ type Client struct {
 	version   keyspace.Version
 	logTimeMs uint64
 	heardAt   time.Time
+	// confirmedAt is the start of the latest call that a majority of the voters has confirmed.
+	confirmedAt time.Time
 	// nextRound is the read round that new callers join, and latestRound the last that began.
 	nextRound   *ReadRound
 	latestRound pacing.Batch
@@ -77,7 +82,7 @@ func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome
 		}
 	}
 	defer c.proposedBytes.Release(weight)
-	request := &sequencerpb.ProposeRequest{Body: batch}
+	request, startedAt := &sequencerpb.ProposeRequest{Body: batch}, time.Now()
 	// Every call in flight would get nearly the same summary, so frequent read rounds alone carry it.
 	needsSummary := !c.hasFrequentRounds()
 	if needsSummary {
@@ -92,7 +97,7 @@ func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome
 	if needsSummary {
 		c.applySummary(response.Position)
 	}
-	c.recordPosition(response.Position)
+	c.recordPosition(response.Position, startedAt)
 	outcomes := make([]certifier.Outcome, len(response.Outcomes))
 	for index, message := range response.Outcomes {
 		outcomes[index] = decodeOutcome(message)
@@ -125,6 +130,14 @@ func (c *Client) GetKnownVersion() keyspace.Version {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return max(c.version, c.leader.view.GetState().Watermarks.Version)
+}
+
+// IsVersionConfirmed reports whether version is known to be committed, and this node has reached a
+// majority of the voters within ConfirmationLifetime.
+func (c *Client) IsVersionConfirmed(version keyspace.Version) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return version <= max(c.version, c.leader.view.GetState().Watermarks.Version) && time.Since(c.confirmedAt) < ConfirmationLifetime
 }
 
 // GetLogTime returns a log time that a leader confirmed within the last second.
@@ -165,9 +178,13 @@ func (c *Client) applySummary(position *sequencerpb.Position) {
 	c.RecentWrites.ApplySummary(position.GetSummaryAfter(), position.GetVersion(), position.GetSummary())
 }
 
-func (c *Client) recordPosition(position *sequencerpb.Position) {
+func (c *Client) recordPosition(position *sequencerpb.Position, startedAt time.Time) {
+	c.leader.view.Observed.Observe(topology.CommitPosition{Version: position.GetVersion(), Term: position.GetCommitTerm(), LogIndex: position.GetCommitIndex()})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if startedAt.After(c.confirmedAt) {
+		c.confirmedAt = startedAt
+	}
 	c.version = max(c.version, position.GetVersion())
 	c.logTimeMs = max(c.logTimeMs, position.GetLogTimeMs())
 	c.heardAt = time.Now()

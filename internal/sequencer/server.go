@@ -123,6 +123,7 @@ func (s *Server) readPosition(ctx context.Context, request *sequencerpb.ReadPosi
 
 func (s *Server) buildPosition(version, summaryAfter uint64) *sequencerpb.Position {
 	position := &sequencerpb.Position{Version: version, LogTimeMs: s.machine.GetWatermarks().LogTimeMs, SummaryAfter: version}
+	position.CommitTerm, position.CommitIndex = s.log.GetCommitPosition()
 	if summaryAfter != 0 && summaryAfter < version {
 		position.Summary, position.SummaryAfter = s.feed.SummarizeWrites(summaryAfter, version)
 	}

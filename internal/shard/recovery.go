@@ -102,6 +102,7 @@ func (r *Replica) quarantineStore() error {
 func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version) (keyspace.Version, error) {
 	config := changejournal.Config{
 		FS: r.env.FS, Directory: r.getPath(journalDirectory), Logger: r.env.Logger, MaxBytes: r.options.JournalMaxBytes,
+		Observed: &r.env.View.Observed,
 	}
 	var err error
 	r.journal, err = changejournal.Open(config, applied, func(block changejournal.Block) error {

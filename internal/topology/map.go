@@ -18,6 +18,8 @@ type Map struct {
 	nodesByID    map[NodeID]*topologypb.Node
 	groupsByID   map[uint64]*topologypb.BlobGroup
 	gatewayCount int
+	// recoveryCount is set by a View.
+	recoveryCount int
 }
 
 // NewMap indexes message.
@@ -41,6 +43,19 @@ func NewMap(message *topologypb.ClusterMap) *Map {
 	}
 	return m
 }
+
+func (m *Map) withRecoveryCount(count int) *Map {
+	if count == m.recoveryCount {
+		return m
+	}
+	changed := *m
+	changed.recoveryCount = count
+	return &changed
+}
+
+// CountIndexDrops returns how often all indexes have been dropped. A forced recovery drops them too,
+// since a builder may have read lost commits from another node.
+func (m *Map) CountIndexDrops() uint64 { return m.IndexDropCount + uint64(m.recoveryCount) }
 
 // FindNode returns the member with the given id, or nil.
 func (m *Map) FindNode(id NodeID) *topologypb.Node { return m.nodesByID[id] }

@@ -47,6 +47,9 @@ func (s *State) GetReadFloor(r keyspace.Range) keyspace.Version {
 // View holds a node's latest State. Its map has been synced to the node's disk, so after a restart
 // the node never acts on an older map than one that it has acted on.
 type View struct {
+	// Observed changes too often to be part of State.
+	Observed PositionTracker
+
 	updateMutex sync.Mutex
 	state       atomic.Pointer[State]
 }
@@ -65,8 +68,17 @@ func (v *View) GetState() *State { return v.state.Load() }
 func (v *View) SetMap(newMap *Map) {
 	v.update(func(state *State) bool {
 		isNewer := newMap.Epoch > state.Map.Epoch
-		state.Map = newMap
+		state.Map = newMap.withRecoveryCount(state.Map.recoveryCount)
 		return isNewer
+	})
+}
+
+// SetRecoveryCount publishes the number of forced recoveries that the node has adopted.
+func (v *View) SetRecoveryCount(count int) {
+	v.update(func(state *State) bool {
+		isDifferent := count != state.Map.recoveryCount
+		state.Map = state.Map.withRecoveryCount(count)
+		return isDifferent
 	})
 }
 

@@ -17,8 +17,11 @@ import (
 )
 
 const (
-	// PeerPath is the URL path at which nodes connect to each other.
-	PeerPath = "/quire/peer"
+	// PeerPathPrefix begins the PeerPath of every release.
+	PeerPathPrefix = "/quire/peer"
+	// PeerPath is the URL path at which nodes connect to each other. It ends with the version of their
+	// messages, which rises when they change incompatibly.
+	PeerPath = PeerPathPrefix + "/2"
 	// ClientPath is the URL path at which clients connect.
 	ClientPath = "/quire/client"
 

@@ -166,8 +166,9 @@ type DescribeVoterResponse struct {
 	MissingVoters    []uint64 `protobuf:"varint,4,rep,packed,name=missing_voters,json=missingVoters,proto3" json:"missing_voters,omitempty"`
 	LastLogIndex     uint64   `protobuf:"varint,5,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
 	RetainedLogIndex uint64   `protobuf:"varint,6,opt,name=retained_log_index,json=retainedLogIndex,proto3" json:"retained_log_index,omitempty"`
-	// The version after the voter's whole log, if every record that it has not applied commits.
-	MaxVersion    uint64 `protobuf:"varint,7,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	LastLogTerm      uint64   `protobuf:"varint,7,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
+	// The state after every entry that the voter knows as committed.
+	Applied       *topologypb.CommitPosition `protobuf:"bytes,8,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,11 +245,18 @@ func (x *DescribeVoterResponse) GetRetainedLogIndex() uint64 {
 	return 0
 }
 
-func (x *DescribeVoterResponse) GetMaxVersion() uint64 {
+func (x *DescribeVoterResponse) GetLastLogTerm() uint64 {
 	if x != nil {
-		return x.MaxVersion
+		return x.LastLogTerm
 	}
 	return 0
+}
+
+func (x *DescribeVoterResponse) GetApplied() *topologypb.CommitPosition {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
 }
 
 type DescribeMemberRequest struct {
@@ -289,9 +297,13 @@ func (*DescribeMemberRequest) Descriptor() ([]byte, []int) {
 
 // DescribeMemberResponse has the newest committed state that a member has seen.
 type DescribeMemberResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	LogIndex      uint64                 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The index of the member's watermarks.
+	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	MapEpoch uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	// The newest position that the member has observed. After a restart it may not cover the fields above.
+	Position      *topologypb.CommitPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +352,20 @@ func (x *DescribeMemberResponse) GetLogIndex() uint64 {
 	return 0
 }
 
+func (x *DescribeMemberResponse) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
+}
+
+func (x *DescribeMemberResponse) GetPosition() *topologypb.CommitPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 var File_internal_controller_controllerpb_controller_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controllerpb_controller_proto_rawDesc = "" +
@@ -350,7 +376,7 @@ const file_internal_controller_controllerpb_controller_proto_rawDesc = "" +
 	"\rAdmitResponse\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"J\n" +
 	"\x14DescribeVoterRequest\x122\n" +
-	"\x15should_force_recovery\x18\x01 \x01(\bR\x13shouldForceRecovery\"\x89\x02\n" +
+	"\x15should_force_recovery\x18\x01 \x01(\bR\x13shouldForceRecovery\"\xcf\x02\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -358,13 +384,15 @@ const file_internal_controller_controllerpb_controller_proto_rawDesc = "" +
 	"waitReason\x12%\n" +
 	"\x0emissing_voters\x18\x04 \x03(\x04R\rmissingVoters\x12$\n" +
 	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\x12,\n" +
-	"\x12retained_log_index\x18\x06 \x01(\x04R\x10retainedLogIndex\x12\x1f\n" +
-	"\vmax_version\x18\a \x01(\x04R\n" +
-	"maxVersion\"\x17\n" +
-	"\x15DescribeMemberRequest\"O\n" +
+	"\x12retained_log_index\x18\x06 \x01(\x04R\x10retainedLogIndex\x12\"\n" +
+	"\rlast_log_term\x18\a \x01(\x04R\vlastLogTerm\x12A\n" +
+	"\aapplied\x18\b \x01(\v2'.quire.internal.topology.CommitPositionR\aapplied\"\x17\n" +
+	"\x15DescribeMemberRequest\"\xb1\x01\n" +
 	"\x16DescribeMemberResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndexBAZ?github.com/palisade-docs/quire/internal/controller/controllerpbb\x06proto3"
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12C\n" +
+	"\bposition\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\bpositionBAZ?github.com/palisade-docs/quire/internal/controller/controllerpbb\x06proto3"
 
 var (
 	file_internal_controller_controllerpb_controller_proto_rawDescOnce sync.Once
@@ -380,23 +408,26 @@ func file_internal_controller_controllerpb_controller_proto_rawDescGZIP() []byte
 
 var file_internal_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_controller_controllerpb_controller_proto_goTypes = []any{
-	(*AdmitRequest)(nil),           // 0: quire.internal.controller.AdmitRequest
-	(*AdmitResponse)(nil),          // 1: quire.internal.controller.AdmitResponse
-	(*DescribeVoterRequest)(nil),   // 2: quire.internal.controller.DescribeVoterRequest
-	(*DescribeVoterResponse)(nil),  // 3: quire.internal.controller.DescribeVoterResponse
-	(*DescribeMemberRequest)(nil),  // 4: quire.internal.controller.DescribeMemberRequest
-	(*DescribeMemberResponse)(nil), // 5: quire.internal.controller.DescribeMemberResponse
-	(*topologypb.Node)(nil),        // 6: quire.internal.topology.Node
-	(*topologypb.ClusterMap)(nil),  // 7: quire.internal.topology.ClusterMap
+	(*AdmitRequest)(nil),              // 0: quire.internal.controller.AdmitRequest
+	(*AdmitResponse)(nil),             // 1: quire.internal.controller.AdmitResponse
+	(*DescribeVoterRequest)(nil),      // 2: quire.internal.controller.DescribeVoterRequest
+	(*DescribeVoterResponse)(nil),     // 3: quire.internal.controller.DescribeVoterResponse
+	(*DescribeMemberRequest)(nil),     // 4: quire.internal.controller.DescribeMemberRequest
+	(*DescribeMemberResponse)(nil),    // 5: quire.internal.controller.DescribeMemberResponse
+	(*topologypb.Node)(nil),           // 6: quire.internal.topology.Node
+	(*topologypb.ClusterMap)(nil),     // 7: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 8: quire.internal.topology.CommitPosition
 }
 var file_internal_controller_controllerpb_controller_proto_depIdxs = []int32{
 	6, // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
 	7, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 2: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
+	8, // 3: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controllerpb_controller_proto_init() }

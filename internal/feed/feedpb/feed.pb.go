@@ -97,7 +97,10 @@ type FetchResponse struct {
 	Commits []byte `protobuf:"bytes,1,opt,name=commits,proto3" json:"commits,omitempty"`
 	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	// The voter has dropped commits above `after`. A fetch after `through` works.
-	IsTruncated   bool `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	IsTruncated bool `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// With `through`, these form a CommitPosition.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LogIndex      uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +156,20 @@ func (x *FetchResponse) GetIsTruncated() bool {
 	return false
 }
 
+func (x *FetchResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *FetchResponse) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 var File_internal_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_feed_feedpb_feed_proto_rawDesc = "" +
@@ -162,11 +179,13 @@ const file_internal_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
 	"\x0fawaited_version\x18\x03 \x01(\x04R\x0eawaitedVersion\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x04 \x01(\x04R\tmaxWaitMs\"f\n" +
+	"\vmax_wait_ms\x18\x04 \x01(\x04R\tmaxWaitMs\"\x97\x01\n" +
 	"\rFetchResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncatedB5Z3github.com/palisade-docs/quire/internal/feed/feedpbb\x06proto3"
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlog_index\x18\x05 \x01(\x04R\blogIndexB5Z3github.com/palisade-docs/quire/internal/feed/feedpbb\x06proto3"
 
 var (
 	file_internal_feed_feedpb_feed_proto_rawDescOnce sync.Once

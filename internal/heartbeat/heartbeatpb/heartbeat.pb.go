@@ -84,6 +84,8 @@ type BeatResponse struct {
 	IsLeader   bool                   `protobuf:"varint,3,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// Set by the leader.
 	DownNodes []uint64 `protobuf:"varint,4,rep,packed,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
+	// Covers map_epoch and watermarks.
+	Position *topologypb.CommitPosition `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// Set by the leader: the disk.SpaceLevel of each member that is short of space.
 	FullNodes     map[uint64]uint32 `protobuf:"bytes,10,rep,name=full_nodes,json=fullNodes,proto3" json:"full_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -144,6 +146,13 @@ func (x *BeatResponse) GetIsLeader() bool {
 func (x *BeatResponse) GetDownNodes() []uint64 {
 	if x != nil {
 		return x.DownNodes
+	}
+	return nil
+}
+
+func (x *BeatResponse) GetPosition() *topologypb.CommitPosition {
+	if x != nil {
+		return x.Position
 	}
 	return nil
 }
@@ -251,7 +260,7 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x18quire.internal.heartbeat\x1a+internal/topology/topologypb/topology.proto\"g\n" +
 	"\vBeatRequest\x12;\n" +
 	"\x06report\x18\x01 \x01(\v2#.quire.internal.topology.NodeReportR\x06report\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xc0\x02\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x85\x03\n" +
 	"\fBeatResponse\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12C\n" +
 	"\n" +
@@ -259,7 +268,8 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"watermarks\x12\x1b\n" +
 	"\tis_leader\x18\x03 \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
-	"down_nodes\x18\x04 \x03(\x04R\tdownNodes\x12T\n" +
+	"down_nodes\x18\x04 \x03(\x04R\tdownNodes\x12C\n" +
+	"\bposition\x18\x05 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\x12T\n" +
 	"\n" +
 	"full_nodes\x18\n" +
 	" \x03(\v25.quire.internal.heartbeat.BeatResponse.FullNodesEntryR\tfullNodes\x1a<\n" +
@@ -286,25 +296,27 @@ func file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP() []byte {
 
 var file_internal_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_heartbeat_heartbeatpb_heartbeat_proto_goTypes = []any{
-	(*BeatRequest)(nil),           // 0: quire.internal.heartbeat.BeatRequest
-	(*BeatResponse)(nil),          // 1: quire.internal.heartbeat.BeatResponse
-	(*GetMapRequest)(nil),         // 2: quire.internal.heartbeat.GetMapRequest
-	(*GetMapResponse)(nil),        // 3: quire.internal.heartbeat.GetMapResponse
-	nil,                           // 4: quire.internal.heartbeat.BeatResponse.FullNodesEntry
-	(*topologypb.NodeReport)(nil), // 5: quire.internal.topology.NodeReport
-	(*topologypb.Watermarks)(nil), // 6: quire.internal.topology.Watermarks
-	(*topologypb.ClusterMap)(nil), // 7: quire.internal.topology.ClusterMap
+	(*BeatRequest)(nil),               // 0: quire.internal.heartbeat.BeatRequest
+	(*BeatResponse)(nil),              // 1: quire.internal.heartbeat.BeatResponse
+	(*GetMapRequest)(nil),             // 2: quire.internal.heartbeat.GetMapRequest
+	(*GetMapResponse)(nil),            // 3: quire.internal.heartbeat.GetMapResponse
+	nil,                               // 4: quire.internal.heartbeat.BeatResponse.FullNodesEntry
+	(*topologypb.NodeReport)(nil),     // 5: quire.internal.topology.NodeReport
+	(*topologypb.Watermarks)(nil),     // 6: quire.internal.topology.Watermarks
+	(*topologypb.CommitPosition)(nil), // 7: quire.internal.topology.CommitPosition
+	(*topologypb.ClusterMap)(nil),     // 8: quire.internal.topology.ClusterMap
 }
 var file_internal_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
 	5, // 0: quire.internal.heartbeat.BeatRequest.report:type_name -> quire.internal.topology.NodeReport
 	6, // 1: quire.internal.heartbeat.BeatResponse.watermarks:type_name -> quire.internal.topology.Watermarks
-	4, // 2: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
-	7, // 3: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 2: quire.internal.heartbeat.BeatResponse.position:type_name -> quire.internal.topology.CommitPosition
+	4, // 3: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
+	8, // 4: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_heartbeat_heartbeatpb_heartbeat_proto_init() }

@@ -51,7 +51,7 @@ type assignment struct {
 }
 
 func newAssignment(clusterMap *topology.Map, entry *topologypb.IndexPartition) assignment {
-	return assignment{id: entry.Id, keyRange: topology.DecodeRange(entry.Range), dropCount: clusterMap.IndexDropCount, builder: entry.Builder}
+	return assignment{id: entry.Id, keyRange: topology.DecodeRange(entry.Range), dropCount: clusterMap.CountIndexDrops(), builder: entry.Builder}
 }
 
 // worker is a partition or a standby.
@@ -109,7 +109,7 @@ func Open(config Config) (*Host, error) {
 // Close stops every partition, and persists those for which that is cheap.
 func (h *Host) Close() error {
 	h.tasks.Stop()
-	h.stopWorkers(func(assignment) bool { return true }, h.config.View.GetState().Map.IndexDropCount)
+	h.stopWorkers(func(assignment) bool { return true }, h.config.View.GetState().Map.CountIndexDrops())
 	return nil
 }
 
@@ -153,8 +153,8 @@ func (h *Host) reconcileWorkers(previous, next *topology.Map) {
 	}
 	h.stopWorkers(func(running assignment) bool {
 		_, isRetiring := h.retireTimes[running]
-		return !slices.Contains(assignments, running) && (!isRetiring || running.dropCount != next.IndexDropCount)
-	}, next.IndexDropCount)
+		return !slices.Contains(assignments, running) && (!isRetiring || running.dropCount != next.CountIndexDrops())
+	}, next.CountIndexDrops())
 	for _, assigned := range assignments {
 		switch {
 		case h.workers[assigned] != nil:
@@ -214,8 +214,8 @@ func (h *Host) removeUnassignedFiles(clusterMap *topology.Map) {
 	previous := h.unassignedSince
 	h.unassignedSince = map[uint64]time.Time{}
 	h.store.RemoveDirectories(func(location generationstore.Location) bool {
-		if location.DropCount != clusterMap.IndexDropCount || isAssigned[location.PartitionID] {
-			return location.DropCount != clusterMap.IndexDropCount
+		if location.DropCount != clusterMap.CountIndexDrops() || isAssigned[location.PartitionID] {
+			return location.DropCount != clusterMap.CountIndexDrops()
 		}
 		since, isKnown := previous[location.PartitionID]
 		if !isKnown {

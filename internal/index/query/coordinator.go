@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -70,15 +71,17 @@ func (c *Coordinator) Search(ctx context.Context, request *quirev1.SearchRequest
 	if err != nil {
 		return nil, err
 	}
-	if p.keyRange.IsEmpty() || p.minVersion != 0 && p.token == nil {
+	if p.keyRange.IsEmpty() {
+		// The query contradicts its scope, so the empty answer is exact at every version.
 		version, err := c.checkVersion(ctx, p.minVersion)
 		if err != nil {
 			return nil, err
 		}
-		if p.keyRange.IsEmpty() {
-			// The query contradicts its scope, so the empty answer is exact at every version.
-			return &quirev1.SearchResponse{Version: version}, nil
-		}
+		return &quirev1.SearchResponse{Version: version}, nil
+	}
+	// Without a minimum, this only ensures that no forced recovery has cut this node off.
+	if _, err := c.checkVersion(ctx, max(p.minVersion, keyspace.InitialVersion)); err != nil {
+		return nil, err
 	}
 	s, err := newSearch(c.env, p)
 	if err != nil {

@@ -29,7 +29,10 @@ type Identity struct {
 	// The state from which every voter replays the log.
 	InitialMap *topologypb.ClusterMap `protobuf:"bytes,2,opt,name=initial_map,json=initialMap,proto3" json:"initial_map,omitempty"`
 	// The newest map that the node has seen.
-	Map           *topologypb.ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
+	Map *topologypb.ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
+	// The forced recoveries that the node has adopted, oldest first. Each has the last entry of the
+	// retained log, and the newest version and map epoch that this log is known to produce.
+	Recoveries    []*topologypb.CommitPosition `protobuf:"bytes,4,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +84,13 @@ func (x *Identity) GetInitialMap() *topologypb.ClusterMap {
 func (x *Identity) GetMap() *topologypb.ClusterMap {
 	if x != nil {
 		return x.Map
+	}
+	return nil
+}
+
+func (x *Identity) GetRecoveries() []*topologypb.CommitPosition {
+	if x != nil {
+		return x.Recoveries
 	}
 	return nil
 }
@@ -226,6 +236,59 @@ func (x *JoinRequest) GetNode() *topologypb.Node {
 	return nil
 }
 
+// Recoveries is one node's Identity.recoveries.
+type Recoveries struct {
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	ClusterId     string                       `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Recoveries    []*topologypb.CommitPosition `protobuf:"bytes,2,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recoveries) Reset() {
+	*x = Recoveries{}
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recoveries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recoveries) ProtoMessage() {}
+
+func (x *Recoveries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
+func (*Recoveries) Descriptor() ([]byte, []int) {
+	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Recoveries) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Recoveries) GetRecoveries() []*topologypb.CommitPosition {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -234,7 +297,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +309,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,19 +322,22 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 var File_internal_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"1internal/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a+internal/topology/topologypb/topology.proto\"\xa0\x01\n" +
+	"1internal/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a+internal/topology/topologypb/topology.proto\"\xe9\x01\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
 	"initialMap\x125\n" +
-	"\x03map\x18\x03 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"\x11\n" +
+	"\x03map\x18\x03 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12G\n" +
+	"\n" +
+	"recoveries\x18\x04 \x03(\v2'.quire.internal.topology.CommitPositionR\n" +
+	"recoveries\"\x11\n" +
 	"\x0fDescribeRequest\"}\n" +
 	"\x10DescribeResponse\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\x12\x1d\n" +
@@ -279,7 +345,14 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"@\n" +
 	"\vJoinRequest\x121\n" +
-	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\a\n" +
+	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"t\n" +
+	"\n" +
+	"Recoveries\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12G\n" +
+	"\n" +
+	"recoveries\x18\x02 \x03(\v2'.quire.internal.topology.CommitPositionR\n" +
+	"recoveries\"\a\n" +
 	"\x05EmptyBAZ?github.com/palisade-docs/quire/internal/membership/membershippbb\x06proto3"
 
 var (
@@ -294,26 +367,30 @@ func file_internal_membership_membershippb_membership_proto_rawDescGZIP() []byte
 	return file_internal_membership_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_membership_membershippb_membership_proto_goTypes = []any{
-	(*Identity)(nil),              // 0: quire.internal.membership.Identity
-	(*DescribeRequest)(nil),       // 1: quire.internal.membership.DescribeRequest
-	(*DescribeResponse)(nil),      // 2: quire.internal.membership.DescribeResponse
-	(*JoinRequest)(nil),           // 3: quire.internal.membership.JoinRequest
-	(*Empty)(nil),                 // 4: quire.internal.membership.Empty
-	(*topologypb.ClusterMap)(nil), // 5: quire.internal.topology.ClusterMap
-	(*topologypb.Node)(nil),       // 6: quire.internal.topology.Node
+	(*Identity)(nil),                  // 0: quire.internal.membership.Identity
+	(*DescribeRequest)(nil),           // 1: quire.internal.membership.DescribeRequest
+	(*DescribeResponse)(nil),          // 2: quire.internal.membership.DescribeResponse
+	(*JoinRequest)(nil),               // 3: quire.internal.membership.JoinRequest
+	(*Recoveries)(nil),                // 4: quire.internal.membership.Recoveries
+	(*Empty)(nil),                     // 5: quire.internal.membership.Empty
+	(*topologypb.ClusterMap)(nil),     // 6: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 7: quire.internal.topology.CommitPosition
+	(*topologypb.Node)(nil),           // 8: quire.internal.topology.Node
 }
 var file_internal_membership_membershippb_membership_proto_depIdxs = []int32{
-	5, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
-	5, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
-	6, // 2: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
-	6, // 3: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
+	6, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
+	7, // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.topology.CommitPosition
+	8, // 3: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
+	8, // 4: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
+	7, // 5: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.topology.CommitPosition
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_membership_membershippb_membership_proto_init() }
@@ -327,7 +404,7 @@ func file_internal_membership_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_membership_membershippb_membership_proto_rawDesc), len(file_internal_membership_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

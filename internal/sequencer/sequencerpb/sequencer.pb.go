@@ -85,8 +85,11 @@ type Position struct {
 	SummaryAfter uint64 `protobuf:"varint,3,opt,name=summary_after,json=summaryAfter,proto3" json:"summary_after,omitempty"`
 	Summary      []byte `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
 	// For an unconfirmed read: the leader's term and configuration.
-	Term          uint64   `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Voters        []uint64 `protobuf:"varint,6,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Term   uint64   `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Voters []uint64 `protobuf:"varint,6,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// With version, these form a CommitPosition.
+	CommitTerm    uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitIndex   uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +164,20 @@ func (x *Position) GetVoters() []uint64 {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *Position) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
+func (x *Position) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
 }
 
 // Outcome mirrors certifier.Outcome.
@@ -519,14 +536,17 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	".internal/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a+internal/topology/topologypb/topology.proto\"I\n" +
 	"\x0eProposeRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12#\n" +
-	"\rsummary_after\x18\x02 \x01(\x04R\fsummaryAfter\"\xaf\x01\n" +
+	"\rsummary_after\x18\x02 \x01(\x04R\fsummaryAfter\"\xf3\x01\n" +
 	"\bPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\x12#\n" +
 	"\rsummary_after\x18\x03 \x01(\x04R\fsummaryAfter\x12\x18\n" +
 	"\asummary\x18\x04 \x01(\fR\asummary\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06voters\x18\x06 \x03(\x04R\x06voters\"\x88\x02\n" +
+	"\x06voters\x18\x06 \x03(\x04R\x06voters\x12\x1f\n" +
+	"\vcommit_term\x18\a \x01(\x04R\n" +
+	"commitTerm\x12!\n" +
+	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\"\x88\x02\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +

@@ -1104,6 +1104,76 @@ func (x *Watermarks) GetPins() []*Pin {
 	return nil
 }
 
+// CommitPosition states that the entries which produced version and map_epoch lie at or below
+// log_index, and were committed in term or an earlier one.
+type CommitPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	MapEpoch      uint64                 `protobuf:"varint,2,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	LogIndex      uint64                 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitPosition) Reset() {
+	*x = CommitPosition{}
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitPosition) ProtoMessage() {}
+
+func (x *CommitPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
+func (*CommitPosition) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CommitPosition) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CommitPosition) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
+}
+
+func (x *CommitPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CommitPosition) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 // NodeReport is what a node tells the voters in each heartbeat.
 type NodeReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1136,7 +1206,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1218,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1231,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -1286,7 +1356,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1368,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1381,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -1359,7 +1429,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1441,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1454,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -1410,7 +1480,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1492,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1505,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -1462,7 +1532,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1544,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1557,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -1640,7 +1710,12 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\routcome_floor\x18\t \x01(\x04R\foutcomeFloor\x12#\n" +
 	"\rjournal_floor\x18\n" +
 	" \x01(\x04R\fjournalFloor\x120\n" +
-	"\x04pins\x18\v \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\"\xc9\x05\n" +
+	"\x04pins\x18\v \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\"x\n" +
+	"\x0eCommitPosition\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xc9\x05\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -1694,7 +1769,7 @@ func file_internal_topology_topologypb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
@@ -1706,11 +1781,12 @@ var file_internal_topology_topologypb_topology_proto_goTypes = []any{
 	(*IndexPartition)(nil),       // 7: quire.internal.topology.IndexPartition
 	(*Pin)(nil),                  // 8: quire.internal.topology.Pin
 	(*Watermarks)(nil),           // 9: quire.internal.topology.Watermarks
-	(*NodeReport)(nil),           // 10: quire.internal.topology.NodeReport
-	(*IndexPartitionReport)(nil), // 11: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 12: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 13: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 14: quire.internal.topology.ShardReport
+	(*CommitPosition)(nil),       // 10: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 11: quire.internal.topology.NodeReport
+	(*IndexPartitionReport)(nil), // 12: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 13: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 14: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 15: quire.internal.topology.ShardReport
 }
 var file_internal_topology_topologypb_topology_proto_depIdxs = []int32{
 	3,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
@@ -1725,10 +1801,10 @@ var file_internal_topology_topologypb_topology_proto_depIdxs = []int32{
 	0,  // 9: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
 	8,  // 10: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
 	0,  // 11: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	12, // 12: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	13, // 13: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	11, // 14: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	14, // 15: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	13, // 12: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	14, // 13: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	12, // 14: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	15, // 15: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1748,7 +1824,7 @@ func file_internal_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topologypb_topology_proto_rawDesc), len(file_internal_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
