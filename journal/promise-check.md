@@ -127,8 +127,9 @@ all its fault kinds. `quire-chaos run` had kills, pauses, partitions and the thr
    truncation. `TestPartitionedReplicaWithAGapTruncatesNothing` fails without that. The cost: a watch that is past the
    byte limit gets `unavailable` while a replica is down, at most until the retention ends. Index builders keep the old
    rule, because they can recover by comparison. A second model read the fix and found no defect; it ran no faults against it.
-7. **Open, by reading only:** if every assigned replica has failed to copy the journal because its former holder is
-   unreachable, they all report the truncation, and a watch still ends early.
+7. **Found by reading; fixed.** If every assigned replica had failed to copy the journal because its former holder was
+   unreachable, they all reported the truncation, and a watch still ended early. See
+   [the change journal](range-transfer.md#the-change-journal) and `TestUnreachableFormerHolderTruncatesNothing`.
 8. **Open, availability only, by reading:** while commit gateways are reachable and refuse, a client tries other members
    at most every 50 ms. If all commit gateways are on the minority side, that limits it to about 20 calls a second.
 

@@ -42,10 +42,17 @@ moved or been damaged. These options were compared by reasoning only.
 | Copy it afterward into a separate journal, a backfill | Reads must merge journals. Chosen |
 
 A replica compares where each held key's journal starts with the floor, and fills the gap from any peer. So moves,
-reseeding and damage share one path. Until its first attempt ends it answers `unavailable` for the gap. A former
+reseeding and damage share one path. It answers `unavailable` for the gap until it has filled it. A former
 replica keeps its range while it has entries that its successor lacks, which ends with the retention at the latest.
 Commits that a byte limit has dropped raise the local floor, so they are not fetched again. The cost under load was
 not measured.
+
+At first a replica answered `journal_truncated` after one failed attempt, so a watch ended early whenever the former
+holder was unreachable. A gap now counts as lost only after every other member has answered and lacked it. Answering
+`unavailable` until the retention ends would be simpler, but would stall a watch for 10 minutes when a byte limit or
+damage has really removed every copy. Index builders used to get the truncation early, through an option. They now get
+the same `unavailable`, marked as a gap, and compare with a snapshot after 10 s of it. Comparing after any 10 s of
+`unavailable` was rejected: every network partition would cost a scan of all keys.
 
 ## Never giving up the last copy
 

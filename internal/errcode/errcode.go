@@ -55,7 +55,8 @@ const Internal Code = "internal"
 type Error struct {
 	Code    Code
 	Message string
-	// OldestVersion is the oldest usable version for JournalTruncated and SnapshotTooOld, or 0.
+	// OldestVersion is the oldest usable version for JournalTruncated and SnapshotTooOld, and for
+	// the Unavailable error of a shard replica that has not copied its journal. Otherwise it is 0.
 	OldestVersion uint64
 }
 

@@ -37,8 +37,6 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 	}
 	changes, err := g.config.Shards.ReadChanges(ctx, keyspace.NewPrefixRange(request.Prefix), after, shard.ChangeOptions{
 		MaxWait: time.Duration(min(request.MaxWaitMs, maxWatchWaitMs)) * time.Millisecond, MaxBytes: maxWatchBytes,
-		// JournalTruncated ends the watch, whereas Unavailable makes the client try another gateway.
-		NeedsAllReplicasForTruncation: true,
 	})
 	if err != nil {
 		return nil, err

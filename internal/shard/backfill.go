@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/shard/versionmap"
 	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
 
 // The replica's own journal has a range only from its transfer, or from the last damage. A backfill
@@ -41,8 +42,8 @@ type backfillState struct {
 	backfills []backfill
 	// evictedThrough is the highest version that was dropped for getMaxBackfillBytes.
 	evictedThrough keyspace.Version
-	// unfilledGaps is the result of getJournalGaps after the last attempt to fill them.
-	unfilledGaps versionmap.Map
+	// lostGaps is the part of getJournalGaps that every other member lacked at the last attempt.
+	lostGaps versionmap.Map
 }
 
 func (r *Replica) updateBackfills(change func(next *backfillState)) {
@@ -125,22 +126,24 @@ func (r *Replica) removeBackfill(b backfill) error {
 func (r *Replica) runBackfills(ctx context.Context) error {
 	var retryDelay time.Duration
 	var retryTime time.Time
+	var unfilledGaps versionmap.Map
 	for ; ctx.Err() == nil; r.backfillSignal.WaitWithTimeout(ctx, maintenanceInterval) {
 		if err := r.trimBackfills(); err != nil {
 			return err
 		}
 		gaps := r.getJournalGaps()
-		if !gaps.Equal(r.backfills.Load().unfilledGaps) {
+		if !gaps.Equal(unfilledGaps) {
 			retryDelay = 0
 		} else if time.Now().Before(retryTime) {
 			continue
 		}
-		if err := r.fillGaps(ctx, gaps); err != nil {
+		exhausted, err := r.fillGaps(ctx, gaps)
+		if err != nil {
 			return err
 		}
 		// A gap that appeared during the attempt is still new.
-		gaps = r.getJournalGaps().Combine(gaps, func(a, b keyspace.Version) keyspace.Version { return min(a, b) })
-		r.updateBackfills(func(next *backfillState) { next.unfilledGaps = gaps })
+		unfilledGaps = r.getJournalGaps().Combine(gaps, func(a, b keyspace.Version) keyspace.Version { return min(a, b) })
+		r.updateBackfills(func(next *backfillState) { next.lostGaps = unfilledGaps.Restrict(exhausted) })
 		retryDelay = min(max(2*retryDelay, maintenanceInterval), maxBackfillDelay)
 		retryTime = time.Now().Add(retryDelay)
 	}
@@ -168,25 +171,42 @@ func (r *Replica) trimBackfills() error {
 	return nil
 }
 
-// fillGaps asks each candidate in turn for the commits that are still missing. It returns only
-// errors of local storage.
-func (r *Replica) fillGaps(ctx context.Context, gaps versionmap.Map) error {
+// fillGaps asks each candidate in turn for the commits that are still missing. It returns the ranges
+// for which every other member has supplied all that it has, and only errors of local storage.
+func (r *Replica) fillGaps(ctx context.Context, gaps versionmap.Map) (exhausted keyspace.RangeSet, err error) {
 	c := &reconciler{Replica: r, clusterMap: r.env.View.GetState().Map}
 	for _, part := range c.splitByShard(gaps.GetNonzeroRanges()) {
+		answered := []topology.NodeID{r.env.NodeID}
 		for _, id := range c.listCandidates(part, true) {
 			through := r.getJournalGaps().GetMax(part.keyRange)
 			if through == 0 || ctx.Err() != nil {
 				break
 			}
-			err := r.copyBackfill(ctx, id, part.keyRange, through)
+			err := c.backfillFromPeer(ctx, id, part.keyRange, through)
 			if failure, isSourceError := errors.AsType[sourceError](err); isSourceError {
 				r.env.Logger.Debug("journal backfill failed", "source", id, "range", part.keyRange, "error", failure.error)
 			} else if err = cmp.Or(err, r.trimBackfills()); err != nil {
-				return err
+				return nil, err
+			} else {
+				answered = append(answered, id)
 			}
 		}
+		if !slices.ContainsFunc(c.clusterMap.Nodes, func(node *topologypb.Node) bool { return !slices.Contains(answered, node.Id) }) {
+			exhausted = exhausted.Union(keyspace.RangeSet{part.keyRange})
+		}
 	}
-	return nil
+	return exhausted, nil
+}
+
+// backfillFromPeer is copyBackfill, except that a source that holds no key of keyRange is no error.
+func (c *reconciler) backfillFromPeer(ctx context.Context, source topology.NodeID, keyRange keyspace.Range, through keyspace.Version) error {
+	response, err := c.probePeer(ctx, source, keyRange, 0)
+	if err != nil {
+		return sourceError{err}
+	} else if len(response.HeldRanges) == 0 {
+		return nil
+	}
+	return c.copyBackfill(ctx, source, keyRange, through)
 }
 
 // copyBackfill stores the commits of keyRange through the given version, from the oldest that source retains.
@@ -196,8 +216,8 @@ func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, keyR
 	for after := r.getJournalFloor(); after < through && err == nil; {
 		options := ChangeOptions{AwaitedVersion: through, MaxWait: versionTimeout, MaxBytes: r.options.TransferPageBytes}
 		page, callErr := callReadChanges(ctx, r.env.Peers.GetPeer(source), keyRange, after, options)
-		if errcode.Has(callErr, errcode.JournalTruncated) && errcode.From(callErr).OldestVersion > after {
-			after = errcode.From(callErr).OldestVersion
+		if start := getJournalStart(callErr); start > after {
+			after = start
 			continue
 		}
 		if callErr != nil || page.Through <= after {
@@ -246,7 +266,8 @@ func (r *Replica) appendToBackfill(ctx context.Context, b backfill, block change
 }
 
 // readJournals is changejournal.Journal.Read on the journal and the backfills together. It returns
-// Unavailable instead of JournalTruncated for retained commits that it has not yet tried to copy.
+// JournalTruncated for commits that are below the floor or that no member has. For others that it has
+// not copied it returns Unavailable, from which getJournalStart reads the end of the gap.
 func (r *Replica) readJournals(keyRange keyspace.Range, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
 	page, err := r.journal.Read(keyRange, after, maxBytes)
 	if !errcode.Has(err, errcode.JournalTruncated) {
@@ -254,7 +275,7 @@ func (r *Replica) readJournals(keyRange keyspace.Range, after keyspace.Version, 
 	}
 	state, floor := r.backfills.Load(), r.getJournalFloor()
 	start := min(r.getJournalStarts().GetMax(keyRange), errcode.From(err).OldestVersion)
-	if after < floor || after < min(start, state.unfilledGaps.GetMax(keyRange)) {
+	if after < floor || after < min(start, state.lostGaps.GetMax(keyRange)) {
 		return page, changejournal.NewTruncatedError(keyRange, after, max(start, floor))
 	}
 	page = changejournal.Page{Through: math.MaxUint64}
@@ -270,7 +291,18 @@ func (r *Replica) readJournals(keyRange keyspace.Range, after keyspace.Version, 
 			return page, nil
 		}
 	}
-	return changejournal.Page{}, errcode.New(errcode.Unavailable, "node %d has not yet copied the changes of range %v after version %d", r.env.NodeID, keyRange, after)
+	gapErr := errcode.New(errcode.Unavailable, "node %d has not yet copied the changes of range %v after version %d", r.env.NodeID, keyRange, after)
+	gapErr.OldestVersion = start
+	return changejournal.Page{}, gapErr
+}
+
+// getJournalStart returns the version after which the replica that returned err has all changes of
+// the requested range, or 0 if err is nil or does not state one.
+func getJournalStart(err error) keyspace.Version {
+	if err == nil {
+		return 0
+	}
+	return errcode.From(err).OldestVersion
 }
 
 // selectJournal returns the journal that has the commits that follow after in [keyRange.Start, end).

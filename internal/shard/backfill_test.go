@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"errors"
 	"path"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/errcode"
@@ -98,26 +101,65 @@ func TestPartitionedReplicaWithAGapTruncatesNothing(t *testing.T) {
 		}
 		c.Network.SetBlocked(environmenttest.GetAddress(1), environmenttest.GetAddress(2), true)
 		c.startNode(2, disk)
-		readChanges := func(after keyspace.Version, options ChangeOptions) error {
-			_, err := c.routers[2].ReadChanges(t.Context(), keyspace.FullRange, after, options)
-			return err
-		}
-		c.waitUntil("node 2 has failed to fill its gap", func() bool {
-			return errcode.Has(readChanges(keyspace.InitialVersion, ChangeOptions{}), errcode.JournalTruncated)
-		})
+		c.waitUntil("node 2 reports its gap", func() bool { return errors.Is(c.tryChanges(2, keyspace.InitialVersion), ErrJournalGap) })
 		// One of these routers asks node 2 first, and must go on to node 1.
 		c.checkChanges(3, keyspace.InitialVersion)
 		c.checkChanges(4, keyspace.InitialVersion)
-		options := ChangeOptions{NeedsAllReplicasForTruncation: true}
-		if err := readChanges(keyspace.InitialVersion, options); !errcode.Has(err, errcode.Unavailable) {
+		if err := c.tryChanges(2, keyspace.InitialVersion); !errcode.Has(err, errcode.Unavailable) {
 			t.Errorf("a read above the floor returned error %v, expected Unavailable", err)
 		}
 		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = 3 })
-		if err := readChanges(2, options); !errcode.Has(err, errcode.JournalTruncated) {
+		if err := c.tryChanges(2, 2); !errcode.Has(err, errcode.JournalTruncated) {
 			t.Errorf("a read below the floor returned error %v, expected JournalTruncated", err)
 		}
 		c.Network.SetBlocked(environmenttest.GetAddress(1), environmenttest.GetAddress(2), false)
-		c.waitUntil("the changes are readable", func() bool { return readChanges(3, options) == nil })
+		c.waitUntil("the changes are readable", func() bool { return c.tryChanges(2, 3) == nil })
 		c.checkChanges(2, 3)
+	})
+}
+
+// tryChanges returns the error of one read of the changes above after, through one router.
+func (c *testCluster) tryChanges(id topology.NodeID, after keyspace.Version) error {
+	_, err := c.routers[id].ReadChanges(c.t.Context(), keyspace.FullRange, after, ChangeOptions{})
+	return err
+}
+
+// stopFormerHolder moves the only shard from node 1 to node 2, and stops node 1 before node 2 has
+// copied its journal. It returns the disk of node 1.
+func (c *testCluster) stopFormerHolder() vfs.FS {
+	c.t.Helper()
+	c.fillAndTruncate(50)
+	c.throttleNode(2)
+	c.setShards(newShard("", 2))
+	c.waitUntil("the new replica holds the range", func() bool {
+		held, _ := c.getReport(2)
+		return held.Covers(keyspace.FullRange)
+	})
+	disk := c.stopNode(1)
+	time.Sleep(2 * maxBackfillDelay)
+	if err := c.tryChanges(2, keyspace.InitialVersion); !errcode.Has(err, errcode.Unavailable) || !errors.Is(err, ErrJournalGap) {
+		c.t.Fatalf("a read while the former holder is down returned error %v, expected Unavailable and ErrJournalGap", err)
+	}
+	return disk
+}
+
+func TestUnreachableFormerHolderTruncatesNothing(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1)}, func(_ *testing.T, c *testCluster) {
+		c.startNode(1, c.stopFormerHolder())
+		time.Sleep(2 * maxBackfillDelay)
+		c.checkChanges(3, keyspace.InitialVersion)
+	})
+}
+
+func TestGapThatNoMemberCanFillIsTruncated(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		c.stopFormerHolder()
+		c.startNode(1, vfs.NewCrashableMem())
+		time.Sleep(2 * maxBackfillDelay)
+		err := c.tryChanges(3, keyspace.InitialVersion)
+		if !errcode.Has(err, errcode.JournalTruncated) {
+			t.Fatalf("a read of changes that no member has returned error %v, expected JournalTruncated", err)
+		}
+		c.checkChanges(3, errcode.From(err).OldestVersion)
 	})
 }

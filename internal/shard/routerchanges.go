@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -17,6 +19,10 @@ import (
 	"github.com/palisade-docs/quire/internal/transport"
 )
 
+// ErrJournalGap accompanies an Unavailable error of ReadChanges if a replica has answered that it lacks
+// the changes. The error lasts until a node that has them is reachable, or until they expire.
+var ErrJournalGap = errors.New("the reachable replicas lack the changes")
+
 // ChangeOptions controls the long poll of ReadChanges.
 type ChangeOptions struct {
 	// AwaitedVersion, if it is above the version after which changes are read, ends the wait as soon as
@@ -26,9 +32,6 @@ type ChangeOptions struct {
 	MaxWait time.Duration
 	// MaxBytes ends the page after the commit that reaches this size. The default is 4 MiB.
 	MaxBytes int
-	// NeedsAllReplicasForTruncation returns Unavailable instead of JournalTruncated for changes within
-	// the retention, unless every replica has answered that it lacks them.
-	NeedsAllReplicasForTruncation bool
 }
 
 // Changes holds every commit in (after, Through] that writes into a range.
@@ -54,7 +57,8 @@ type changeSource struct {
 // ReadChanges returns the commits above after that write into keyRange. It returns as soon as there
 // is one, options.AwaitedVersion is reached, or options.MaxWait has passed.
 //
-// It returns JournalTruncated if no reachable replica of some shard has its changes from after.
+// It returns JournalTruncated only if the changes of some shard have expired, or all of its replicas
+// report them as truncated.
 func (r *Router) ReadChanges(ctx context.Context, keyRange keyspace.Range, after uint64, options ChangeOptions) (changes Changes, err error) {
 	if keyRange = keyRange.Intersect(keyspace.FullRange); keyRange.IsEmpty() {
 		return Changes{}, errcode.New(errcode.InvalidArgument, "range %v is empty", keyRange)
@@ -139,28 +143,31 @@ func (r *Router) readSources(ctx context.Context, sources []*changeSource, after
 // replica looks like an idle one.
 func (r *Router) readSource(ctx context.Context, source *changeSource, after keyspace.Version, options ChangeOptions) {
 	deadline := time.Now().Add(options.MaxWait)
-	var truncation *errcode.Error
 	var failures []error
 	for _, source.node = range source.candidates {
 		if source.page, source.err = r.readReplicaChanges(ctx, source.node, source.keyRange, after, options); source.err == nil {
 			return
 		}
-		if coded := errcode.From(source.err); coded.Code == errcode.JournalTruncated && (truncation == nil || coded.OldestVersion < truncation.OldestVersion) {
-			truncation = coded
-		}
 		if failures = append(failures, source.err); ctx.Err() != nil {
-			truncation = nil
-			break
+			source.err = newUnavailableError(ctx, source.candidates, errors.Join(failures...))
+			return
 		}
 		options.MaxWait = max(time.Until(deadline), 0)
 	}
-	if options.NeedsAllReplicasForTruncation && after >= r.env.View.GetState().Watermarks.JournalFloor &&
-		slices.ContainsFunc(failures, func(err error) bool { return !errcode.Has(err, errcode.JournalTruncated) }) {
-		truncation = nil
+	source.err = r.combineFailures(ctx, source.candidates, after, failures)
+}
+
+// combineFailures returns the error of a read of the changes above after, which all candidates have failed.
+func (r *Router) combineFailures(ctx context.Context, candidates []topology.NodeID, after keyspace.Version, failures []error) error {
+	truncations := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !errcode.Has(err, errcode.JournalTruncated) })
+	if len(truncations) > 0 && (len(truncations) == len(failures) || after < r.env.View.GetState().Watermarks.JournalFloor) {
+		return errcode.From(slices.MinFunc(truncations, func(a, b error) int { return cmp.Compare(getJournalStart(a), getJournalStart(b)) }))
 	}
-	if source.err = newUnavailableError(ctx, source.candidates, errors.Join(failures...)); truncation != nil {
-		source.err = truncation
+	err := newUnavailableError(ctx, candidates, errors.Join(failures...))
+	if slices.ContainsFunc(failures, func(failure error) bool { return getJournalStart(failure) > after }) {
+		return fmt.Errorf("%w: %w", err, ErrJournalGap)
 	}
+	return err
 }
 
 func (r *Router) readReplicaChanges(ctx context.Context, id topology.NodeID, keyRange keyspace.Range, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {

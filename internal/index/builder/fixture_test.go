@@ -1,6 +1,7 @@
 package builder_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -52,7 +53,10 @@ func runClusterTest(t *testing.T, options testcluster.Options, test func(f *fixt
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options.NodeCount, options.LogLevel = 3, slog.LevelWarn
-		options.Init = quire.InitOptions{ConflictWindow: 5 * time.Second, ReadWindow: 10 * time.Second, JournalRetention: journalRetention}
+		options.Init = quire.InitOptions{
+			ConflictWindow: 5 * time.Second, ReadWindow: cmp.Or(options.Init.ReadWindow, 10*time.Second),
+			JournalRetention: cmp.Or(options.Init.JournalRetention, journalRetention),
+		}
 		f := &fixture{Cluster: testcluster.Start(t, options), t: t, random: rand.New(rand.NewPCG(options.Seed, 1))}
 		f.client = f.Connect()
 		test(f)

@@ -2,6 +2,7 @@ package builder
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"time"
 
@@ -20,12 +21,17 @@ const (
 	fullLoadCommitRate = 6000
 	idlePollTimeout    = 2 * time.Second
 	maxPageBytes       = 16 << 20
+	// maxGapDuration is how long a builder waits for the replicas to copy changes that they lack. The
+	// node that has them may never return.
+	maxGapDuration = 10 * time.Second
 )
 
 // followJournal keeps the bindings current until ctx ends.
 func (l *lineage) followJournal(ctx context.Context) {
 	var retries backoff
 	var changes []bindings.Change
+	// gapTime is the time of the first ErrJournalGap since the last success, or zero.
+	var gapTime time.Time
 	for needsScan := l.getCheckpoint().Bindings == nil; ctx.Err() == nil; {
 		var err error
 		if needsScan {
@@ -33,12 +39,16 @@ func (l *lineage) followJournal(ctx context.Context) {
 			needsScan = err != nil
 		} else {
 			changes, err = l.runRound(ctx, changes)
-			if needsScan = errcode.Has(err, errcode.JournalTruncated); needsScan {
+			hasGap := errors.Is(err, shard.ErrJournalGap)
+			if hasGap && gapTime.IsZero() {
+				gapTime = time.Now()
+			}
+			if needsScan = errcode.Has(err, errcode.JournalTruncated) || hasGap && time.Since(gapTime) >= maxGapDuration; needsScan {
 				l.partition.logger.Info("the change journals have a gap; comparing the index with a snapshot", "cause", err)
 			}
 		}
 		if err == nil {
-			retries = backoff{}
+			retries, gapTime = backoff{}, time.Time{}
 		} else if retries.sleep(ctx) {
 			l.partition.logger.Warn("the index cannot advance", "through", l.getThrough(), "error", err)
 		}

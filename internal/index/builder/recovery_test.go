@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
@@ -104,6 +106,30 @@ func TestRunningBuilderComparesAfterNetworkPartition(t *testing.T) {
 		f.outlastRetention()
 		f.Heal()
 		f.expectRecovery(0, "comparison", 32)
+	})
+}
+
+// The only node that has the changes never returns, and they are far from expiring.
+func TestLastingJournalGapComparesWithSnapshot(t *testing.T) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: disablePlacement, Init: quire.InitOptions{JournalRetention: time.Hour}}, func(f *fixture) {
+		f.waitForStandbys(f.populate())
+		oldDisk := f.CopyDisk(0)
+		f.changeFirstTenant()
+		f.checkIndexes()
+		f.Kill(2)
+		for nodeIndex := range 2 {
+			f.Stop(nodeIndex)
+			f.requireNoError(f.GetFS(nodeIndex).RemoveAll(testcluster.DataDirectory + "/shard/journal"))
+		}
+		f.requireNoError(f.GetFS(0).RemoveAll(indexPath))
+		_, err := vfs.Clone(oldDisk, f.GetFS(0), indexPath, indexPath)
+		f.requireNoError(err)
+		f.Restart(0)
+		f.Restart(1)
+		f.client = f.Connect(0, 1)
+		f.waitUntil("the partition has compared its keys", func() bool { return f.getStatus()[0].LastRecovery == "comparison" })
+		f.Restart(2)
+		f.expectRecovery(0, "comparison", 2)
 	})
 }
 
