@@ -77,9 +77,10 @@ So did `TestRandomFaults`, and the defect is now in `internal/plantedtest`.
    The version bound also counts each unapplied record as a commit, so it can miss a restarted node that is only a few
    versions ahead. A complete fix needs a recovery number in the connection handshake. The command and the documents
    now state that such a node must not run again on its disk.
-3. **Open, availability only: moving a partition refuses its searches until the new builder has loaded it.** That caused
+3. **Fixed; availability only: moving a partition refused its searches until the new builder had loaded it.** That caused
    the 13.6 s above, although the previous builder was running. The copy ran beside node 4's shard and blob group moves,
-   which share its rate limit. Keeping the previous builder until its successor has published would avoid the gap.
+   which share its rate limit. The previous builder now answers until its successor is current: since 51b9878 after a
+   move for balance (`TestRebalancingKeepsAnswering`), and later also during a drain (`TestDrainKeepsAnswering`).
 4. The message for a damaged majority of voters recommended `cluster recover`, which refuses unless a voter is missing.
    It now names only the backup.
 5. Corrected statements: the exceptions to "never a wrong answer", the 2 s in which a minority with a quorum of voters

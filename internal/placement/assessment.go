@@ -83,6 +83,9 @@ func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 	}
 	for _, partition := range p.Map.IndexPartitions {
 		counts[p.getMember(partition.Builder).index].IndexPartitionCount++
+		for _, predecessor := range partition.Predecessors {
+			counts[p.getMember(predecessor.Builder).index].IndexPartitionCount += convertBool(predecessor.Builder != partition.Builder)
+		}
 	}
 	assignments := make(map[topology.NodeID]*Assignment, len(p.members))
 	for _, m := range p.members {

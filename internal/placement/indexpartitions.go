@@ -40,8 +40,8 @@ type partitionState struct {
 }
 
 // indexPlanner places index partitions. A failover takes effect at once, and the new builder loads the
-// standby's copy or rebuilds. A split, a merge or a move for balance creates partitions with new ids,
-// whose predecessors answer until they have caught up.
+// standby's copy or rebuilds. A split, a merge or a move from a running builder creates partitions with
+// new ids, whose predecessors answer until they have caught up.
 type indexPlanner struct {
 	*planner
 	partitions []*partitionState
@@ -113,8 +113,7 @@ func (p *indexPlanner) findReport(partition *topologypb.IndexPartition) *topolog
 // than it does: all are available, and they are current unless it has not loaded its keys yet.
 func (p *indexPlanner) needsPredecessors(partition *topologypb.IndexPartition, report *topologypb.IndexPartitionReport) bool {
 	return isEvery(partition.Predecessors, func(predecessor *topologypb.IndexPartition) bool {
-		builder := p.getMember(predecessor.Builder)
-		return builder.IsUp && p.shardPool.hasCandidate(builder) && (report.GetObjectCount() == 0 || p.findReport(predecessor).GetIsCurrent())
+		return p.getMember(predecessor.Builder).IsUp && (report.GetObjectCount() == 0 || p.findReport(predecessor).GetIsCurrent())
 	})
 }
 
@@ -171,8 +170,20 @@ func (p *indexPlanner) replaceBuilders() {
 		if !slices.Contains(p.builders, successor) {
 			successor = slices.MinFunc(p.builders, p.compareLoads)
 		}
-		p.setBuilder(partition, successor)
+		if partition.builder.IsUp && len(partition.Predecessors) == 0 {
+			p.handOverPartition(partition, successor)
+		} else {
+			p.setBuilder(partition, successor)
+		}
 	}
+}
+
+// handOverPartition replaces partition, which has no predecessors, with a successor on builder.
+func (p *indexPlanner) handOverPartition(partition *partitionState, builder *member) {
+	partition.Predecessors = []*topologypb.IndexPartition{describePredecessor(partition)}
+	partition.Id = p.next.NextIndexPartitionId
+	p.next.NextIndexPartitionId++
+	p.setBuilder(partition, builder)
 }
 
 func (p *indexPlanner) resizePartitions() {
@@ -260,10 +271,7 @@ func (p *indexPlanner) balancePartitions() {
 			}
 		}
 		if best != nil {
-			best.Predecessors = []*topologypb.IndexPartition{describePredecessor(best)}
-			best.Id = p.next.NextIndexPartitionId
-			p.next.NextIndexPartitionId++
-			p.setBuilder(best, target)
+			p.handOverPartition(best, target)
 		}
 	}
 }

@@ -24,18 +24,7 @@ func TestRebalancingKeepsAnswering(t *testing.T) {
 		const noteCount = 600
 		f.putNotes("acme/", noteCount)
 		f.checkIndexes()
-		key := "acme/note00000.txt"
-		for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); {
-			previous := key
-			key = fmt.Sprint("acme/note00000.", time.Now().UnixNano())
-			version := f.commit(func(tx *quire.Tx) { tx.Move(previous, key) })
-			for _, query := range []quire.Query{quire.MatchPrefix("acme/"), quire.MatchText("id*")} {
-				result, err := f.client.Search(t.Context(), query, quire.WithMinVersion(version), quire.WithMaxWait(200*time.Millisecond))
-				if f.requireNoError(err); result.Total != noteCount {
-					t.Fatalf("the search has %d matches, expected %d", result.Total, noteCount)
-				}
-			}
-		}
+		f.moveAndSearch(noteCount)
 		f.checkIndexes()
 		isBuilder := map[uint64]bool{}
 		for _, status := range f.getStatus() {
@@ -50,4 +39,42 @@ func TestRebalancingKeepsAnswering(t *testing.T) {
 			t.Errorf("the notes are indexed by nodes %v, expected all three", isBuilder)
 		}
 	})
+}
+
+// The standby of the drained node has no copy yet, so it loads for a while.
+func TestDrainKeepsAnswering(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options := testcluster.Options{NodeCount: 4, LogLevel: slog.LevelWarn}
+		f := &fixture{Cluster: testcluster.Start(t, options), t: t, random: rand.New(rand.NewPCG(1, 1))}
+		f.client = f.Connect()
+		f.Network.SetDelay(30*time.Millisecond, 30*time.Millisecond)
+		const noteCount = 100
+		f.putNotes("acme/", noteCount)
+		f.checkIndexes()
+		drained := f.getStatus()[0].Builder
+		f.requireNoError(f.client.DrainNode(t.Context(), drained))
+		f.moveAndSearch(noteCount)
+		if status := f.getStatus()[0]; status.Builder == drained || status.TokenizedCount > 0 {
+			t.Errorf("node %d builds the partition and tokenized %d bodies, expected another node than %d and none", status.Builder, status.TokenizedCount, drained)
+		}
+	})
+}
+
+// moveAndSearch moves one of the notes under "acme/" for 30 s, and requires prompt answers that
+// include each move.
+func (f *fixture) moveAndSearch(noteCount int64) {
+	f.t.Helper()
+	key := "acme/note00000.txt"
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); {
+		previous := key
+		key = fmt.Sprint("acme/note00000.", time.Now().UnixNano())
+		version := f.commit(func(tx *quire.Tx) { tx.Move(previous, key) })
+		for _, query := range []quire.Query{quire.MatchPrefix("acme/"), quire.MatchText("id*")} {
+			result, err := f.client.Search(f.t.Context(), query, quire.WithMinVersion(version), quire.WithMaxWait(200*time.Millisecond))
+			if f.requireNoError(err); result.Total != noteCount {
+				f.t.Fatalf("the search has %d matches, expected %d", result.Total, noteCount)
+			}
+		}
+	}
 }
