@@ -74,5 +74,3 @@ the controller plans a change. The wait after the last write rose from 1 to 3 s 
 Over half of a text query for a common word was cache misses in the score table. Hashing ids in groups of 32 makes the table
 small where ids are dense. `BenchmarkTextQuery`, a word in half of 1 million objects, alternating: 120, 151 and 209 ms before,
 and 74, 101 and 85 ms after. A rare word took 17, 19 and 19 ms before, and 17, 20 and 22 ms after.
-
-The loss of a first-page lease under heavy writes is not addressed.

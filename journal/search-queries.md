@@ -34,7 +34,19 @@ Most first pages have a next page that nobody requests, so at peak load nearly e
 60 s of 10,000 commits a second are 2.2 GB. The catalog therefore has a memory bound and evicts in this order: unleased
 generations, first-page leases, leases of readers who asked for a later page, and last the newest second, which queries over
 several partitions need. A single leased generation costs at most one copy of its partition, and the bound always has room for
-that. The cost: under heavy writes, a reader who pauses for many seconds after the first page gets `snapshot_too_old`.
+that. At first, under heavy writes, a reader who paused for about 7 s after the first page therefore got `snapshot_too_old`.
+These remedies were compared by reasoning.
+
+| Option | Problem |
+|---|---|
+| Lease only the part of the tree in scope | The busy tenants are also the searched ones, so nearly the same pages stay |
+| Keep undo logs instead of old trees | An estimated 700 bytes per commit, and as much again for old segments: 20 s instead of 7 |
+| The client says that it will page | A person with a "next" button does not know in advance |
+| Restore the version from the store, which keeps 2 minutes anyway | The page costs a listing of its scope. Chosen |
+
+A restored generation covers only the scope, reuses the current segments, and adds one for the content that has died
+since. Scores stay equal, because the token carries the statistics. Leases are now a cache, and a token also survives a
+restart, a move and a drop.
 
 ## From documents to keys
 

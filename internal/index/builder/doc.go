@@ -12,7 +12,7 @@
 //	persist.go   writes segments and manifests, and merges files; scrub.go checks them
 //
 // After a split, a merge or a move, handover.go keeps the old partition answering until the new
-// ones have caught up.
+// ones have caught up. restore.go rebuilds a past generation for a paged search whose lease has ended.
 //
 // Invariants:
 //   - A generation equals the store at every version of its interval. Package coverage decides the

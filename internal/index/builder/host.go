@@ -98,6 +98,7 @@ func Open(config Config) (*Host, error) {
 			current.reportCorruption(err)
 		}
 	})
+	config.Catalog.SetRestoreFunc(h.restoreGeneration)
 	getStatusMethod.Handle(config.Server, h.handleGetStatus)
 	waitForMapMethod.Handle(config.Server, h.handleWaitForMap)
 	pollMethod.Handle(config.Server, h.handlePoll)

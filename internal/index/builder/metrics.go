@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	appliedChanges, tokenizedDocuments, tokenizedBytes, unreadableBodies, writtenBytes, damagedFiles prometheus.Counter
 	applySeconds, tokenizeSeconds, mergeSeconds, persistSeconds                                      prometheus.Histogram
+	restoredGenerations                                                                              prometheus.Counter
 	recoveries                                                                                       *prometheus.CounterVec
 }
 
@@ -24,16 +25,17 @@ func newMetrics(registerer prometheus.Registerer, host *Host) metrics {
 		prometheus.GaugeOpts{Name: prefix + "lag_seconds", Help: "Largest lag of a path or text generation on this node."},
 		func() float64 { return host.getMaxLag().Seconds() })
 	return metrics{
-		appliedChanges:     newCounter("applied_changes_total", "Key changes read from the change journals."),
-		tokenizedDocuments: newCounter("tokenized_documents_total", "Bodies read and tokenized. A move or copy inside a partition adds none."),
-		tokenizedBytes:     newCounter("tokenized_bytes_total", "Bytes of the tokenized bodies."),
-		unreadableBodies:   newCounter("unreadable_bodies_total", "Attempts to tokenize a body that failed or were skipped after other failures."),
-		writtenBytes:       newCounter("written_bytes_total", "Bytes of segments, bindings and content tables written by builders."),
-		damagedFiles:       newCounter("damaged_files_total", "Index files that a builder found missing or damaged."),
-		applySeconds:       newHistogram("apply_seconds", "Time to turn one page of changes into a path generation."),
-		tokenizeSeconds:    newHistogram("tokenize_seconds", "Time to read one batch of bodies and build its segment."),
-		mergeSeconds:       newHistogram("merge_seconds", "Time of one segment merge."),
-		persistSeconds:     newHistogram("persist_seconds", "Time to persist one generation."),
+		appliedChanges:      newCounter("applied_changes_total", "Key changes read from the change journals."),
+		tokenizedDocuments:  newCounter("tokenized_documents_total", "Bodies read and tokenized. A move or copy inside a partition adds none."),
+		tokenizedBytes:      newCounter("tokenized_bytes_total", "Bytes of the tokenized bodies."),
+		unreadableBodies:    newCounter("unreadable_bodies_total", "Attempts to tokenize a body that failed or were skipped after other failures."),
+		writtenBytes:        newCounter("written_bytes_total", "Bytes of segments, bindings and content tables written by builders."),
+		damagedFiles:        newCounter("damaged_files_total", "Index files that a builder found missing or damaged."),
+		restoredGenerations: newCounter("restored_generations_total", "Past generations built from the shard stores for a later page of a search."),
+		applySeconds:        newHistogram("apply_seconds", "Time to turn one page of changes into a path generation."),
+		tokenizeSeconds:     newHistogram("tokenize_seconds", "Time to read one batch of bodies and build its segment."),
+		mergeSeconds:        newHistogram("merge_seconds", "Time of one segment merge."),
+		persistSeconds:      newHistogram("persist_seconds", "Time to persist one generation."),
 		recoveries: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: prefix + "recoveries_total", Help: "Recoveries of a partition, by source."}, []string{"source"}),
 	}

@@ -12,11 +12,14 @@ import (
 // Catalog holds the generations of one node. It is safe for concurrent use.
 type Catalog struct {
 	mutex sync.Mutex
-	// histories hold entries in order of publication, and are never empty.
+	// histories hold entries in order of publication, after the restored ones, and are never empty.
 	histories map[historyKey][]*entry
 	// published is closed and replaced by each Publish and by Close.
 	published    chan struct{}
 	onCorruption func(partitionID uint64, err error)
+	restore      RestoreFunc
+	// restoreSlots has an element for each running call of restore.
+	restoreSlots chan struct{}
 	// retainedByteLimit is the part of the memory bound that is independent of the indexes' size.
 	retainedByteLimit int64
 	// expiryTimer is set while there are superseded generations.
@@ -42,7 +45,10 @@ func (s Selector) getHistoryKey() historyKey { return historyKey{s.PartitionID, 
 
 // NewCatalog returns an empty Catalog.
 func NewCatalog() *Catalog {
-	return &Catalog{histories: map[historyKey][]*entry{}, published: make(chan struct{}), retainedByteLimit: defaultRetainedByteLimit}
+	return &Catalog{
+		histories: map[historyKey][]*entry{}, published: make(chan struct{}), retainedByteLimit: defaultRetainedByteLimit,
+		restoreSlots: make(chan struct{}, maxConcurrentRestores),
+	}
 }
 
 // Close releases every generation and ends all waits. Later publications are ignored.

@@ -205,6 +205,8 @@ func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) 
 	if request.Version == 0 && s.plan.minVersion != 0 {
 		request.MinVersion, request.MaxWaitMs = s.plan.minVersion, s.plan.maxWaitMs
 		timeout += getMaxWait(request.MaxWaitMs)
+	} else if request.IsLaterPage {
+		timeout += restoreTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

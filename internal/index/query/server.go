@@ -27,6 +27,7 @@ const (
 	minWorkerCount    = 2
 	queueTimeout      = time.Second
 	evaluationTimeout = 3 * time.Second
+	restoreTimeout    = 5 * time.Second
 )
 
 var partitionMethod = transport.NewMethod[querypb.PartitionRequest, querypb.PartitionResponse]("query.Partition", transport.LaneRead)
@@ -61,6 +62,8 @@ func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRe
 	selector := generation.Selector{PartitionID: request.PartitionId, Range: topology.DecodeRange(request.Range)}
 	if request.Text != "" {
 		selector.Kind = generation.KindText
+	} else if request.After != nil && selector.Range.Contains(request.After.Key) {
+		selector.Range.Start = request.After.Key
 	}
 	response := &querypb.PartitionResponse{Version: request.Version}
 	if request.Version == 0 {
@@ -75,15 +78,15 @@ func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRe
 			return response, nil
 		}
 	}
+	g, err := s.acquireGeneration(ctx, selector, request)
+	if err != nil {
+		return nil, err
+	}
+	defer g.Release()
 	if err := s.acquireWorker(ctx); err != nil {
 		return nil, err
 	}
 	defer s.workers.Release(1)
-	g := s.catalog.Acquire(selector, request.Version)
-	if g == nil {
-		return nil, errcode.New(errcode.SnapshotTooOld, "the %s index no longer has the version of the answer", selector.Kind)
-	}
-	defer g.Release()
 	if request.Version == 0 {
 		if response.Version = g.Through; g.Through < request.MinVersion {
 			return nil, newLagError(selector, g.Through, request)
@@ -98,6 +101,23 @@ func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRe
 		s.catalog.Lease(selector, g, generation.PriorityFirstPage)
 	}
 	return response, nil
+}
+
+// acquireGeneration restores the version of a later page if the catalog has evicted it.
+func (s *server) acquireGeneration(ctx context.Context, selector generation.Selector, request *querypb.PartitionRequest) (g *generation.Generation, err error) {
+	if request.IsLaterPage {
+		ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
+		defer cancel()
+		if g, err = s.catalog.AcquireOrRestore(ctx, selector, request.Version); err != nil && (ctx.Err() == nil || errcode.Has(err, errcode.Overloaded)) {
+			return nil, err
+		}
+	} else {
+		g = s.catalog.Acquire(selector, request.Version)
+	}
+	if g == nil {
+		return nil, errcode.New(errcode.SnapshotTooOld, "the %s index no longer has the version of the answer", selector.Kind)
+	}
+	return g, nil
 }
 
 func (s *server) waitForCoverage(ctx context.Context, selector generation.Selector, request *querypb.PartitionRequest) (generation.Coverage, error) {

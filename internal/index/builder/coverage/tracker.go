@@ -108,6 +108,14 @@ func (t *Tracker) PrefetchContents(contents []contenttable.ContentID) {
 	t.table.PrefetchEntries(contents)
 }
 
+// FindDocument returns the document of content, or 0 if content is unknown.
+func (t *Tracker) FindDocument(content contenttable.ContentID) uint32 {
+	if entry := t.table.FindEntry(content); entry != nil {
+		return entry.Document
+	}
+	return 0
+}
+
 // BindContent records that the current round binds content to a key. A new document is queued.
 func (t *Tracker) BindContent(content contenttable.ContentID) (document uint32, isNew bool) {
 	round := t.newest.Round + 1

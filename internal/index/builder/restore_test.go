@@ -1,0 +1,60 @@
+package builder_test
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/testcluster"
+)
+
+// A later page must equal the one that was read while its generation still existed, scores included.
+func TestLaterPageOutlivesItsGeneration(t *testing.T) {
+	const readWindow = 2 * time.Minute
+	for name, loseGeneration := range map[string]func(f *fixture){
+		"lease ends":       func(*fixture) { time.Sleep(generation.LeaseDuration + 15*time.Second) },
+		"builder restarts": func(f *fixture) { f.Restart(0) },
+		"drop":             func(f *fixture) { f.requireNoError(f.client.DropIndexes(f.t.Context())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, testcluster.Options{Init: quire.InitOptions{ReadWindow: readWindow}}, func(f *fixture) {
+				f.populate()
+				f.commit(func(tx *quire.Tx) { tx.CopyPrefix("acme/b/", "acme/copy/") })
+				f.checkIndexes()
+				var readSecondPages []func() (*quire.SearchResult, error)
+				var expectedPages []*quire.SearchResult
+				for _, query := range []quire.Query{quire.MatchPrefix(""), quire.MatchPath("*/*/note*1.txt"), quire.MatchText("alpha OR beta")} {
+					first, err := f.client.Search(f.t.Context(), query, quire.WithPageSize(2))
+					f.requireNoError(err)
+					readSecondPage := func() (*quire.SearchResult, error) {
+						return f.client.Search(f.t.Context(), query, quire.WithPageToken(first.NextPageToken), quire.WithPageSize(quire.MaxPageSize))
+					}
+					expected, err := readSecondPage()
+					f.requireNoError(err)
+					readSecondPages, expectedPages = append(readSecondPages, readSecondPage), append(expectedPages, expected)
+				}
+				f.changeFirstTenant()
+				f.putNotes("acme/b/", 10)
+				// The current generation covers the version before its round, so this needs a second round.
+				f.checkIndexes()
+				f.commit(func(tx *quire.Tx) { tx.DeletePrefix("acme/copy/") })
+				f.checkIndexes()
+				loseGeneration(f)
+				f.checkIndexes()
+				for index, readSecondPage := range readSecondPages {
+					actual, err := readSecondPage()
+					if f.requireNoError(err); !reflect.DeepEqual(actual, expectedPages[index]) {
+						f.t.Errorf("query %d returned page %+v, expected %+v", index, actual, expectedPages[index])
+					}
+				}
+				time.Sleep(2 * readWindow)
+				if _, err := readSecondPages[0](); !errors.Is(err, quire.ErrSnapshotTooOld) {
+					f.t.Errorf("a page past its lease and the read window returned error %v, expected ErrSnapshotTooOld", err)
+				}
+			})
+		})
+	}
+}
