@@ -48,8 +48,11 @@ these are the protocol's delays without the copying. The repair delay is 8 s.
 | Reports summed by shard, and no search for a target when all are busy | 20 ms | 37 ms |
 
 The rest is spread over cloning the map, comparing it by marshaling, and building the sets. That map has 425 KB with
-short keys, and every node fetches all of it on each change, so the planner spaces its changes to 100 MB/s in total.
-Sending differences is the next step if that becomes the limit.
+short keys. At first every change put all of it into the log, ahead of the commits, and every node fetched all of it: 128 MB
+from the voters for one moved shard. The log and the heartbeats now carry differences, under 64 bytes for that move. A
+byte-level patch against the marshaled base would have been shorter code, but stored log entries would then depend on
+how a release marshals. Every node still stores and indexes the whole map, so the planner spaces its changes to
+100 MB/s in total.
 
 ## What the tests found
 

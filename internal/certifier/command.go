@@ -31,7 +31,7 @@ func (s *state) applyCommand(payload []byte) error {
 	switch kind := command.Kind.(type) {
 	case *certifierpb.Command_Tick:
 	case *certifierpb.Command_SetMap:
-		return s.setMap(kind.SetMap.GetMap())
+		return s.setMap(kind.SetMap)
 	case *certifierpb.Command_SetFeedFloor:
 		s.Watermarks.FeedFloor = max(s.Watermarks.FeedFloor, min(kind.SetFeedFloor.GetVersion(), s.Watermarks.Version))
 	case *certifierpb.Command_SetPin:
@@ -46,9 +46,13 @@ func (s *state) applyCommand(payload []byte) error {
 	return nil
 }
 
-func (s *state) setMap(clusterMap *topologypb.ClusterMap) error {
-	if expectedEpoch := s.Map.GetEpoch() + 1; clusterMap.GetEpoch() != expectedEpoch {
-		return errcode.New(errcode.InvalidArgument, "map has epoch %d, expected %d", clusterMap.GetEpoch(), expectedEpoch)
+func (s *state) setMap(command *certifierpb.SetMap) error {
+	if expectedEpoch := s.Map.GetEpoch() + 1; command.GetMap().GetEpoch() != expectedEpoch {
+		return errcode.New(errcode.InvalidArgument, "map has epoch %d, expected %d", command.GetMap().GetEpoch(), expectedEpoch)
+	}
+	clusterMap, err := topology.ApplyMapEdits(s.Map, command.Map, command.Edits)
+	if err != nil {
+		return errcode.New(errcode.InvalidArgument, "%v", err)
 	}
 	s.Map = clusterMap
 	*s = newState(s.State)

@@ -24,7 +24,7 @@ const (
 	// settleDelay is the wait after a voter has regained a majority of the members. The others may be
 	// about to report too, and their silence was no fault of theirs.
 	settleDelay = 3 * time.Second
-	// maxMapBytesPerSecond spaces the planner's changes, since every node fetches each whole map.
+	// maxMapBytesPerSecond spaces the planner's changes, since every node stores and indexes each whole map.
 	maxMapBytesPerSecond = 100 << 20
 )
 
@@ -142,7 +142,8 @@ func (c *Controller) changeMap(ctx context.Context, change func(placement.Input)
 		return nil, err
 	}
 	if next != input.Map {
-		err = c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_SetMap{SetMap: &certifierpb.SetMap{Map: next}}})
+		difference, edits := topology.DiffMaps(input.Map, next)
+		err = c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_SetMap{SetMap: &certifierpb.SetMap{Map: difference, Edits: edits}}})
 		if errcode.Has(err, errcode.InvalidArgument) {
 			return nil, errcode.New(errcode.Unavailable, "another map change came first: %s", errcode.From(err).Message)
 		} else if err != nil {

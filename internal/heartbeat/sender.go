@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/transport"
 )
 
 const (
@@ -24,17 +23,6 @@ const (
 	// shardReportInterval is the period of the heartbeats that carry NodeReport.Shards.
 	shardReportInterval = time.Second
 )
-
-type mapMethod = transport.Method[heartbeatpb.GetMapRequest, heartbeatpb.GetMapResponse, *heartbeatpb.GetMapRequest, *heartbeatpb.GetMapResponse]
-
-func serveMap(server *transport.Server, method mapMethod, getMap func() *topologypb.ClusterMap) {
-	method.Handle(server, func(_ context.Context, request *heartbeatpb.GetMapRequest) (*heartbeatpb.GetMapResponse, error) {
-		if clusterMap := getMap(); clusterMap.Epoch > request.KnownEpoch {
-			return &heartbeatpb.GetMapResponse{Map: clusterMap}, nil
-		}
-		return &heartbeatpb.GetMapResponse{}, nil
-	})
-}
 
 // Sender is every node's side of the heartbeats.
 type Sender struct {
@@ -59,7 +47,7 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 		env: env, fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(),
 		mapFetchSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
-	serveMap(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap })
+	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap })
 	s.tasks.Start(func(ctx context.Context) {
 		for {
 			memberCount := s.sendRound()
@@ -148,15 +136,19 @@ func (s *Sender) startMapFetch(method mapMethod, source topology.NodeID) {
 		defer func() { <-s.mapFetchSlot }()
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		request := &heartbeatpb.GetMapRequest{KnownEpoch: s.env.View.GetState().Map.Epoch}
-		response, err := method.Call(ctx, s.env.Peers.GetPeer(source), request)
+		known := s.env.View.GetState().Map
+		response, err := method.Call(ctx, s.env.Peers.GetPeer(source), &heartbeatpb.GetMapRequest{KnownEpoch: known.Epoch})
 		if err != nil || response.Map == nil {
 			return
 		}
-		if err := s.saveMap(response.Map); err != nil {
+		next, err := topology.ApplyMapEdits(known.ClusterMap, response.Map, response.Edits)
+		if err == nil {
+			err = s.saveMap(next)
+		}
+		if err != nil {
 			s.env.OnFatal(err)
 			return
 		}
-		s.env.View.SetMap(topology.NewMap(response.Map))
+		s.env.View.SetMap(topology.NewMap(next))
 	})
 }

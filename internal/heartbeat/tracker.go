@@ -70,6 +70,7 @@ type lastBeat struct {
 type Tracker struct {
 	state ReplicatedState
 	log   Log
+	maps  *mapServer
 
 	mutex sync.Mutex
 	beats map[topology.NodeID]lastBeat
@@ -83,13 +84,13 @@ type Tracker struct {
 // NewTracker registers the voter's heartbeat calls.
 func NewTracker(env environment.Environment, state ReplicatedState, log Log) *Tracker {
 	tracker := &Tracker{state: state, log: log, beats: map[topology.NodeID]lastBeat{}}
+	tracker.maps = serveMaps(env.Server, getLogMapMethod, state.GetMap)
 	beatMethod.Handle(env.Server, tracker.receiveBeat)
-	serveMap(env.Server, getLogMapMethod, state.GetMap)
 	return tracker
 }
 
 func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatRequest) (*heartbeatpb.BeatResponse, error) {
-	response := &heartbeatpb.BeatResponse{MapEpoch: t.state.GetMap().Epoch, IsLeader: t.log.IsLeader()}
+	response := &heartbeatpb.BeatResponse{MapEpoch: t.maps.refresh().Epoch, IsLeader: t.log.IsLeader()}
 	if watermarks := t.state.GetWatermarks(); watermarks.LogIndex > request.LogIndex {
 		response.Watermarks = watermarks
 	}

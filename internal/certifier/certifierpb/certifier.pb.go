@@ -208,8 +208,10 @@ func (*Tick) Descriptor() ([]byte, []int) {
 
 // SetMap replaces the cluster map if map.epoch is the current epoch plus one.
 type SetMap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Map           *topologypb.ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Map   *topologypb.ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// If set, map is a difference from the current one.
+	Edits         *topologypb.MapEdits `protobuf:"bytes,2,opt,name=edits,proto3" json:"edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,13 @@ func (*SetMap) Descriptor() ([]byte, []int) {
 func (x *SetMap) GetMap() *topologypb.ClusterMap {
 	if x != nil {
 		return x.Map
+	}
+	return nil
+}
+
+func (x *SetMap) GetEdits() *topologypb.MapEdits {
+	if x != nil {
+		return x.Edits
 	}
 	return nil
 }
@@ -1044,9 +1053,10 @@ const file_internal_certifier_certifierpb_certifier_proto_rawDesc = "" +
 	"\n" +
 	"hold_lease\x18\x06 \x01(\v2#.quire.internal.certifier.HoldLeaseH\x00R\tholdLeaseB\x06\n" +
 	"\x04kind\"\x06\n" +
-	"\x04Tick\"?\n" +
+	"\x04Tick\"x\n" +
 	"\x06SetMap\x125\n" +
-	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"(\n" +
+	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x127\n" +
+	"\x05edits\x18\x02 \x01(\v2!.quire.internal.topology.MapEditsR\x05edits\"(\n" +
 	"\fSetFeedFloor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\x82\x01\n" +
 	"\x06SetPin\x12\x0e\n" +
@@ -1147,8 +1157,9 @@ var file_internal_certifier_certifierpb_certifier_proto_goTypes = []any{
 	(*Checkpoint)(nil),            // 12: quire.internal.certifier.Checkpoint
 	(*OutcomeRun)(nil),            // 13: quire.internal.certifier.OutcomeRun
 	(*topologypb.ClusterMap)(nil), // 14: quire.internal.topology.ClusterMap
-	(*topologypb.KeyRange)(nil),   // 15: quire.internal.topology.KeyRange
-	(*topologypb.Watermarks)(nil), // 16: quire.internal.topology.Watermarks
+	(*topologypb.MapEdits)(nil),   // 15: quire.internal.topology.MapEdits
+	(*topologypb.KeyRange)(nil),   // 16: quire.internal.topology.KeyRange
+	(*topologypb.Watermarks)(nil), // 17: quire.internal.topology.Watermarks
 }
 var file_internal_certifier_certifierpb_certifier_proto_depIdxs = []int32{
 	1,  // 0: quire.internal.certifier.Command.tick:type_name -> quire.internal.certifier.Tick
@@ -1158,23 +1169,24 @@ var file_internal_certifier_certifierpb_certifier_proto_depIdxs = []int32{
 	5,  // 4: quire.internal.certifier.Command.remove_pin:type_name -> quire.internal.certifier.RemovePin
 	6,  // 5: quire.internal.certifier.Command.hold_lease:type_name -> quire.internal.certifier.HoldLease
 	14, // 6: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
-	15, // 7: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
-	16, // 8: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
-	14, // 9: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
-	8,  // 10: quire.internal.certifier.State.lease_holds:type_name -> quire.internal.certifier.LeaseHold
-	9,  // 11: quire.internal.certifier.State.key_window:type_name -> quire.internal.certifier.Window
-	9,  // 12: quire.internal.certifier.State.conflict_window:type_name -> quire.internal.certifier.Window
-	9,  // 13: quire.internal.certifier.State.read_window:type_name -> quire.internal.certifier.Window
-	9,  // 14: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
-	9,  // 15: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
-	11, // 16: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
-	10, // 17: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
-	13, // 18: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 7: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
+	16, // 8: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
+	17, // 9: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
+	14, // 10: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
+	8,  // 11: quire.internal.certifier.State.lease_holds:type_name -> quire.internal.certifier.LeaseHold
+	9,  // 12: quire.internal.certifier.State.key_window:type_name -> quire.internal.certifier.Window
+	9,  // 13: quire.internal.certifier.State.conflict_window:type_name -> quire.internal.certifier.Window
+	9,  // 14: quire.internal.certifier.State.read_window:type_name -> quire.internal.certifier.Window
+	9,  // 15: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
+	9,  // 16: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
+	11, // 17: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
+	10, // 18: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
+	13, // 19: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_certifier_certifierpb_certifier_proto_init() }

@@ -211,7 +211,9 @@ func (x *GetMapRequest) GetKnownEpoch() uint64 {
 type GetMapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if newer than known_epoch.
-	Map           *topologypb.ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Map *topologypb.ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// If set, map is a difference from the one of known_epoch.
+	Edits         *topologypb.MapEdits `protobuf:"bytes,2,opt,name=edits,proto3" json:"edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *GetMapResponse) GetMap() *topologypb.ClusterMap {
 	return nil
 }
 
+func (x *GetMapResponse) GetEdits() *topologypb.MapEdits {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
 var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescriptor
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
@@ -278,9 +287,10 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"0\n" +
 	"\rGetMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\"G\n" +
+	"knownEpoch\"\x80\x01\n" +
 	"\x0eGetMapResponse\x125\n" +
-	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03mapB?Z=github.com/palisade-docs/quire/internal/heartbeat/heartbeatpbb\x06proto3"
+	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x127\n" +
+	"\x05edits\x18\x02 \x01(\v2!.quire.internal.topology.MapEditsR\x05editsB?Z=github.com/palisade-docs/quire/internal/heartbeat/heartbeatpbb\x06proto3"
 
 var (
 	file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescOnce sync.Once
@@ -305,6 +315,7 @@ var file_internal_heartbeat_heartbeatpb_heartbeat_proto_goTypes = []any{
 	(*topologypb.Watermarks)(nil),     // 6: quire.internal.topology.Watermarks
 	(*topologypb.CommitPosition)(nil), // 7: quire.internal.topology.CommitPosition
 	(*topologypb.ClusterMap)(nil),     // 8: quire.internal.topology.ClusterMap
+	(*topologypb.MapEdits)(nil),       // 9: quire.internal.topology.MapEdits
 }
 var file_internal_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
 	5, // 0: quire.internal.heartbeat.BeatRequest.report:type_name -> quire.internal.topology.NodeReport
@@ -312,11 +323,12 @@ var file_internal_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
 	7, // 2: quire.internal.heartbeat.BeatResponse.position:type_name -> quire.internal.topology.CommitPosition
 	4, // 3: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
 	8, // 4: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 5: quire.internal.heartbeat.GetMapResponse.edits:type_name -> quire.internal.topology.MapEdits
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_heartbeat_heartbeatpb_heartbeat_proto_init() }

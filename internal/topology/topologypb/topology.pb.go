@@ -250,6 +250,77 @@ func (x *ClusterMap) GetAccessTokens() []*AccessToken {
 	return nil
 }
 
+// MapEdits rebuilds the long lists of a ClusterMap from those of a base map. It accompanies a map whose
+// lists have only the new elements. Each field is a sequence of triples: the number of new elements to
+// take, and then the first index and the number of the base's elements to take.
+type MapEdits struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Nodes           []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Shards          []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	BlobGroups      []uint32               `protobuf:"varint,3,rep,packed,name=blob_groups,json=blobGroups,proto3" json:"blob_groups,omitempty"`
+	IndexPartitions []uint32               `protobuf:"varint,4,rep,packed,name=index_partitions,json=indexPartitions,proto3" json:"index_partitions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MapEdits) Reset() {
+	*x = MapEdits{}
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapEdits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapEdits) ProtoMessage() {}
+
+func (x *MapEdits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapEdits.ProtoReflect.Descriptor instead.
+func (*MapEdits) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MapEdits) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *MapEdits) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *MapEdits) GetBlobGroups() []uint32 {
+	if x != nil {
+		return x.BlobGroups
+	}
+	return nil
+}
+
+func (x *MapEdits) GetIndexPartitions() []uint32 {
+	if x != nil {
+		return x.IndexPartitions
+	}
+	return nil
+}
+
 // AccessToken is immutable. Its secret is derived from the cluster key and is not stored.
 type AccessToken struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -266,7 +337,7 @@ type AccessToken struct {
 
 func (x *AccessToken) Reset() {
 	*x = AccessToken{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +349,7 @@ func (x *AccessToken) String() string {
 func (*AccessToken) ProtoMessage() {}
 
 func (x *AccessToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +362,7 @@ func (x *AccessToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessToken.ProtoReflect.Descriptor instead.
 func (*AccessToken) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{2}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AccessToken) GetAccessKeyId() string {
@@ -349,7 +420,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +432,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +445,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{3}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settings) GetConflictWindowMs() uint64 {
@@ -467,7 +538,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +550,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +563,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{4}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetId() uint64 {
@@ -596,7 +667,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +679,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +692,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -721,7 +792,7 @@ type BlobGroup struct {
 
 func (x *BlobGroup) Reset() {
 	*x = BlobGroup{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +804,7 @@ func (x *BlobGroup) String() string {
 func (*BlobGroup) ProtoMessage() {}
 
 func (x *BlobGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +817,7 @@ func (x *BlobGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobGroup.ProtoReflect.Descriptor instead.
 func (*BlobGroup) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{6}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BlobGroup) GetId() uint64 {
@@ -831,7 +902,7 @@ type IndexPartition struct {
 
 func (x *IndexPartition) Reset() {
 	*x = IndexPartition{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +914,7 @@ func (x *IndexPartition) String() string {
 func (*IndexPartition) ProtoMessage() {}
 
 func (x *IndexPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +927,7 @@ func (x *IndexPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartition.ProtoReflect.Descriptor instead.
 func (*IndexPartition) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexPartition) GetId() uint64 {
@@ -914,7 +985,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +997,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1010,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pin) GetId() string {
@@ -999,7 +1070,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1082,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1095,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Watermarks) GetLogIndex() uint64 {
@@ -1118,7 +1189,7 @@ type CommitPosition struct {
 
 func (x *CommitPosition) Reset() {
 	*x = CommitPosition{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1201,7 @@ func (x *CommitPosition) String() string {
 func (*CommitPosition) ProtoMessage() {}
 
 func (x *CommitPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1214,7 @@ func (x *CommitPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
 func (*CommitPosition) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitPosition) GetVersion() uint64 {
@@ -1206,7 +1277,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1289,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1302,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -1356,7 +1427,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1439,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1452,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -1429,7 +1500,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1512,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1525,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -1480,7 +1551,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1563,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1576,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -1532,7 +1603,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1615,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_topology_topologypb_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1628,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
+	return file_internal_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -1625,7 +1696,13 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x10index_drop_count\x18\x14 \x01(\x04R\x0eindexDropCount\x12.\n" +
 	"\x13index_rebuild_count\x18\x15 \x01(\x04R\x11indexRebuildCount\x12I\n" +
 	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokensB\x19\n" +
-	"\x17_stated_fault_tolerance\"\xa2\x01\n" +
+	"\x17_stated_fault_tolerance\"\x84\x01\n" +
+	"\bMapEdits\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1f\n" +
+	"\vblob_groups\x18\x03 \x03(\rR\n" +
+	"blobGroups\x12)\n" +
+	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\"\xa2\x01\n" +
 	"\vAccessToken\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -1769,42 +1846,43 @@ func file_internal_topology_topologypb_topology_proto_rawDescGZIP() []byte {
 	return file_internal_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
-	(*AccessToken)(nil),          // 2: quire.internal.topology.AccessToken
-	(*Settings)(nil),             // 3: quire.internal.topology.Settings
-	(*Node)(nil),                 // 4: quire.internal.topology.Node
-	(*Shard)(nil),                // 5: quire.internal.topology.Shard
-	(*BlobGroup)(nil),            // 6: quire.internal.topology.BlobGroup
-	(*IndexPartition)(nil),       // 7: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 8: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 9: quire.internal.topology.Watermarks
-	(*CommitPosition)(nil),       // 10: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 11: quire.internal.topology.NodeReport
-	(*IndexPartitionReport)(nil), // 12: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 13: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 14: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 15: quire.internal.topology.ShardReport
+	(*MapEdits)(nil),             // 2: quire.internal.topology.MapEdits
+	(*AccessToken)(nil),          // 3: quire.internal.topology.AccessToken
+	(*Settings)(nil),             // 4: quire.internal.topology.Settings
+	(*Node)(nil),                 // 5: quire.internal.topology.Node
+	(*Shard)(nil),                // 6: quire.internal.topology.Shard
+	(*BlobGroup)(nil),            // 7: quire.internal.topology.BlobGroup
+	(*IndexPartition)(nil),       // 8: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 9: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 10: quire.internal.topology.Watermarks
+	(*CommitPosition)(nil),       // 11: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 12: quire.internal.topology.NodeReport
+	(*IndexPartitionReport)(nil), // 13: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 14: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 15: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 16: quire.internal.topology.ShardReport
 }
 var file_internal_topology_topologypb_topology_proto_depIdxs = []int32{
-	3,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
-	4,  // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
-	5,  // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
-	6,  // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	7,  // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
-	2,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
+	4,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
+	5,  // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
+	6,  // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
+	7,  // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
+	8,  // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	3,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
 	0,  // 6: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
 	0,  // 7: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	7,  // 8: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	8,  // 8: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
 	0,  // 9: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	8,  // 10: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	9,  // 10: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
 	0,  // 11: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	13, // 12: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	14, // 13: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	12, // 14: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	15, // 15: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	14, // 12: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	15, // 13: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	13, // 14: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	16, // 15: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1824,7 +1902,7 @@ func file_internal_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topologypb_topology_proto_rawDesc), len(file_internal_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
