@@ -144,6 +144,10 @@ func (p *Pool) dialAndUpgrade(ctx context.Context, target Target, lane Lane) (so
 	}
 	if err != nil {
 		_ = rawSocket.Close()
+		if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
+			// This is no refusal, since another program may have taken the address of a stopped node.
+			err = errors.New("the node does not use TLS; start it with --cluster-key, or connect without a cluster key or CA certificate")
+		}
 		return nil, "", fmt.Errorf("handshake: %w", err)
 	}
 	return socket, clusterID, nil

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -100,6 +101,15 @@ func TestUpgradeOverTLSCarriesThePrincipalOrARefusal(t *testing.T) {
 		refusedPeer := connect("incorrect")
 		for range 2 { // the second call fails during the backoff
 			requireError(t, callEcho(t.Context(), refusedPeer, nil), errcode.Unauthenticated, ErrNotSent)
+		}
+	})
+}
+
+func TestTLSToAPlaintextServerNamesTheCause(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		err := callEcho(t.Context(), f.newPool(t, PoolConfig{TLS: &tls.Config{}}).GetPeer(f.peer.GetTarget()), nil)
+		if requireError(t, err, errcode.Unavailable, ErrNotSent); !strings.Contains(err.Error(), "does not use TLS") {
+			t.Errorf("got %v, expected an error that names the missing TLS", err)
 		}
 	})
 }
