@@ -35,6 +35,9 @@ type ClusterStatus struct {
 	Settings            ClusterSettings `json:"settings"`
 	// MapEpoch rises with each change of membership, placement or settings.
 	MapEpoch uint64 `json:"map_epoch"`
+	// LogTimeMs is the time for which the cluster has had a leader. It ignores wall clocks, and is not
+	// before the commit of Version.
+	LogTimeMs uint64 `json:"log_time_ms"`
 }
 
 // RepairStatus says how much data lacks copies.
@@ -94,6 +97,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 		Notices:              append([]string{}, response.Notices...),
 		Settings:             convertSettings(response.Settings),
 		MapEpoch:             response.MapEpoch,
+		LogTimeMs:            response.LogTimeMs,
 		Repair: RepairStatus{
 			DegradedShardCount:        response.Repair.GetDegradedShardCount(),
 			DegradedBlobGroupCount:    response.Repair.GetDegradedBlobGroupCount(),

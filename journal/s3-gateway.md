@@ -47,8 +47,19 @@ keeps the metadata would keep the old ETag, and `If-Match` would miss the change
 
 Upload handles expire with their lease, so parts are objects. They must lie under the token's prefix. Storing them under
 the object's key would make ListMultipartUploads scan the bucket and overflow the key length, so they are in one
-directory for each scope. Native listings show it while an upload is in progress; hiding it there would need a reserved
-range in the cluster, with matching rules in the indexes, watches and backups.
+directory for each scope. In release 0.1.0, native listings, watches and exports showed it. These options were
+compared by reading, not by measurement:
+
+| Option | Verdict |
+|---|---|
+| Filter `.quire-s3/` in each interface | A listing would omit keys that a recursive move transfers and that its read range covers. Search totals would need a subtraction |
+| One top-level directory | Still shown under the empty prefix, and a token for `.` would read every tenant's parts |
+| A reserved UTF-8 prefix that the empty prefix excludes | Any such prefix is a legal key of 0.1.0, which would vanish from listings and backups |
+| Keys that start with the byte 0xfe | Chosen. No stored key can collide. Every interface derives its range from `NewPrefixRange`, so one line excludes them everywhere |
+
+With expiry by the parts' write times, a gateway or node whose clock is a week off would abort uploads in
+progress. A monotonic timer in the gateway never fires if it restarts daily. Stamps with the log time have neither
+problem, and cost one commit for each upload that a pass finds.
 
 ## Real clients
 

@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"strings"
 	"unicode/utf8"
 
 	"github.com/palisade-docs/quire/internal/errcode"
@@ -16,6 +17,15 @@ const InitialVersion Version = 1
 // Delimiter separates the segments of a key in a delimited listing.
 const Delimiter = '/'
 
+// HiddenPrefix starts every hidden key. UTF-8 never contains its first byte, so no ordinary key does.
+const HiddenPrefix = hiddenStart + "hidden/"
+
+// hiddenStart is above every ordinary key, and below every hidden one.
+const hiddenStart = "\xfe"
+
+// IsHidden reports whether a key or prefix starts with HiddenPrefix.
+func IsHidden(key string) bool { return strings.HasPrefix(key, HiddenPrefix) }
+
 // Limits of keys, objects and transactions.
 const (
 	MaxKeyBytes           = 1024
@@ -27,7 +37,8 @@ const (
 	MaxObjectBytes        = 50 << 30
 )
 
-// ValidateKey returns an InvalidArgument error unless key is 1 to MaxKeyBytes bytes of UTF-8.
+// ValidateKey returns an InvalidArgument error unless key is 1 to MaxKeyBytes bytes of UTF-8,
+// apart from a leading HiddenPrefix.
 func ValidateKey(key string) error {
 	if key == "" {
 		return errcode.New(errcode.InvalidArgument, "key is empty; a key has 1 to %d bytes", MaxKeyBytes)
@@ -44,7 +55,7 @@ func validateText(parameter, text string) error {
 	if len(text) > MaxKeyBytes {
 		return errcode.New(errcode.InvalidArgument, "%s %.40q... has %d bytes; the limit is %d", parameter, text, len(text), MaxKeyBytes)
 	}
-	if !utf8.ValidString(text) {
+	if !utf8.ValidString(strings.TrimPrefix(text, HiddenPrefix)) {
 		return errcode.New(errcode.InvalidArgument, "%s %q is not valid UTF-8", parameter, text)
 	}
 	return nil

@@ -15,13 +15,14 @@ type Range struct {
 	Start, End string
 }
 
-// FullRange contains every key.
+// FullRange contains every key, hidden or not.
 var FullRange = Range{End: MaxBound}
 
-// NewPrefixRange returns the range of all keys that start with prefix, which must be UTF-8.
+// NewPrefixRange returns the range of all keys that start with prefix, which must be valid.
+// The empty prefix selects no hidden key.
 func NewPrefixRange(prefix string) Range {
 	if prefix == "" {
-		return FullRange
+		return Range{End: hiddenStart}
 	}
 	end := []byte(prefix)
 	end[len(end)-1]++

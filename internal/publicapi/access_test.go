@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/testcluster"
 	"github.com/palisade-docs/quire/internal/tokenregistry"
 )
@@ -325,5 +326,28 @@ func TestReadinessRequiresAQuorum(t *testing.T) {
 		if body := f.expectStatus(http.StatusServiceUnavailable, http.MethodGet, "/readyz", "").body; body != "unavailable\n" {
 			f.Errorf("/readyz returned %q", body)
 		}
+	})
+}
+
+func TestPrefixConfinesHiddenKeys(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		client := f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: "acme/"}))
+		for prefix, expected := range map[string]error{
+			"acme/": nil, "acme": quire.ErrPermissionDenied, "other/": quire.ErrPermissionDenied, "": quire.ErrPermissionDenied,
+		} {
+			prefix = keyspace.HiddenPrefix + prefix
+			_, err := client.Put(f.Context(), prefix+"a", nil)
+			f.expectError(fmt.Sprintf("a put under %q", prefix), err, expected)
+			_, err = client.List(f.Context(), prefix)
+			f.expectError(fmt.Sprintf("a listing of %q", prefix), err, expected)
+			_, err = client.Transact(f.Context(), func(tx *quire.Tx) error {
+				tx.DependOnPrefix(prefix)
+				tx.Put("acme/a", nil)
+				return nil
+			})
+			f.expectError(fmt.Sprintf("a dependency on %q", prefix), err, expected)
+		}
+		_, err := f.root.CreateToken(f.Context(), quire.TokenOptions{Prefix: keyspace.HiddenPrefix})
+		f.expectError("a token with a hidden prefix", err, quire.ErrInvalidArgument)
 	})
 }

@@ -81,12 +81,12 @@ func adaptCheck[Request any](check func(scope, *Request) error) func(scope, any)
 	return func(s scope, request any) error { return check(s, request.(*Request)) }
 }
 
-// scope is the non-empty prefix of a token.
+// scope is the non-empty prefix of a token. It also covers itself after keyspace.HiddenPrefix.
 type scope string
 
 // checkKey accepts a key in the scope, and a prefix all of whose keys are.
 func (s scope) checkKey(parameter, key string) error {
-	if strings.HasPrefix(key, string(s)) {
+	if strings.HasPrefix(strings.TrimPrefix(key, keyspace.HiddenPrefix), string(s)) {
 		return nil
 	}
 	return errcode.New(errcode.PermissionDenied, "%s %.200q is outside the token's prefix %q", parameter, key, s)
@@ -165,7 +165,7 @@ func (s scope) checkDependency(dependency *quirev1.ReadDependency) error {
 		return s.checkKey("read listing", target.Listing)
 	case *quirev1.ReadDependency_Range:
 		readRange := keyspace.Range{Start: string(target.Range.GetStart()), End: string(target.Range.GetEnd())}
-		if !keyspace.NewPrefixRange(string(s)).Covers(readRange) {
+		if !keyspace.NewPrefixRange(string(s)).Covers(readRange) && !keyspace.NewPrefixRange(keyspace.HiddenPrefix+string(s)).Covers(readRange) {
 			return errcode.New(errcode.PermissionDenied, "read range [%.200q, %.200q) is outside the token's prefix %q", readRange.Start, readRange.End, s)
 		}
 		return nil

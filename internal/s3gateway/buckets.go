@@ -13,6 +13,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 // A bucket exists while any key starts with "NAME/". An empty bucket is held by a marker at the key
@@ -213,6 +214,7 @@ func (r *request) deleteBucket() error {
 			return r.newNoSuchBucketError()
 		}
 		tx.DeletePrefix(r.getBucketPrefix())
+		tx.DeletePrefix(keyspace.HiddenPrefix + r.getBucketPrefix())
 		return nil
 	})
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/auth"
+	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/s3gateway"
 )
@@ -200,15 +201,19 @@ func (f *fixture) putNativeObjects(keys ...string) {
 	f.requireNoError(err)
 }
 
-// requireNativeKeys checks every key in the cluster.
-func (f *fixture) requireNativeKeys(expected ...string) {
+func (f *fixture) listNativeKeys(prefix string) (keys []string) {
 	f.Helper()
-	var keys []string
-	for item, err := range f.native.Scan(f.ctx, "", quire.Recursive()) {
+	for item, err := range f.native.Scan(f.ctx, prefix, quire.Recursive()) {
 		f.requireNoError(err)
 		keys = append(keys, item.Key)
 	}
-	f.requireEqual("the set of native keys", keys, expected)
+	return keys
+}
+
+// requireNativeKeys checks every key in the cluster, hidden or not.
+func (f *fixture) requireNativeKeys(expected ...string) {
+	f.Helper()
+	f.requireEqual("the set of native keys", append(f.listNativeKeys(""), f.listNativeKeys(keyspace.HiddenPrefix)...), expected)
 }
 
 func createRandomBody(size int) []byte {

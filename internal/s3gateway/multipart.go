@@ -17,18 +17,24 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
-// A multipart upload is a set of ordinary objects, under the longer of the bucket's prefix and the
-// token's:
+// A multipart upload is a set of hidden keys. They start with keyspace.HiddenPrefix and the upload's
+// scope, which is the longer of the bucket's prefix and the token's:
 //
 //	.quire-s3/uploads/ID        an empty record whose metadata describes the future object
 //	.quire-s3/parts/ID/NUMBER   the body of one part
+//	.quire-s3/age/ID            an empty stamp with the log time at which the upload was found idle
 //
-// These keys contain no part of the object's key, and their content type is not text, so that
-// searches by name or by content do not find them.
+// Release 0.1.0 stored records and parts as ordinary keys, directly under the scope. The ids of
+// those uploads lack hiddenIDSuffix.
 const (
 	internalDirectory = ".quire-s3/"
+	recordsDirectory  = internalDirectory + "uploads/"
+	partsDirectory    = internalDirectory + "parts/"
+	stampsDirectory   = internalDirectory + "age/"
+	hiddenIDSuffix    = "-h"
 	uploadContentType = "application/x-quire-s3-upload"
 )
 
@@ -51,7 +57,7 @@ const (
 
 // multipartUpload is an upload in progress.
 type multipartUpload struct {
-	id, recordKey, partsPrefix string
+	id, recordKey, partsPrefix, stampKey string
 	// objectKey is relative to the bucket.
 	objectKey string
 	// metadata is that of the record.
@@ -62,18 +68,26 @@ func isUploadState(info *quire.ObjectInfo) bool {
 	return info.ContentType == uploadContentType && strings.Contains(info.Key, internalDirectory)
 }
 
-// getInternalPrefix returns the prefix of the uploads that the caller can see.
-func (r *request) getInternalPrefix() string {
+// getUploadScope returns the scope of the uploads that the caller can see.
+func (r *request) getUploadScope() string {
 	if r.isInsideBucket() {
-		return r.tokenPrefix + internalDirectory
+		return r.tokenPrefix
 	}
-	return r.getBucketPrefix() + internalDirectory
+	return r.getBucketPrefix()
 }
 
-func (r *request) getRecordsPrefix() string { return r.getInternalPrefix() + "uploads/" }
+func newMultipartUpload(scope, id string) *multipartUpload {
+	stampKey := keyspace.HiddenPrefix + scope + stampsDirectory + id
+	if strings.HasSuffix(id, hiddenIDSuffix) {
+		scope = keyspace.HiddenPrefix + scope
+	}
+	return &multipartUpload{id: id, recordKey: scope + recordsDirectory + id, partsPrefix: scope + partsDirectory + id + "/", stampKey: stampKey}
+}
 
 func (r *request) locateUpload(id string) *multipartUpload {
-	return &multipartUpload{id: id, objectKey: r.key, recordKey: r.getRecordsPrefix() + id, partsPrefix: r.getInternalPrefix() + "parts/" + id + "/"}
+	upload := newMultipartUpload(r.getUploadScope(), id)
+	upload.objectKey = r.key
+	return upload
 }
 
 // findUpload returns the upload that the request names, or NoSuchUpload.
@@ -104,9 +118,14 @@ func (u *multipartUpload) deleteState(ctx context.Context, tx *quire.Tx) error {
 	if err := u.readRecord(ctx, tx); err != nil {
 		return err
 	}
-	tx.Delete(u.recordKey)
-	tx.DeletePrefix(u.partsPrefix)
+	u.addDeletes(tx)
 	return nil
+}
+
+func (u *multipartUpload) addDeletes(tx *quire.Tx) {
+	tx.Delete(u.recordKey)
+	tx.Delete(u.stampKey)
+	tx.DeletePrefix(u.partsPrefix)
 }
 
 func (u *multipartUpload) getPartKey(partNumber int) string {
@@ -139,7 +158,7 @@ func (r *request) createUpload() error {
 	stored.metadata[recordKeyName], stored.metadata[recordContentTypeName] = r.key, stored.contentType
 	stored.metadata[recordAlgorithmName], stored.metadata[recordChecksumTypeName] = string(algorithm), string(checksumType)
 	// The uploads of one key are listed in order of id, which must be the order of creation.
-	upload := r.locateUpload(fmt.Sprintf("%016x%s", time.Now().UnixNano(), rand.Text()))
+	upload := r.locateUpload(fmt.Sprintf("%016x%s%s", time.Now().UnixNano(), rand.Text(), hiddenIDSuffix))
 	if _, err := r.client.Put(r.ctx, upload.recordKey, nil, quire.WithContentType(uploadContentType), quire.WithMetadata(stored.metadata)); err != nil {
 		return err
 	}

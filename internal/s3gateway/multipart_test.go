@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 const minPartBytes = 5 << 20
@@ -158,15 +159,19 @@ func TestUploadsAreListedAndAborted(t *testing.T) {
 	f.requireNativeKeys("acme/")
 }
 
-func TestObjectsAreSearchableAndPartsAreNot(t *testing.T) {
+func TestObjectsAreVisibleNativelyAndUploadsAreNot(t *testing.T) {
 	f := startFixture(t)
 	text := []byte(strings.Repeat("annual budget ", 10))
 	f.putObject("put.txt", text)
 	f.completeUpload(f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("completed.txt")}, text))
+	before, err := f.native.List(f.ctx, "")
+	f.requireNoError(err)
 	f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("pending.txt"), ContentType: new("text/plain")}, text)
 	listing, err := f.native.List(f.ctx, "")
 	f.requireNoError(err)
-	for _, query := range []quire.Query{quire.MatchText("budget"), quire.MatchPath("**/*.txt")} {
+	f.requireEqual("top-level prefixes", listing.Prefixes, []string{"acme/"})
+	f.requireEqual("native keys", f.listNativeKeys(""), []string{"acme/completed.txt", "acme/put.txt"})
+	for _, query := range []quire.Query{quire.MatchText("budget"), quire.MatchPath("**"), quire.MatchPrefix("")} {
 		result, err := f.native.Search(f.ctx, query, quire.WithMinVersion(listing.Version), quire.WithMaxWait(time.Minute))
 		f.requireNoError(err)
 		var keys []string
@@ -176,4 +181,37 @@ func TestObjectsAreSearchableAndPartsAreNot(t *testing.T) {
 		slices.Sort(keys)
 		f.requireEqual("the set of hits", keys, []string{"acme/completed.txt", "acme/put.txt"})
 	}
+	f.putObject("last", nil)
+	for event, err := range f.native.Watch(f.ctx, "", quire.AfterVersion(before.Version)) {
+		f.requireNoError(err)
+		f.requireEqual("the first watched key", event.Changes[0].Key, "acme/last")
+		break
+	}
+}
+
+func TestDeleteBucketAbortsItsUploads(t *testing.T) {
+	f := startFixture(t)
+	f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key")}, []byte("part"))
+	_, err := f.client.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: new(bucket)})
+	f.requireNoError(err)
+	f.requireNativeKeys()
+}
+
+func TestUploadOfRelease010IsListedAndCompleted(t *testing.T) {
+	f := startFixture(t)
+	completion := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key")}, []byte("part"))
+	hiddenID, id := *completion.UploadId, strings.TrimSuffix(*completion.UploadId, "-h")
+	_, err := f.native.Transact(f.ctx, func(tx *quire.Tx) error {
+		tx.Move(keyspace.HiddenPrefix+"acme/.quire-s3/uploads/"+hiddenID, "acme/.quire-s3/uploads/"+id)
+		tx.Move(keyspace.HiddenPrefix+"acme/.quire-s3/parts/"+hiddenID+"/00001", "acme/.quire-s3/parts/"+id+"/00001")
+		return nil
+	})
+	f.requireNoError(err)
+	uploads, err := f.client.ListMultipartUploads(f.ctx, &s3.ListMultipartUploadsInput{Bucket: new(bucket)})
+	f.requireNoError(err)
+	f.requireEqual("upload count", len(uploads.Uploads), 1)
+	completion.UploadId = uploads.Uploads[0].UploadId
+	f.completeUpload(completion)
+	f.requireBody(newGetInput("key"), []byte("part"))
+	f.requireNativeKeys("acme/key")
 }

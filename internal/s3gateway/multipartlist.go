@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"cmp"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 func (r *request) listParts() error {
@@ -80,17 +82,28 @@ func (r *request) listUploads() error {
 	return r.sendXML(result)
 }
 
+// scanRecords yields the records of release 0.1.0, and then the hidden ones.
+func (r *request) scanRecords(yield func(quire.ListItem, error) bool) {
+	prefix := r.getUploadScope() + recordsDirectory
+	for _, prefix := range []string{prefix, keyspace.HiddenPrefix + prefix} {
+		for record, err := range r.client.Scan(r.ctx, prefix, quire.Recursive()) {
+			if !yield(record, err) {
+				return
+			}
+		}
+	}
+}
+
 // selectUploads returns the first query.limit+1 items after the markers. A common prefix has no
 // UploadID. The records are in order of id and not of key, so it reads them all.
 func (r *request) selectUploads(query *listQuery, idMarker string) ([]s3response.Upload, error) {
 	var items []s3response.Upload
-	recordsPrefix := r.getRecordsPrefix()
-	for record, err := range r.client.Scan(r.ctx, recordsPrefix, quire.Recursive()) {
+	for record, err := range r.scanRecords {
 		if err != nil {
 			return nil, err
 		}
 		item := s3response.Upload{
-			Key: record.Metadata[recordKeyName], UploadID: record.Key[len(recordsPrefix):], Initiated: record.WriteTime, StorageClass: storageClass,
+			Key: record.Metadata[recordKeyName], UploadID: path.Base(record.Key), Initiated: record.WriteTime, StorageClass: storageClass,
 			ChecksumAlgorithm: types.ChecksumAlgorithm(record.Metadata[recordAlgorithmName]),
 			ChecksumType:      types.ChecksumType(record.Metadata[recordChecksumTypeName]),
 		}

@@ -17,11 +17,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/lifetime"
 )
 
 const (
 	// DefaultBufferBytes is the default of Config.BufferBytes.
 	DefaultBufferBytes = 1 << 30
+	// DefaultUploadExpiry is the default of Config.UploadExpiry.
+	DefaultUploadExpiry = 7 * 24 * time.Hour
 	// MinBufferBytes admits one copy of a large body, which is read and written at once.
 	MinBufferBytes = 2 * streamBufferBytes
 
@@ -29,8 +32,9 @@ const (
 	maxConnectionCount       = 2048
 	maxHeaderBytes           = 16 << 10
 	// idleTimeout closes a connection on which one read or write makes no progress.
-	idleTimeout     = time.Minute
-	shutdownTimeout = 10 * time.Second
+	idleTimeout       = time.Minute
+	shutdownTimeout   = 10 * time.Second
+	connectRetryDelay = time.Second
 )
 
 // Config describes a Server.
@@ -42,6 +46,8 @@ type Config struct {
 	// HeartbeatInterval is the time between the whitespace bytes that keep the connection of a slow
 	// completion or part copy open. The default is 5 s.
 	HeartbeatInterval time.Duration
+	// UploadExpiry is the log time without a new part after which a multipart upload is aborted.
+	UploadExpiry time.Duration
 	// Logger receives internal errors. The default discards them.
 	Logger *slog.Logger
 }
@@ -50,6 +56,7 @@ type Config struct {
 type Server struct {
 	logger            *slog.Logger
 	heartbeatInterval time.Duration
+	uploadExpiry      time.Duration
 	callers           *callerCache
 	occupiedBuckets   bucketCache
 	buffers           *semaphore.Weighted
@@ -57,19 +64,27 @@ type Server struct {
 	unusedRoot middlewares.RootUserConfig
 }
 
-// Connect returns a Server once the cluster has accepted its credential.
+// Connect returns a Server once the cluster has accepted its credential. While the cluster is
+// unavailable, it tries again until ctx ends.
 func Connect(ctx context.Context, config Config) (*Server, error) {
 	bufferBytes := cmp.Or(config.BufferBytes, DefaultBufferBytes)
 	if bufferBytes < MinBufferBytes {
 		return nil, fmt.Errorf("the buffer limit is %d bytes; the minimum is %d", bufferBytes, MinBufferBytes)
 	}
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	callers, err := connectCallerCache(ctx, config.Cluster)
+	for ctx.Err() == nil && (errors.Is(err, quire.ErrUnavailable) || errors.Is(err, quire.ErrOverloaded)) {
+		logger.Warn("the cluster is unavailable; retrying", "endpoints", config.Cluster.Endpoints, "error", err)
+		lifetime.Sleep(ctx, connectRetryDelay)
+		callers, err = connectCallerCache(ctx, config.Cluster)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &Server{
-		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		logger:            logger,
 		heartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),
+		uploadExpiry:      cmp.Or(config.UploadExpiry, DefaultUploadExpiry),
 		callers:           callers,
 		buffers:           semaphore.NewWeighted(bufferBytes),
 		unusedRoot:        middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()},
@@ -84,6 +99,9 @@ func (s *Server) Close() { s.callers.closeClients() }
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	requestsCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
+	tasks := lifetime.NewGroup()
+	defer tasks.Stop()
+	tasks.Start(s.expireUploadsPeriodically)
 	app := fiber.New(fiber.Config{
 		ServerHeader: "Quire", Immutable: true, StreamRequestBody: true, DisablePreParseMultipartForm: true,
 		Concurrency: maxConnectionCount, ReadBufferSize: maxHeaderBytes,

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/statistics/statisticspb"
 	"github.com/palisade-docs/quire/internal/transport"
@@ -108,7 +109,7 @@ func (a *Aggregator) GetStatistics(ctx context.Context, request *quirev1.GetStat
 	}
 	principal, _ := auth.GetPrincipal(ctx)
 	for _, contended := range best.ContendedNames {
-		if !principal.Rights.Has(auth.RightRead) || !strings.HasPrefix(contended.GetName(), principal.Prefix) {
+		if !principal.Rights.Has(auth.RightRead) || !strings.HasPrefix(contended.GetName(), principal.Prefix) || keyspace.IsHidden(contended.GetName()) {
 			contended.Name = nil
 		}
 	}

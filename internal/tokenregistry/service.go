@@ -27,6 +27,9 @@ func (r *Registry) CreateToken(ctx context.Context, request *quirev1.CreateToken
 	if err != nil {
 		return nil, err
 	}
+	if keyspace.IsHidden(request.Prefix) {
+		return nil, errcode.New(errcode.InvalidArgument, "prefix %q is not valid UTF-8", request.Prefix)
+	}
 	token := &topologypb.AccessToken{
 		Prefix: request.Prefix, Rights: uint32(rights), Description: request.Description, RequestId: cmp.Or(request.RequestId, rand.Text()),
 	}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -22,7 +23,10 @@ const (
 	exitUsage   = 2
 )
 
-const ballastBytes = 64 << 20
+const (
+	ballastBytes    = 64 << 20
+	minUploadExpiry = time.Second
+)
 
 const usage = `Usage: quire-s3 [--endpoint HOST:PORT] [--listen HOST:PORT] [flags]
 
@@ -41,6 +45,7 @@ type options struct {
 	certificateFile, keyFile string
 	isBehindProxy            bool
 	bufferMiB                uint32
+	uploadExpiry             time.Duration
 }
 
 // Run serves until ctx ends, and returns the exit code.
@@ -53,6 +58,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	flags.StringVar(&o.keyFile, "tls-key", "", "PEM private key `FILE` of --tls-cert")
 	flags.BoolVar(&o.isBehindProxy, "behind-tls-proxy", false, "allow plain HTTP beyond loopback, because a proxy terminates TLS")
 	flags.Uint32Var(&o.bufferMiB, "buffer-mib", s3gateway.DefaultBufferBytes>>20, "`MiB` of buffers for large bodies; one transfer takes up to 20")
+	flags.DurationVar(&o.uploadExpiry, "upload-expiry", s3gateway.DefaultUploadExpiry, "abort a multipart upload that has received no part for `DURATION`")
 
 	err := flags.Parse(arguments)
 	switch {
@@ -93,8 +99,10 @@ func (o *options) runGateway(ctx context.Context, logger *slog.Logger) error {
 			return fmt.Errorf("load --tls-cert and --tls-key: %w", err)
 		}
 	}
-	server, err := s3gateway.Connect(ctx, s3gateway.Config{Cluster: cluster, BufferBytes: int64(o.bufferMiB) << 20, Logger: logger})
-	if err != nil {
+	server, err := s3gateway.Connect(ctx, s3gateway.Config{Cluster: cluster, BufferBytes: int64(o.bufferMiB) << 20, UploadExpiry: o.uploadExpiry, Logger: logger})
+	if err != nil && ctx.Err() != nil {
+		return nil // A signal ended the wait for the cluster.
+	} else if err != nil {
 		return err
 	}
 	defer server.Close()
@@ -126,6 +134,8 @@ func (o *options) validateFlags() (*net.TCPAddr, error) {
 			"or --behind-tls-proxy if a proxy terminates TLS", errUsage, o.listenAddress)
 	case int64(o.bufferMiB)<<20 < s3gateway.MinBufferBytes:
 		return nil, fmt.Errorf("%w: --buffer-mib is %d; the minimum is %d", errUsage, o.bufferMiB, s3gateway.MinBufferBytes>>20)
+	case o.uploadExpiry < minUploadExpiry:
+		return nil, fmt.Errorf("%w: --upload-expiry is %v; the minimum is %v", errUsage, o.uploadExpiry, minUploadExpiry)
 	}
 	return address, nil
 }

@@ -39,6 +39,7 @@ func TestInvalidFlagsAreRefusedBeforeAnyConnection(t *testing.T) {
 		"--listen 9000":         "is not HOST:PORT",
 		"--tls-cert a.pem":      "require each other",
 		"--buffer-mib 1":        "the minimum is 40",
+		"--upload-expiry 0":     "the minimum is 1s",
 		"--endpoint node":       "is not HOST:PORT",
 		"serve":                 "unexpected argument",
 	} {

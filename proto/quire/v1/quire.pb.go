@@ -2980,7 +2980,10 @@ type GetClusterStatusResponse struct {
 	Repair   *RepairStatus    `protobuf:"bytes,14,opt,name=repair,proto3" json:"repair,omitempty"`
 	Settings *ClusterSettings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Rises with each change of membership, placement or settings.
-	MapEpoch      uint64 `protobuf:"varint,16,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	MapEpoch uint64 `protobuf:"varint,16,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	// The time for which the cluster has had a leader. It ignores wall clocks, and is not before the
+	// commit of `version`.
+	LogTimeMs     uint64 `protobuf:"varint,17,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3123,6 +3126,13 @@ func (x *GetClusterStatusResponse) GetSettings() *ClusterSettings {
 func (x *GetClusterStatusResponse) GetMapEpoch() uint64 {
 	if x != nil {
 		return x.MapEpoch
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetLogTimeMs() uint64 {
+	if x != nil {
+		return x.LogTimeMs
 	}
 	return 0
 }
@@ -4062,7 +4072,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x11is_commit_gateway\x18\x03 \x01(\bR\x0fisCommitGateway\x12\x17\n" +
 	"\ais_down\x18\x04 \x01(\bR\x06isDown\x124\n" +
 	"\x16is_transaction_gateway\x18\x05 \x01(\bR\x14isTransactionGateway\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xf8\x04\n" +
+	"\x17GetClusterStatusRequest\"\x98\x05\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -4082,7 +4092,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\anotices\x18\r \x03(\tR\anotices\x12.\n" +
 	"\x06repair\x18\x0e \x01(\v2\x16.quire.v1.RepairStatusR\x06repair\x125\n" +
 	"\bsettings\x18\x0f \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12\x1b\n" +
-	"\tmap_epoch\x18\x10 \x01(\x04R\bmapEpoch\"\x93\x02\n" +
+	"\tmap_epoch\x18\x10 \x01(\x04R\bmapEpoch\x12\x1e\n" +
+	"\vlog_time_ms\x18\x11 \x01(\x04R\tlogTimeMs\"\x93\x02\n" +
 	"\fRepairStatus\x120\n" +
 	"\x14degraded_shard_count\x18\x01 \x01(\x04R\x12degradedShardCount\x129\n" +
 	"\x19degraded_blob_group_count\x18\x02 \x01(\x04R\x16degradedBlobGroupCount\x126\n" +

@@ -1167,6 +1167,7 @@ func (m *GetClusterStatusResponse) CloneVT() *GetClusterStatusResponse {
 	r.Repair = m.Repair.CloneVT()
 	r.Settings = m.Settings.CloneVT()
 	r.MapEpoch = m.MapEpoch
+	r.LogTimeMs = m.LogTimeMs
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -4119,6 +4120,13 @@ func (m *GetClusterStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogTimeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.MapEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
 		i--
@@ -5992,6 +6000,9 @@ func (m *GetClusterStatusResponse) SizeVT() (n int) {
 	}
 	if m.MapEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
+	}
+	if m.LogTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13032,6 +13043,25 @@ func (m *GetClusterStatusResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMs", wireType)
+			}
+			m.LogTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21516,6 +21546,25 @@ func (m *GetClusterStatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMs", wireType)
+			}
+			m.LogTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
