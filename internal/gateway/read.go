@@ -172,7 +172,7 @@ func runTasks(ctx context.Context, count int, isParallel bool, task func(ctx con
 func (g *Gateway) listPage(ctx context.Context, snapshot keyspace.Version, list *quirev1.List, maxBytes int) (*quirev1.ListResult, error) {
 	options := shard.ListOptions{
 		Range: keyspace.NewPrefixRange(list.GetPrefix()), Prefix: list.GetPrefix(), IsDelimited: !list.GetRecursive(),
-		Limit: int(list.GetLimit()), MaxBytes: maxBytes,
+		Limit: int(list.GetLimit()), MaxBytes: maxBytes, IsPacked: list.GetPacked(),
 	}
 	options.Range.Start = max(options.Range.Start, string(list.GetStart()))
 	if options.Range.IsEmpty() {
@@ -185,13 +185,8 @@ func (g *Gateway) listPage(ctx context.Context, snapshot keyspace.Version, list 
 	if err != nil {
 		return nil, err
 	}
-	result := &quirev1.ListResult{NextStart: []byte(page.NextStart)}
-	if list.GetPacked() && len(page.Entries) > 0 {
-		result.PackedEntries, err = object.PackListing(page.Entries)
-	} else {
-		result.Entries, err = describeEntries(page.Entries)
-	}
-	if err != nil {
+	result := &quirev1.ListResult{NextStart: []byte(page.NextStart), PackedEntries: page.PackedEntries}
+	if result.Entries, err = describeEntries(page.Entries); err != nil {
 		return nil, err
 	}
 	for _, witness := range page.Witnesses {

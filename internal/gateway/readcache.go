@@ -59,7 +59,7 @@ func (c *readCache) findPage(options shard.ListOptions, span versionSpan) (page 
 
 // offerPage stores the result of options in span if the read was a repetition and there is room.
 func (c *readCache) offerPage(options shard.ListOptions, span versionSpan, page shard.Page) {
-	hash, byteCount := maphash.Comparable(c.seed, options), 0
+	hash, byteCount := maphash.Comparable(c.seed, options), len(page.PackedEntries)
 	for _, entry := range page.Entries {
 		byteCount += len(entry.Key) + len(entry.Descriptor) + cachedEntryOverheadBytes
 	}

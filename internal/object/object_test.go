@@ -99,14 +99,30 @@ func TestListingRoundTripOmitsBodies(t *testing.T) {
 			descriptor.Inline, descriptor.Chunks = nil, nil
 			expected = append(expected, rebuildEntry(key, version, descriptor))
 		}
-		packed, err := PackListing(entries)
-		if err != nil {
-			t.Fatal(err)
+		splitIndex := rapid.IntRange(0, len(entries)).Draw(t, "splitIndex")
+		packed := JoinListings(packEntries(t, entries[:splitIndex]...), packEntries(t, entries[splitIndex:]...))
+		if entryCount, _ := MeasureListing(packed); entryCount != len(entries) || (packed == nil) != (len(entries) == 0) {
+			t.Fatalf("%d entries were packed as %d in %d bytes", len(entries), entryCount, len(packed))
 		}
-		if unpacked, err := UnpackListing(packed, rebuildEntry); err != nil || len(expected) > 0 && !reflect.DeepEqual(unpacked, expected) {
+		if packed == nil {
+			return
+		}
+		if unpacked, err := UnpackListing(packed, rebuildEntry); err != nil || !reflect.DeepEqual(unpacked, expected) {
 			t.Fatalf("unpacked %v with error %v, expected %v", unpacked, err, expected)
 		}
 	})
+}
+
+func packEntries(t interface{ Fatal(...any) }, entries ...Entry) []byte {
+	packer := NewListingPacker()
+	for _, entry := range entries {
+		packer.AddEntry(entry)
+	}
+	packed, err := packer.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return packed
 }
 
 func rebuildEntry(key string, version uint64, header Descriptor) Entry {
@@ -114,9 +130,9 @@ func rebuildEntry(key string, version uint64, header Descriptor) Entry {
 }
 
 func FuzzUnpackListing(f *testing.F) {
-	packed, _ := PackListing([]Entry{rebuildEntry("a/b", 2, Descriptor{}), rebuildEntry("a/c", 3, Descriptor{ContentType: "x"})})
-	f.Add(packed)
+	f.Add(packEntries(f, rebuildEntry("a/b", 2, Descriptor{}), rebuildEntry("a/c", 3, Descriptor{ContentType: "x"})))
 	f.Fuzz(func(t *testing.T, packed []byte) {
+		MeasureListing(JoinListings(packed, packed))
 		if entries, err := UnpackListing(packed, rebuildEntry); err == nil && len(entries)*len(BundleHash{}) > len(packed) {
 			t.Fatalf("%d bytes unpacked to %d entries", len(packed), len(entries))
 		}

@@ -17,8 +17,6 @@ import (
 const (
 	// versionTimeout bounds the wait of a read for the replica to reach its version.
 	versionTimeout = 2 * time.Second
-	// typicalPageEntryCount sizes the first allocation of a listing.
-	typicalPageEntryCount = 64
 )
 
 // waitForVersion returns Unavailable unless the replica is complete through version in time.
@@ -152,46 +150,13 @@ func (r *Replica) listEntries(version keyspace.Version, options ListOptions) (Pa
 	err := r.readStore(
 		func(state *rangeState) error { return r.checkRange(state, scanned, version) },
 		func() error {
-			builder = listingBuilder{options: options, page: Page{NextStart: scanned.End}}
-			return r.store.Scan(version, scanned, builder.addEntry)
+			builder = newListingBuilder(options, scanned.End)
+			return errors.Join(r.store.Scan(version, scanned, builder.addEntry), builder.finishPage())
 		})
 	if builder.page.NextStart >= options.Range.End {
 		builder.page.NextStart = ""
 	}
 	return builder.page, err
-}
-
-// listingBuilder fills a page. The limits in options count down.
-type listingBuilder struct {
-	options ListOptions
-	page    Page
-}
-
-// addEntry is a store.Visitor.
-func (b *listingBuilder) addEntry(entry object.Entry) (resumeAt string) {
-	childPrefix, isWitness := "", false
-	if b.options.IsDelimited {
-		childPrefix, isWitness = keyspace.GetChildPrefix(b.options.Prefix, entry.Key)
-	}
-	if isWitness {
-		b.page.Witnesses = append(b.page.Witnesses, entry.Key)
-		b.options.MaxBytes -= len(entry.Key)
-		resumeAt = keyspace.NewPrefixRange(childPrefix).End
-		b.page.NextStart = max(b.page.NextStart, resumeAt)
-	} else {
-		if b.page.Entries == nil {
-			b.page.Entries = make([]object.Entry, 0, min(b.options.Limit, typicalPageEntryCount))
-		}
-		b.page.Entries = append(b.page.Entries, entry)
-		b.options.MaxBytes -= store.GetEntryBytes(entry)
-	}
-	if b.options.Limit--; b.options.Limit > 0 && b.options.MaxBytes > 0 {
-		return resumeAt
-	}
-	if b.page.NextStart = resumeAt; !isWitness {
-		b.page.NextStart = keyspace.GetSuccessor(entry.Key)
-	}
-	return keyspace.MaxBound
 }
 
 // readChanges long-polls the journal. options.MaxBytes is positive.

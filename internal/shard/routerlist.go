@@ -23,11 +23,15 @@ type ListOptions struct {
 	// MaxBytes ends the page after the item with which its keys and descriptors reach this size.
 	// 0 is no bound.
 	MaxBytes int
+	// IsPacked returns Page.PackedEntries instead of Page.Entries.
+	IsPacked bool
 }
 
 // Page is one page of a listing.
 type Page struct {
 	Entries []object.Entry
+	// PackedEntries is the input of object.UnpackListing, or empty if there is no entry.
+	PackedEntries []byte
 	// Witnesses holds the first existing key under each child prefix.
 	Witnesses []string
 	// NextStart is "" if the page covers all of Range. Otherwise it covers exactly [Range.Start,
@@ -53,12 +57,17 @@ func (r *Router) List(ctx context.Context, version uint64, options ListOptions) 
 		if err != nil {
 			return Page{}, err
 		}
-		page = Page{Entries: appendPart(page.Entries, part.Entries), Witnesses: appendPart(page.Witnesses, part.Witnesses), NextStart: part.NextStart}
+		page = Page{
+			Entries: appendPart(page.Entries, part.Entries), PackedEntries: object.JoinListings(page.PackedEntries, part.PackedEntries),
+			Witnesses: appendPart(page.Witnesses, part.Witnesses), NextStart: part.NextStart,
+		}
 		if part.NextStart == "" {
 			break
 		}
 		options.Range.Start = part.NextStart
-		options.Limit -= len(part.Entries) + len(part.Witnesses)
+		packedCount, packedBytes := object.MeasureListing(part.PackedEntries)
+		options.Limit -= len(part.Entries) + packedCount + len(part.Witnesses)
+		options.MaxBytes -= packedBytes
 		for _, entry := range part.Entries {
 			options.MaxBytes -= store.GetEntryBytes(entry)
 		}
@@ -87,7 +96,7 @@ func (r *Router) listFromOneReplica(ctx context.Context, version uint64, options
 	}
 	request := &shardpb.ListRequest{
 		Version: version, Start: []byte(options.Range.Start), End: []byte(options.Range.End), Prefix: []byte(options.Prefix),
-		IsDelimited: options.IsDelimited, Limit: uint64(options.Limit), MaxBytes: uint64(options.MaxBytes),
+		IsDelimited: options.IsDelimited, Limit: uint64(options.Limit), MaxBytes: uint64(options.MaxBytes), IsPacked: options.IsPacked,
 	}
 	err = retryUnavailable(ctx, func(bool) (err error) {
 		shard, _ := r.env.View.GetState().Map.FindShard(options.Range.Start)
@@ -96,8 +105,13 @@ func (r *Router) listFromOneReplica(ctx context.Context, version uint64, options
 			if err != nil {
 				return Page{}, err
 			}
-			entries, err := decodeEntries(response.Entries)
-			return Page{Entries: entries, Witnesses: response.Witnesses, NextStart: string(response.NextStart)}, err
+			part := Page{Witnesses: response.Witnesses, NextStart: string(response.NextStart)}
+			if request.IsPacked {
+				part.PackedEntries = response.Entries
+			} else {
+				part.Entries, err = decodeEntries(response.Entries)
+			}
+			return part, err
 		})
 		return err
 	})

@@ -190,6 +190,7 @@ type ListRequest struct {
 	IsDelimited   bool                   `protobuf:"varint,5,opt,name=is_delimited,json=isDelimited,proto3" json:"is_delimited,omitempty"`
 	Limit         uint64                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	MaxBytes      uint64                 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	IsPacked      bool                   `protobuf:"varint,8,opt,name=is_packed,json=isPacked,proto3" json:"is_packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,10 +274,17 @@ func (x *ListRequest) GetMaxBytes() uint64 {
 	return 0
 }
 
+func (x *ListRequest) GetIsPacked() bool {
+	if x != nil {
+		return x.IsPacked
+	}
+	return false
+}
+
 // ListResponse also ends where the replica's held range ends.
 type ListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Packed entries.
+	// A packed listing of package object if the request is_packed, and otherwise whole entries.
 	Entries       []byte   `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	Witnesses     []string `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	NextStart     []byte   `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
@@ -770,7 +778,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\"'\n" +
 	"\vGetResponse\x12\x18\n" +
-	"\aentries\x18\x01 \x01(\fR\aentries\"\xbd\x01\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\"\xda\x01\n" +
 	"\vListRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -778,7 +786,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12!\n" +
 	"\fis_delimited\x18\x05 \x01(\bR\visDelimited\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\x04R\x05limit\x12\x1b\n" +
-	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytes\"e\n" +
+	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytes\x12\x1b\n" +
+	"\tis_packed\x18\b \x01(\bR\bisPacked\"e\n" +
 	"\fListResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12\x1d\n" +

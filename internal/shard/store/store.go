@@ -37,8 +37,9 @@ type Cursor struct {
 	Version keyspace.Version
 }
 
-// Visitor receives the entries of a scan, and may retain them. It returns "" to continue, or a
-// bound above entry.Key at which the scan resumes. keyspace.MaxBound ends the scan.
+// Visitor receives the entries of a scan. The key and descriptor of entry are valid only during the
+// call. It returns "" to continue, or a bound above entry.Key at which the scan resumes.
+// keyspace.MaxBound ends the scan.
 type Visitor func(entry object.Entry) (resumeAt string)
 
 // Reader is the part of a Store that is safe to call concurrently with every method except Close.

@@ -20,7 +20,7 @@ import (
 func scanRange(t testing.TB, source store.Reader, version keyspace.Version, keyRange keyspace.Range) (entries []object.Entry) {
 	t.Helper()
 	requireNoError(t, source.Scan(version, keyRange, func(entry object.Entry) string {
-		entries = append(entries, entry)
+		entries = append(entries, storetest.CloneEntry(entry))
 		return ""
 	}))
 	return entries

@@ -44,21 +44,13 @@ func (a *arena) copyEntry(key string, version keyspace.Version, descriptor []byt
 	return object.Entry{Key: viewAsString(append(a.allocate(len(key))[:0], key...)), Version: version, Descriptor: a.copyDescriptor(descriptor)}
 }
 
-// decodeEntry returns a copy of current. neighbor starts with the prefix that current omits.
-func (a *arena) decodeEntry(current entry, neighbor string) object.Entry {
-	sharedLength, size := current.getSharedLength(), current.getSize()
-	keyLength := sharedLength + current.getSuffixLength()
-	buffer := a.allocate(sharedLength + size - entryHeaderBytes)
-	copy(buffer, neighbor[:sharedLength])
-	copy(buffer[sharedLength:], current[entryHeaderBytes:size])
-	return object.Entry{Key: viewAsString(buffer[:keyLength]), Version: current.getVersion(), Descriptor: buffer[keyLength:]}
-}
-
 // reader is the scratch space of one read.
 type reader struct {
 	arena arena
 	copy  pageCopy
 	chain chainReader
+	// key holds the key of the entry that a scan is visiting.
+	key []byte
 	// indexes orders the entries of a Get.
 	indexes []int
 	// pending holds, in export order, the entries from history that a range read has not returned.
@@ -226,10 +218,12 @@ func (r *reader) scanPage(version keyspace.Version, keyRange keyspace.Range, vis
 // visitRun merges entries, which start at the bound start, with the pending ones below end. It
 // returns the visitor's bound, or end.
 func (r *reader) visitRun(version keyspace.Version, entries entry, start, end string, visit store.Visitor) string {
-	for neighbor := start; ; entries = entries[entries.getSize():] {
+	// start has the prefix that the first entry omits.
+	for r.key = append(r.key[:0], start...); ; entries = entries[entries.getSize():] {
 		next := object.Entry{Key: end}
 		if len(entries) > 0 {
-			next = r.arena.decodeEntry(entries, neighbor)
+			r.key = append(r.key[:entries.getSharedLength()], entries[entryHeaderBytes:][:entries.getSuffixLength()]...)
+			next = object.Entry{Key: viewAsString(r.key), Version: entries.getVersion(), Descriptor: entries.getDescriptor()}
 		}
 		for len(r.pending) > 0 && r.pending[0].Key < next.Key {
 			old := r.pending[0]
@@ -241,7 +235,7 @@ func (r *reader) visitRun(version keyspace.Version, entries entry, start, end st
 		if len(entries) == 0 {
 			return end
 		}
-		if neighbor = next.Key; next.Version <= version {
+		if next.Version <= version {
 			if resumeAt := visit(next); resumeAt != "" {
 				return resumeAt
 			}

@@ -1,11 +1,13 @@
 package storetest
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -66,9 +68,14 @@ func reclaimAll(target store.Store, applied keyspace.Version) (err error) {
 	return err
 }
 
+// CloneEntry returns a copy of entry that a store.Visitor may retain.
+func CloneEntry(entry object.Entry) object.Entry {
+	return object.Entry{Key: strings.Clone(entry.Key), Version: entry.Version, Descriptor: bytes.Clone(entry.Descriptor)}
+}
+
 func scanAll(source store.Reader, version keyspace.Version, keyRange keyspace.Range) (entries []object.Entry, err error) {
 	err = source.Scan(version, keyRange, func(entry object.Entry) string {
-		entries = append(entries, entry)
+		entries = append(entries, CloneEntry(entry))
 		return ""
 	})
 	return entries, err
