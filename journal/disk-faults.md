@@ -51,8 +51,13 @@ damaged majority admits nobody.
 - Pebble repeats a failed flush at once: 43,048 attempts while one full node stopped. Its next table now waits 100 ms.
 - Pebble takes flipped bits in a short manifest for a torn write, and opens an earlier state without an error. Replay
   repaired that, but nothing reported it. A clean close now records the index's checkpoint in a separate file.
-- Pebble's `Fatalf` now returns after a failed manifest write, with the store's files frozen. It still panics on a broken
-  invariant, and Pebble itself panics if the directory sync of a manifest rotation fails. Both stop the process.
+- Pebble's `Fatalf` now returns after a failed manifest write, with the store's files frozen. Release 0.1.0 still panicked on a
+  broken invariant, and if the directory sync of a manifest rotation failed. Both now fail the chunk index, which is
+  Pebble's only use in a node, and stop the node with an error.
+- Failing each file operation of the chunk index in turn found three more defects. `pebble.Open` never returned if its
+  flush for the previous, empty write-ahead log kept failing; those logs are now removed first. A failed `Open` leaked a
+  goroutine. An I/O error on a table was retried without end instead of causing a rebuild from the packs. Flipping
+  bits throughout each of the index's files found nothing.
 - **A damaged change journal was not copied back.** With all three journals of a range destroyed within 3.3 s, a
   watch got `journal_truncated` inside the retention, and the checker reported it. The test then waited one retention
   between nodes. Backfills (range-transfer.md) have since fixed the cause, and the wait is gone.

@@ -5,10 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
+	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/codec"
 	"github.com/palisade-docs/quire/internal/durable"
@@ -71,36 +75,72 @@ type chunkIndex struct {
 	database *pebble.DB
 	// writeLock is a semaphore that makes replaceEntries atomic.
 	writeLock chan struct{}
-	isDamaged atomic.Bool
-	onDamage  func(error)
+	// failure is errIndexDamaged or a fatal error, whichever came first. failed is closed once it is set.
+	failure  atomic.Pointer[error]
+	failed   chan struct{}
+	onDamage func(error)
 }
 
-// openChunkIndex calls onDamage, once, when it finds corruption. Every later operation fails.
+// openChunkIndex calls onDamage, once, when it finds corruption or an I/O error. Every later operation fails.
 func openChunkIndex(env environment.Environment, directory string, onDamage func(error)) (*chunkIndex, error) {
-	index := &chunkIndex{writeLock: make(chan struct{}, 1), onDamage: onDamage}
-	options := durable.NewPebbleOptions(env.FS, env.Logger, env.OnFatal)
+	index := &chunkIndex{writeLock: make(chan struct{}, 1), failed: make(chan struct{}), onDamage: onDamage}
+	options := durable.NewPebbleOptions(env.FS, env.Logger, func(err error) {
+		if err = fmt.Errorf("chunk index %s: %w", directory, err); index.setFailure(err) {
+			env.OnFatal(err)
+		}
+	})
 	options.DisableWAL = true
 	options.DisableTableStats = true
+	// The default scheduler's goroutine outlives a failed Open. It only follows changes of the
+	// compaction concurrency, which is constant here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.CacheSize = indexCacheBytes
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { index.markDamaged(info.Details) }
-	var err error
-	index.database, err = pebble.Open(directory, options)
+	// Pebble would repeat the failed flush or compaction without end.
+	options.AddEventListener(pebble.EventListener{BackgroundError: func(err error) { _ = index.checkError(err) }})
+	err := removeEmptyLogs(env.FS, directory)
+	if err == nil {
+		index.database, err = pebble.Open(directory, options)
+	}
 	return index, err
 }
 
+// removeEmptyLogs removes the write-ahead logs that Pebble creates even though they are disabled. Open
+// would flush a memtable for them, and never return if that flush kept failing.
+func removeEmptyLogs(fileSystem vfs.FS, directory string) error {
+	names, err := fileSystem.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") {
+			err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
+func (x *chunkIndex) setFailure(err error) (isFirst bool) {
+	if isFirst = x.failure.CompareAndSwap(nil, &err); isFirst {
+		close(x.failed)
+	}
+	return isFirst
+}
+
 func (x *chunkIndex) markDamaged(err error) {
-	if !x.isDamaged.Swap(true) {
+	if x.setFailure(errIndexDamaged) {
 		x.onDamage(err)
 	}
 }
 
-// checkError turns corruption, whether err reports it or it was found earlier, into errIndexDamaged.
+// checkError turns damage, whether err reports it or it was found earlier, into errIndexDamaged. Every
+// result of the database must pass through it.
 func (x *chunkIndex) checkError(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, codec.ErrMalformed) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, codec.ErrMalformed) || errors.Is(err, syscall.EIO) {
 		x.markDamaged(err)
 	}
-	if x.isDamaged.Load() {
-		return errIndexDamaged
+	if failure := x.failure.Load(); failure != nil {
+		return *failure
 	}
 	return err
 }
@@ -108,7 +148,7 @@ func (x *chunkIndex) checkError(err error) error {
 func (x *chunkIndex) readCheckpoint() (uint64, error) {
 	value, closer, err := x.database.Get([]byte(checkpointKey))
 	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, nil
+		return 0, x.checkError(nil)
 	}
 	if err != nil {
 		return 0, x.checkError(err)
@@ -228,8 +268,9 @@ func (x *chunkIndex) flush(ctx context.Context) error {
 	}
 	select {
 	case <-flushed:
-		return x.checkError(nil)
+	case <-x.failed:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	return x.checkError(nil)
 }

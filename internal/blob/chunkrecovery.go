@@ -155,7 +155,7 @@ func (s *chunkStore) close() error {
 	s.users.Wait()
 	packs := s.packs.ListSegments()
 	err := s.packs.Close()
-	if err == nil && !s.index.isDamaged.Load() {
+	if err == nil && s.index.checkError(nil) == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
 		defer cancel()
 		checkpoint := packs[len(packs)-1].Number + 1

@@ -275,13 +275,17 @@ func (f *fixture) getPackBytes(id uint64) (byteCount int) {
 }
 
 func (f *fixture) flipBit(id uint64, path string, offset int64) {
-	file, err := f.getFS(id).OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	requireNoError(f.t, err)
+	flipFileBit(f.t, f.getFS(id), path, offset)
+}
+
+func flipFileBit(t *testing.T, fs vfs.FS, path string, offset int64) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
 	defer file.Close()
 	value := make([]byte, 1)
 	_, err = file.ReadAt(value, offset)
-	requireNoError(f.t, err)
+	requireNoError(t, err)
 	value[0] ^= 4
 	_, err = file.WriteAt(value, offset)
-	requireNoError(f.t, err)
+	requireNoError(t, err)
 }

@@ -144,8 +144,8 @@ func (h *Holder) maintainChunks(ctx context.Context) {
 		case <-quiet:
 			compactPacks(quietMaxLivePercent)
 		case <-h.indexDamaged:
-			if h.useChunks(func(chunks *chunkStore) error { return chunks.index.checkError(nil) }) == nil {
-				continue // The damaged index has been replaced already.
+			if !errors.Is(h.useChunks(func(chunks *chunkStore) error { return chunks.index.checkError(nil) }), errIndexDamaged) {
+				continue // The damaged index has been replaced already, or the node is stopping.
 			}
 			if err := h.closeChunks(); err != nil {
 				h.env.Logger.Warn("closing the damaged chunk index failed", "error", err)

@@ -15,9 +15,10 @@ import (
 // NewPebbleOptions returns the options that every Pebble store starts from: a fixed format version,
 // small caches and no routine logging.
 //
-// onFatal receives failed syncs and detected corruption. After a failed write of the manifest the
-// store creates, renames and removes no file, and can still be closed. A store that can repair
-// corruption replaces EventListener.DataCorruption.
+// onFatal receives what Pebble would panic on: a failed write of the manifest, a failed sync of the
+// directory, a broken invariant. The store then creates, renames and removes no file, and can still
+// be closed. The caller must disregard every later result, including the success of a flush. onFatal
+// also receives corruption, unless the caller replaces EventListener.DataCorruption to repair it.
 func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFatal func(error)) *pebble.Options {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
@@ -25,14 +26,14 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFatal func(error)) *pebb
 	if onFatal == nil {
 		onFatal = func(error) {}
 	}
-	fenced := &fencedFS{FS: fs}
+	fenced := &fencedFS{FS: fs, onFatal: onFatal}
 	return &pebble.Options{
 		FS:                 fenced,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          8 << 20,
 		MemTableSize:       8 << 20,
 		MaxOpenFiles:       256,
-		Logger:             pebbleLogger{logger: logger, onFatal: onFatal, fs: fenced},
+		Logger:             pebbleLogger{logger: logger, fs: fenced},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				fenced.hasFailedTable.Store(true)
@@ -48,9 +49,8 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFatal func(error)) *pebb
 }
 
 type pebbleLogger struct {
-	logger  *slog.Logger
-	onFatal func(error)
-	fs      *fencedFS
+	logger *slog.Logger
+	fs     *fencedFS
 }
 
 func (pebbleLogger) Infof(string, ...any) {}
@@ -59,16 +59,10 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf returns after a failed write of the manifest, because a panic on one of Pebble's goroutines
-// would end the process before the node has stopped. Any other call reports a broken invariant,
-// after which Pebble could give wrong answers, and panics.
+// Fatalf returns, because a panic on one of Pebble's goroutines would end the process before the
+// node has stopped.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.fs.isFenced.Store(true)
-	err := fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...))
-	l.onFatal(err)
-	if !strings.Contains(err.Error(), "MANIFEST") || len(arguments) != 1 {
-		panic(err)
-	}
+	l.fs.failStore(fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...)))
 }
 
 // tableRetryDelay paces Pebble, which repeats a failed flush at once and without end.
@@ -79,9 +73,23 @@ var errFenced = errors.New("the store has failed and accepts no more writes")
 // fencedFS keeps a failed store from changing the set of files that its last manifest describes.
 type fencedFS struct {
 	vfs.FS
+	onFatal  func(error)
 	isFenced atomic.Bool
 	// hasFailedTable makes the next table wait for tableRetryDelay.
 	hasFailedTable atomic.Bool
+}
+
+func (f *fencedFS) failStore(err error) {
+	f.isFenced.Store(true)
+	f.onFatal(err)
+}
+
+func (f *fencedFS) OpenDir(name string) (vfs.File, error) {
+	opened, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &pebbleDirectory{File: opened, name: name, fs: f}, nil
 }
 
 func (f *fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -109,3 +117,20 @@ func (f *fencedFS) Rename(oldName, newName string) error {
 }
 
 func (f *fencedFS) Unwrap() vfs.FS { return f.FS }
+
+type pebbleDirectory struct {
+	vfs.File
+	name string
+	fs   *fencedFS
+}
+
+// Sync fails the store instead of returning an error, on which Pebble panics after a manifest rotation.
+func (d *pebbleDirectory) Sync() error {
+	if d.fs.isFenced.Load() {
+		return nil
+	}
+	if err := d.File.Sync(); err != nil {
+		d.fs.failStore(fmt.Errorf("sync directory %s: %w", d.name, err))
+	}
+	return nil
+}
