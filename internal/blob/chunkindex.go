@@ -91,9 +91,7 @@ func openChunkIndex(env environment.Environment, directory string, onDamage func
 	})
 	options.DisableWAL = true
 	options.DisableTableStats = true
-	// The default scheduler's goroutine outlives a failed Open. It only follows changes of the
-	// compaction concurrency, which is constant here.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = newIndexScheduler(index)
 	options.CacheSize = indexCacheBytes
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { index.markDamaged(info.Details) }
 	// Pebble would repeat the failed flush or compaction without end.
