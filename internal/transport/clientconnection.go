@@ -59,7 +59,7 @@ func newClientConnection(peer *Peer, lane Lane, cancelDial context.CancelFunc, i
 	connection := &clientConnection{
 		peer:         peer,
 		lane:         lane,
-		queue:        newSendQueue(maxQueuedRequestBytes),
+		queue:        newSendQueue(maxQueuedRequestBytes, lane),
 		cancelDial:   cancelDial,
 		dialDone:     make(chan struct{}),
 		creationTime: time.Now(),
@@ -224,8 +224,10 @@ func (c *clientConnection) removeCall(id uint64) *outgoingCall {
 func (o *outgoingCall) waitForReply(ctx context.Context) (frame, error) {
 	connection := o.connection
 	var result callResult
+	startTime := connection.queue.pacer.beginCall()
 	select {
 	case result = <-o.result:
+		connection.queue.pacer.endCall(startTime)
 	case <-ctx.Done():
 		if connection.removeCall(o.id) == nil {
 			result = <-o.result

@@ -15,7 +15,7 @@ const (
 	// maxDirectCallCount is the number of concurrent calls on a connection up to which each frame
 	// is written at once. Above it, batching saves more than the goroutine handoff costs.
 	maxDirectCallCount = 4
-	// One write has at most maxWriteBytes and must finish within writeTimeout.
+	// One write has at most maxWriteBytes, and fails after between half of writeTimeout and all of it.
 	maxWriteBytes = 512 << 10
 	writeTimeout  = time.Minute
 )
@@ -54,6 +54,7 @@ const (
 type sendQueue struct {
 	limitBytes int
 	writers    sync.WaitGroup
+	pacer      *writePacer
 
 	mutex   sync.Mutex
 	hasRoom sync.Cond
@@ -66,16 +67,17 @@ type sendQueue struct {
 	isWriting bool
 	isClosed  bool
 
-	socket      net.Conn
-	direct      *directWriter // nil if socket has no non-blocking write
-	onError     func(error)
-	batch       []*buffer
-	vector      net.Buffers
-	vectorArray [maxWriteBytes / minBufferBytes][]byte
+	socket        net.Conn
+	direct        *directWriter // nil if socket has no non-blocking write
+	onError       func(error)
+	writeDeadline time.Time
+	batch         []*buffer
+	vector        net.Buffers
+	vectorArray   [maxWriteBytes / minBufferBytes][]byte
 }
 
-func newSendQueue(limitBytes int) *sendQueue {
-	queue := &sendQueue{limitBytes: limitBytes, isWriting: true}
+func newSendQueue(limitBytes int, lane Lane) *sendQueue {
+	queue := &sendQueue{limitBytes: limitBytes, pacer: newWritePacer(lane), isWriting: true}
 	queue.hasRoom.L = &queue.mutex
 	return queue
 }
@@ -85,7 +87,7 @@ func (q *sendQueue) start(socket net.Conn, onError func(error)) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.socket, q.direct, q.onError = socket, newDirectWriter(socket), onError
-	q.handOverLocked(flushAsync)
+	q.handOverLocked(flushAsync, 0)
 }
 
 // close discards pending frames. The owner must close the socket, then call waitForWriter.
@@ -189,10 +191,11 @@ func (q *sendQueue) flushLocked(mode flushMode) {
 		return
 	}
 	q.isWriting = true
-	if mode == flushDirect && q.direct != nil && len(q.pending) == 1 && len(q.pending[0].data) <= maxWriteBytes {
+	delay := q.pacer.reserveWrite()
+	if delay == 0 && mode == flushDirect && q.direct != nil && len(q.pending) == 1 && len(q.pending[0].data) <= maxWriteBytes {
 		q.writeDirectLocked()
 	}
-	q.handOverLocked(mode)
+	q.handOverLocked(mode, delay)
 }
 
 // writeDirectLocked writes as much of the only pending buffer as the socket accepts without
@@ -212,22 +215,24 @@ func (q *sendQueue) writeDirectLocked() {
 }
 
 // handOverLocked passes isWriting to a new writer goroutine, or clears it if nothing is pending.
-func (q *sendQueue) handOverLocked(mode flushMode) {
+func (q *sendQueue) handOverLocked(mode flushMode, delay time.Duration) {
 	if len(q.pending) == 0 {
 		q.isWriting = false
 		return
 	}
 	q.writers.Add(1)
-	go q.runWriter(mode)
+	go q.runWriter(mode, delay)
 }
 
-func (q *sendQueue) runWriter(mode flushMode) {
+// runWriter writes until nothing is pending, for the first time after delay.
+func (q *sendQueue) runWriter(mode flushMode, delay time.Duration) {
 	defer q.writers.Done()
-	if mode == flushBatched {
+	if mode == flushBatched && delay == 0 {
 		runtime.Gosched()
 	}
-	q.mutex.Lock()
-	for len(q.pending) > 0 {
+	for hasMore := true; hasMore; {
+		time.Sleep(delay)
+		q.mutex.Lock()
 		q.batch, q.pending = q.pending, q.batch[:0]
 		q.mutex.Unlock()
 		if err := q.writeBatch(); err != nil {
@@ -235,16 +240,19 @@ func (q *sendQueue) runWriter(mode flushMode) {
 			return
 		}
 		q.mutex.Lock()
+		if hasMore = len(q.pending) > 0; hasMore {
+			delay = q.pacer.reserveWrite()
+		}
+		q.isWriting = hasMore
+		q.mutex.Unlock()
 	}
-	q.isWriting = false
-	q.mutex.Unlock()
 }
 
 // writeBatch writes and releases the buffers of q.batch.
 func (q *sendQueue) writeBatch() error {
 	for remaining := q.batch; len(remaining) > 0; {
 		completeCount, byteCount := q.fillVector(remaining)
-		if err := q.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		if err := q.extendWriteDeadline(); err != nil {
 			return err
 		}
 		if _, err := q.vector.WriteTo(q.socket); err != nil {
@@ -259,7 +267,17 @@ func (q *sendQueue) writeBatch() error {
 		q.releaseBytesLocked(byteCount)
 		q.mutex.Unlock()
 	}
-	return q.socket.SetWriteDeadline(time.Time{})
+	return nil
+}
+
+// extendWriteDeadline leaves at least half of writeTimeout, without a timer operation for each write.
+// After an idle period a direct write fails on the expired deadline, and is repeated here.
+func (q *sendQueue) extendWriteDeadline() error {
+	if time.Until(q.writeDeadline) > writeTimeout/2 {
+		return nil
+	}
+	q.writeDeadline = time.Now().Add(writeTimeout)
+	return q.socket.SetWriteDeadline(q.writeDeadline)
 }
 
 // fillVector sets q.vector to the next bytes of buffers and marks them as written. It returns the

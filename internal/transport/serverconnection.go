@@ -47,7 +47,7 @@ func newServerConnection(valueContext context.Context, server *Server, socket ne
 		socket:       socket,
 		workers:      &server.workers[lane],
 		expected:     expected,
-		queue:        newSendQueue(maxQueuedResponseBytes),
+		queue:        newSendQueue(maxQueuedResponseBytes, lane),
 		valueContext: valueContext,
 		calls:        map[uint64]context.CancelFunc{},
 	}
@@ -158,7 +158,9 @@ func (c *serverConnection) dispatchCall(request frame) error {
 }
 
 func (c *serverConnection) runCall(ctx context.Context, handler *registration, callID uint64, payload []byte) {
+	startTime := c.queue.pacer.beginCall()
 	response, err := handler.decodeAndInvoke(ctx, payload)
+	c.queue.pacer.endCall(startTime)
 	// The caller of a canceled call no longer waits for a reply.
 	isCanceled := ctx.Err() != nil
 	mode := selectFlushMode(c.removeCall(callID))
