@@ -255,7 +255,7 @@ func (g *Gateway) getObjects(ctx context.Context, snapshot keyspace.Version, get
 	}
 	return results, runTasks(ctx, len(chunkedIndexes), true, func(ctx context.Context, position int) (err error) {
 		index := chunkedIndexes[position]
-		results[index].Body, err = g.config.Blobs.ReadBody(ctx, &descriptors[index], 0, descriptors[index].Size)
+		results[index].Body, err = g.readWholeBody(ctx, &descriptors[index])
 		return err
 	})
 }

@@ -1,15 +1,18 @@
 package gateway
 
 import (
+	"context"
 	"hash/maphash"
+	"math"
 	"sync"
 
 	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/shard"
 )
 
 const (
-	readCacheSlotCount = 4096
+	readCacheSlotCount = 16384
 	maxReadCacheBytes  = 64 << 20
 	// cachedEntryOverheadBytes is charged for each entry and witness besides its key and descriptor.
 	cachedEntryOverheadBytes = 64
@@ -18,64 +21,68 @@ const (
 // versionSpan is the versions from first through last, at all of which a read has the same result.
 type versionSpan struct{ first, last keyspace.Version }
 
-// readCache holds the results of repeated reads from other nodes. Without it the three replicas of
-// the most popular folder bound the read rate of the whole cluster. It is never invalidated: a result
-// is used only if its span overlaps that of the new read.
+// readCache holds the results of repeated reads. Without it the three nodes that hold the most popular
+// folder or body bound the read rate of the whole cluster.
 type readCache struct {
+	pages  slotCache[shard.ListOptions, shard.Page]
+	chunks slotCache[object.ChunkRef, []byte]
+}
+
+func newReadCache() *readCache {
+	cache := &readCache{}
+	cache.pages.seed, cache.chunks.seed = maphash.MakeSeed(), maphash.MakeSeed()
+	return cache
+}
+
+// slotCache is direct-mapped and never invalidated: a result is used only if its span overlaps that
+// of the new read. The zero Key is not valid.
+type slotCache[Key comparable, Result any] struct {
 	seed maphash.Seed
 
 	mutex     sync.Mutex
-	slots     []readCacheSlot
+	slots     []cacheSlot[Key, Result]
 	byteCount int
 }
 
-type readCacheSlot struct {
-	// missedHash belongs to the last read that was offered. Only its repetition is stored, so that
-	// reads which occur once evict nothing.
+type cacheSlot[Key comparable, Result any] struct {
+	// missedHash belongs to the last read that was offered since the last hit. Only its repetition is
+	// stored, so that a less frequent read rarely evicts a more frequent one.
 	missedHash uint64
-	options    shard.ListOptions
+	key        Key
 	span       versionSpan
-	page       shard.Page
+	result     Result
 	byteCount  int
 }
 
-func newReadCache() *readCache { return &readCache{seed: maphash.MakeSeed()} }
-
-// findPage returns the result of options in span, which must not be modified.
-func (c *readCache) findPage(options shard.ListOptions, span versionSpan) (page shard.Page, isFound bool) {
-	index := maphash.Comparable(c.seed, options) % readCacheSlotCount
+// findResult returns the result of key in span, which must not be modified.
+func (c *slotCache[Key, Result]) findResult(key Key, span versionSpan) (result Result, isFound bool) {
+	index := maphash.Comparable(c.seed, key) % readCacheSlotCount
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.slots == nil {
-		return shard.Page{}, false
+		return result, false
 	}
 	slot := &c.slots[index]
-	if slot.options != options || span.first > slot.span.last || span.last < slot.span.first {
-		return shard.Page{}, false
+	if slot.key != key || span.first > slot.span.last || span.last < slot.span.first {
+		return result, false
 	}
-	slot.span.last = max(slot.span.last, span.last)
-	return slot.page, true
+	slot.span.last, slot.missedHash = max(slot.span.last, span.last), 0
+	return slot.result, true
 }
 
-// offerPage stores the result of options in span if the read was a repetition and there is room.
-func (c *readCache) offerPage(options shard.ListOptions, span versionSpan, page shard.Page) {
-	hash, byteCount := maphash.Comparable(c.seed, options), len(page.PackedEntries)
-	for _, entry := range page.Entries {
-		byteCount += len(entry.Key) + len(entry.Descriptor) + cachedEntryOverheadBytes
-	}
-	for _, witness := range page.Witnesses {
-		byteCount += len(witness) + cachedEntryOverheadBytes
-	}
+// offerResult stores the result of key in span if the read was a repetition and there is room.
+func (c *slotCache[Key, Result]) offerResult(key Key, span versionSpan, result Result, byteCount int) {
+	hash := maphash.Comparable(c.seed, key)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.slots == nil {
-		c.slots = make([]readCacheSlot, readCacheSlotCount)
+		c.slots = make([]cacheSlot[Key, Result], readCacheSlotCount)
 	}
 	slot := &c.slots[hash%readCacheSlotCount]
 	switch {
-	case slot.options == options && span.last < slot.span.last:
+	case slot.key == key && span.last < slot.span.last:
 		return
-	case slot.options != options && slot.missedHash != hash:
+	case slot.key != key && slot.missedHash != hash:
 		slot.missedHash = hash
 		return
 	}
@@ -85,5 +92,32 @@ func (c *readCache) offerPage(options shard.ListOptions, span versionSpan, page 
 		c.byteCount = 0
 		return
 	}
-	*slot = readCacheSlot{options: options, span: span, page: page, byteCount: byteCount}
+	*slot = cacheSlot[Key, Result]{key: key, span: span, result: result, byteCount: byteCount}
+}
+
+func measurePage(page shard.Page) (byteCount int) {
+	for _, entry := range page.Entries {
+		byteCount += len(entry.Key) + len(entry.Descriptor) + cachedEntryOverheadBytes
+	}
+	for _, witness := range page.Witnesses {
+		byteCount += len(witness) + cachedEntryOverheadBytes
+	}
+	return byteCount + len(page.PackedEntries)
+}
+
+// readWholeBody returns a body that must not be modified. One with a single chunk may come from the cache.
+func (g *Gateway) readWholeBody(ctx context.Context, descriptor *object.Descriptor) ([]byte, error) {
+	if len(descriptor.Chunks) != 1 {
+		return g.config.Blobs.ReadBody(ctx, descriptor, 0, descriptor.Size)
+	}
+	// A chunk never changes, and its reference includes its checksum.
+	ref, allVersions := descriptor.Chunks[0], versionSpan{0, math.MaxUint64}
+	if body, isFound := g.shards.cache.chunks.findResult(ref, allVersions); isFound {
+		return body, nil
+	}
+	body, err := g.config.Blobs.GetChunk(ctx, ref)
+	if err == nil {
+		g.shards.cache.chunks.offerResult(ref, allVersions, body, len(body))
+	}
+	return body, err
 }

@@ -13,14 +13,14 @@ func TestReadCacheReturnsOnlyTheResultAtTheSnapshot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		// Every folder is written at each multiple of writeInterval.
 		const writeInterval = 10
-		cache := newReadCache()
+		cache := &newReadCache().pages
 		for range 200 {
 			options := shard.ListOptions{Prefix: rapid.SampledFrom([]string{"a/", "b/"}).Draw(t, "prefix")}
 			snapshot := rapid.Uint64Range(writeInterval, 4*writeInterval).Draw(t, "snapshot")
 			expected := object.Entry{Key: options.Prefix, Version: snapshot - snapshot%writeInterval}
 			span := versionSpan{rapid.Uint64Range(expected.Version, snapshot).Draw(t, "first"), snapshot}
-			if page, isFound := cache.findPage(options, span); !isFound {
-				cache.offerPage(options, span, shard.Page{Entries: []object.Entry{expected}})
+			if page, isFound := cache.findResult(options, span); !isFound {
+				cache.offerResult(options, span, shard.Page{Entries: []object.Entry{expected}}, 1)
 			} else if entry := page.Entries[0]; entry.Key != expected.Key || entry.Version != expected.Version {
 				t.Fatalf("span %v returned %v, expected %v", span, entry, expected)
 			}
@@ -29,18 +29,18 @@ func TestReadCacheReturnsOnlyTheResultAtTheSnapshot(t *testing.T) {
 }
 
 func TestReadCacheStoresRepeatedReadsWithinItsLimit(t *testing.T) {
-	cache, options := newReadCache(), shard.ListOptions{Prefix: "a/"}
+	cache, options := &newReadCache().pages, shard.ListOptions{Prefix: "a/"}
 	for offerCount := 1; offerCount <= 2; offerCount++ {
-		cache.offerPage(options, versionSpan{1, 5}, shard.Page{})
-		if _, isFound := cache.findPage(options, versionSpan{5, 9}); isFound != (offerCount == 2) {
+		cache.offerResult(options, versionSpan{1, 5}, shard.Page{}, 1)
+		if _, isFound := cache.findResult(options, versionSpan{5, 9}); isFound != (offerCount == 2) {
 			t.Errorf("after %d offers isFound is %v", offerCount, isFound)
 		}
 	}
-	if _, isFound := cache.findPage(options, versionSpan{9, 12}); !isFound {
+	if _, isFound := cache.findResult(options, versionSpan{9, 12}); !isFound {
 		t.Error("a hit did not extend the span")
 	}
-	cache.offerPage(options, versionSpan{20, 20}, shard.Page{Entries: []object.Entry{{Descriptor: make([]byte, maxReadCacheBytes)}}})
-	if _, isFound := cache.findPage(options, versionSpan{20, 20}); isFound || cache.byteCount != 0 {
+	cache.offerResult(options, versionSpan{20, 20}, shard.Page{}, maxReadCacheBytes+1)
+	if _, isFound := cache.findResult(options, versionSpan{20, 20}); isFound || cache.byteCount != 0 {
 		t.Errorf("after a page above the limit isFound is %v and the cache has %d bytes", isFound, cache.byteCount)
 	}
 }

@@ -60,7 +60,7 @@ func (r shardReader) readPage(snapshot keyspace.Version, keys []string, cacheKey
 	isCacheable := cacheKey.Range != keyspace.Range{} && r.router.GetLocalVersion(keys[0]) == 0 &&
 		snapshot >= r.view.GetState().Watermarks.ConflictFloor
 	if isCacheable {
-		if page, isFound := r.cache.findPage(cacheKey, span); isFound {
+		if page, isFound := r.cache.pages.findResult(cacheKey, span); isFound {
 			return page, nil
 		}
 	}
@@ -69,7 +69,7 @@ func (r shardReader) readPage(snapshot keyspace.Version, keys []string, cacheKey
 		page, err = read(snapshot)
 	}
 	if err == nil && isCacheable {
-		r.cache.offerPage(cacheKey, span, page)
+		r.cache.pages.offerResult(cacheKey, span, page, measurePage(page))
 	}
 	return page, err
 }
