@@ -3,6 +3,7 @@ package quire
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
@@ -16,6 +17,8 @@ import (
 const (
 	defaultTimeout  = 10 * time.Second
 	defaultPinDelay = 20 * time.Second
+	// readSliceDuration is short beside the latency of a read on separate machines; see journal/direct-reads.md.
+	readSliceDuration = 2 * time.Millisecond
 )
 
 // Config describes how to reach a cluster.
@@ -48,6 +51,8 @@ type Client struct {
 	gateways     *gatewaySet
 	versions     versionTracker
 	transactions admission.Queue
+	// readSliceOrigin is random, so that clients do not rotate in step.
+	readSliceOrigin time.Time
 }
 
 // Connect returns a Client once one of config.Endpoints has answered. It fails with ErrUnavailable
@@ -89,11 +94,12 @@ func newClient(config Config) (*Client, error) {
 		}
 	}
 	client := &Client{
-		timeout:      cmp.Or(config.Timeout, defaultTimeout),
-		pinDelay:     cmp.Or(config.PinDelay, defaultPinDelay),
-		pool:         transport.NewPool(poolConfig),
-		tasks:        lifetime.NewGroup(),
-		transactions: admission.Queue{MaxActiveCount: maxActiveTransactions},
+		timeout:         cmp.Or(config.Timeout, defaultTimeout),
+		pinDelay:        cmp.Or(config.PinDelay, defaultPinDelay),
+		pool:            transport.NewPool(poolConfig),
+		tasks:           lifetime.NewGroup(),
+		transactions:    admission.Queue{MaxActiveCount: maxActiveTransactions},
+		readSliceOrigin: time.Now().Add(-rand.N(time.Hour)),
 	}
 	client.source = client
 	client.gateways = newGatewaySet(client.pool, config.Endpoints)
@@ -126,4 +132,12 @@ func (c *Client) Close() error {
 
 func (c *Client) isClosed() bool { return c.tasks.GetContext().Err() != nil }
 
-func (c *Client) openSession(context.Context) (*session, error) { return &session{client: c}, nil }
+// openSession sends the reads that begin within one readSliceDuration to one gateway, where they share
+// packets and a read round. The slices rotate over the commit gateways.
+func (c *Client) openSession(context.Context) (*session, error) {
+	opened := &session{client: c}
+	if preferred := c.gateways.list.Load().preferred; len(preferred) > 0 {
+		opened.gateway = preferred[uint64(time.Since(c.readSliceOrigin)/readSliceDuration)%uint64(len(preferred))]
+	}
+	return opened, nil
+}
