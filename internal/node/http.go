@@ -56,7 +56,7 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	serving.Go(func() {
 		var err error
 		if serverTLS != nil {
-			err = server.ServeTLS(n.config.Listener, "", "")
+			err = server.ServeTLS(transport.WrapTLSListener(n.config.Listener), "", "")
 		} else {
 			err = server.Serve(n.config.Listener)
 		}

@@ -57,6 +57,15 @@ func BenchmarkCall(b *testing.B) {
 	}
 }
 
+func BenchmarkCallOverTLS(b *testing.B) {
+	for _, load := range []struct{ callerCount, dataBytes int }{{1, 256}, {64, 4096}, {4, 4 << 20}} {
+		b.Run(fmt.Sprintf("callers=%d/bytes=%d", load.callerCount, load.dataBytes), func(b *testing.B) {
+			peer, data := connectOverTLS(b, newEchoServer(b)), make([]byte, load.dataBytes)
+			measureCalls(b, load.callerCount, func() error { return callEcho(context.Background(), peer, data) })
+		})
+	}
+}
+
 func BenchmarkHedge(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {

@@ -35,6 +35,7 @@ func checkConcurrentCalls(t *testing.T, peer *Peer) {
 
 func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 	t.Run("loopback", func(t *testing.T) { checkConcurrentCalls(t, connectLoopback(t, newEchoServer(t))) })
+	t.Run("TLS", func(t *testing.T) { checkConcurrentCalls(t, connectOverTLS(t, newEchoServer(t))) })
 	t.Run("simulated", func(t *testing.T) {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.network.SetDelay(time.Millisecond, time.Millisecond)
@@ -129,8 +130,13 @@ func TestHandlerContextEndsWithTheCall(t *testing.T) {
 
 // The handler blocks the server's reader, so the socket fills and direct writes become partial.
 func TestSendKeepsOrderAndNeverBlocksOnAFullSocket(t *testing.T) {
+	t.Run("plaintext", func(t *testing.T) { checkFullSocket(t, connectLoopback) })
+	t.Run("TLS", func(t *testing.T) { checkFullSocket(t, connectOverTLS) })
+}
+
+func checkFullSocket(t *testing.T, connect func(testing.TB, *Server) *Peer) {
 	server := newEchoServer(t)
-	peer := connectLoopback(t, server)
+	peer := connect(t, server)
 	resume, received := make(chan struct{}), make(chan uint64, 200)
 	customMethod.HandleInOrder(server, func(request *testMessage) {
 		<-resume

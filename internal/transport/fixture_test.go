@@ -15,6 +15,7 @@ import (
 
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 
+	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/simnet"
 )
@@ -107,7 +108,7 @@ func serveHTTP(t testing.TB, listener net.Listener, handler http.Handler, tlsCon
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		if tlsConfig != nil {
-			_ = server.ServeTLS(listener, "", "")
+			_ = server.ServeTLS(WrapTLSListener(listener), "", "")
 		} else {
 			_ = server.Serve(listener)
 		}
@@ -122,10 +123,22 @@ func serveHTTP(t testing.TB, listener net.Listener, handler http.Handler, tlsCon
 
 // connectLoopback serves server on a new loopback port and returns a peer for it.
 func connectLoopback(t testing.TB, server *Server) *Peer {
+	return connectLoopbackWithTLS(t, server, nil, nil)
+}
+
+func connectOverTLS(t testing.TB, server *Server) *Peer {
+	key, err := auth.GenerateClusterKey()
+	requireNoError(t, err)
+	serverTLS, clientTLS, err := key.NewNodeTLS(nil)
+	requireNoError(t, err)
+	return connectLoopbackWithTLS(t, server, serverTLS, clientTLS)
+}
+
+func connectLoopbackWithTLS(t testing.TB, server *Server, serverTLS, clientTLS *tls.Config) *Peer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
-	serveHTTP(t, listener, server, nil)
-	pool := NewPool(PoolConfig{Path: PeerPath})
+	serveHTTP(t, listener, server, serverTLS)
+	pool := NewPool(PoolConfig{Path: PeerPath, TLS: clientTLS})
 	t.Cleanup(pool.Close)
 	return pool.GetPeer(Target{Address: listener.Addr().String()})
 }

@@ -69,6 +69,7 @@ type sendQueue struct {
 
 	socket        net.Conn
 	direct        *directWriter // nil if socket has no non-blocking write
+	records       *recordSocket // nil without TLS
 	onError       func(error)
 	writeDeadline time.Time
 	batch         []*buffer
@@ -86,7 +87,11 @@ func newSendQueue(limitBytes int, lane Lane) *sendQueue {
 func (q *sendQueue) start(socket net.Conn, onError func(error)) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.socket, q.direct, q.onError = socket, newDirectWriter(socket), onError
+	q.socket, q.onError = socket, onError
+	if q.records = collectRecords(socket); q.records != nil {
+		socket = q.records.Conn
+	}
+	q.direct = newDirectWriter(socket)
 	q.handOverLocked(flushAsync, 0)
 }
 
@@ -204,7 +209,13 @@ func (q *sendQueue) writeDirectLocked() {
 	head := q.pending[0]
 	q.pending[0], q.pending = nil, q.pending[:0]
 	q.mutex.Unlock()
-	head.writtenBytes = q.direct.write(head.data)
+	if q.records == nil {
+		head.writtenBytes = q.direct.write(head.data)
+	} else {
+		// A tls.Conn repeats its error, which the write of the remainder then reports.
+		head.writtenBytes, _ = q.socket.Write(head.data)
+		q.records.writeDirect(q.direct)
+	}
 	q.mutex.Lock()
 	q.releaseBytesLocked(head.writtenBytes)
 	if head.writtenBytes == len(head.data) {
@@ -216,7 +227,7 @@ func (q *sendQueue) writeDirectLocked() {
 
 // handOverLocked passes isWriting to a new writer goroutine, or clears it if nothing is pending.
 func (q *sendQueue) handOverLocked(mode flushMode, delay time.Duration) {
-	if len(q.pending) == 0 {
+	if len(q.pending) == 0 && (q.isClosed || !q.records.hasUnsentRecords()) {
 		q.isWriting = false
 		return
 	}
@@ -250,12 +261,16 @@ func (q *sendQueue) runWriter(mode flushMode, delay time.Duration) {
 
 // writeBatch writes and releases the buffers of q.batch.
 func (q *sendQueue) writeBatch() error {
-	for remaining := q.batch; len(remaining) > 0; {
+	// An empty batch writes the records that a direct write has left.
+	for remaining := q.batch; len(remaining) > 0 || q.records.hasUnsentRecords(); {
 		completeCount, byteCount := q.fillVector(remaining)
 		if err := q.extendWriteDeadline(); err != nil {
 			return err
 		}
 		if _, err := q.vector.WriteTo(q.socket); err != nil {
+			return err
+		}
+		if err := q.records.flushRecords(); err != nil {
 			return err
 		}
 		for index, written := range remaining[:completeCount] {
