@@ -147,7 +147,7 @@ func BenchmarkQuery(b *testing.B) {
 		runQuery("replay", load.version-commitsPerBatch/2, func(*View) {})
 		runQuery("documents", load.version, func(view *View) { view.GetDocuments() })
 		runQuery("entries", load.version, func(view *View) { view.VisitEntries("", func(Entry) bool { return true }) })
-		for _, text := range []string{"**/budget*.xlsx", "**/*.pdf", "**/*report*", "**/*.md", "**/*[0-9]?"} {
+		for _, text := range []string{"**/budget*.xlsx", "**/*.pdf", "**/*report*", "**/b*.md", "**/*.md", "**/*[0-9]?"} {
 			pattern, _ := glob.Compile(text)
 			runQuery(text, load.version, func(view *View) {
 				_ = view.VisitMatches(context.Background(), "", pattern, func(Entry) bool { return true })

@@ -33,14 +33,17 @@ type Matcher struct {
 	asciiClasses [utf8.RuneSelf]uint8
 	// transitions has one row per state and one column per class.
 	transitions []stateOffset
-	// instructionSets and isAccepting are indexed by row.
+	// instructionSets, isAccepting and nameStates are indexed by row.
 	instructionSets [][]uint32
 	isAccepting     []bool
-	statesBySet     map[string]stateOffset
-	stateBytes      int
-	initialState    stateOffset
+	// nameStates caches getNameState.
+	nameStates   []stateOffset
+	statesBySet  map[string]stateOffset
+	stateBytes   int
+	initialState stateOffset
 
-	directory      []byte
+	directory []byte
+	// directoryState is the state in which each name starts.
 	directoryState stateOffset
 	// matchesDirectory is the result for every name with nameSuffix, if the pattern constrains no more of it.
 	matchesDirectory bool
@@ -85,12 +88,29 @@ func (m *Matcher) addLiteralClasses(instruction syntax.Inst) {
 // SetDirectory sets the part of the following keys through their last "/", and retains it. It
 // returns false if no key in that directory can match.
 func (m *Matcher) SetDirectory(directory []byte) bool {
-	m.directory, m.directoryState = directory, m.advanceState(m.initialState, directory)
+	m.directory, m.directoryState = directory, m.getNameState(m.advanceState(m.initialState, directory))
 	if m.pattern.isNameUnconstrained {
 		m.matchesDirectory = m.runName([]byte(m.nameSuffix))
 		return m.matchesDirectory
 	}
 	return m.directoryState != deadState
+}
+
+// getNameState returns state without the instructions that need a further "/". After "**/" they would
+// keep the DFA alive to the end of every name.
+func (m *Matcher) getNameState(state stateOffset) stateOffset {
+	if state < 0 {
+		return state
+	}
+	row := int(state) / len(m.classStarts)
+	if m.nameStates[row] == unknownState && m.stateBytes < maxStateBytes {
+		nameState := m.internState(slices.DeleteFunc(slices.Clone(m.instructionSets[row]), func(index uint32) bool { return !m.pattern.canEndInName[index] }))
+		m.nameStates[row] = nameState
+	}
+	if m.nameStates[row] == unknownState {
+		return state
+	}
+	return m.nameStates[row]
 }
 
 // MatchName reports whether the directory followed by name, which has no "/", matches.
@@ -189,7 +209,7 @@ func (m *Matcher) internState(pending []uint32) stateOffset {
 		state = stateOffset(len(m.transitions))
 		m.statesBySet[string(setKey)] = state
 		m.instructionSets = append(m.instructionSets, closure)
-		m.isAccepting = append(m.isAccepting, isAccepting)
+		m.isAccepting, m.nameStates = append(m.isAccepting, isAccepting), append(m.nameStates, unknownState)
 		m.transitions = append(m.transitions, slices.Repeat([]stateOffset{unknownState}, len(m.classStarts))...)
 		m.stateBytes += 4*(len(m.classStarts)+len(closure)) + len(setKey)
 	}

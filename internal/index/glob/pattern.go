@@ -29,7 +29,9 @@ type Pattern struct {
 	isNameUnconstrained bool
 	requirements        []Requirement
 	program             *syntax.Prog
-	getRegexp           func() *regexp.Regexp
+	// canEndInName is set for the instructions of program from which a match needs no "/".
+	canEndInName []bool
+	getRegexp    func() *regexp.Regexp
 }
 
 // Requirement lists literals without "/", at least one of which occurs in every matching key.
@@ -61,7 +63,7 @@ func Compile(text string) (*Pattern, error) {
 	}
 	pattern := &Pattern{
 		prefix: parsed.literals[0], suffix: parsed.literals[len(parsed.literals)-1], isExact: len(parsed.literals) == 1,
-		requirements: parsed.braceRequirements, program: program,
+		requirements: parsed.braceRequirements, program: program, canEndInName: findNameInstructions(program),
 		getRegexp: sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile("^" + expression + "$") }),
 	}
 	pattern.isNameUnconstrained = parsed.endsWithSegmentStar && !strings.Contains(pattern.suffix, "/")
@@ -69,6 +71,31 @@ func Compile(text string) (*Pattern, error) {
 		pattern.requirements = append(pattern.requirements, Requirement{fragment})
 	}
 	return pattern, nil
+}
+
+// findNameInstructions searches backward from the match instruction, and stops at each literal "/".
+func findNameInstructions(program *syntax.Prog) []bool {
+	predecessors := make([][]uint32, len(program.Inst))
+	var pending []uint32
+	for index, instruction := range program.Inst {
+		switch {
+		case instruction.Op == syntax.InstMatch:
+			pending = append(pending, uint32(index))
+		case instruction.Op == syntax.InstAlt || instruction.Op == syntax.InstAltMatch:
+			predecessors[instruction.Arg] = append(predecessors[instruction.Arg], uint32(index))
+			fallthrough
+		case instruction.Op != syntax.InstRune1 || instruction.Rune[0] != keyspace.Delimiter:
+			predecessors[instruction.Out] = append(predecessors[instruction.Out], uint32(index))
+		}
+	}
+	isReached := make([]bool, len(program.Inst))
+	for len(pending) > 0 {
+		index := pending[len(pending)-1]
+		if pending = pending[:len(pending)-1]; !isReached[index] {
+			isReached[index], pending = true, append(pending, predecessors[index]...)
+		}
+	}
+	return isReached
 }
 
 // Escape returns the pattern that matches only literal, also inside braces.
