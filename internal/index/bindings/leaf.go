@@ -2,6 +2,7 @@ package bindings
 
 import (
 	"encoding/binary"
+	"math"
 	"strings"
 	"unsafe"
 
@@ -14,6 +15,8 @@ const (
 	lengthBytes = 2
 	// maxEntryOverheadBytes bounds the page data of one entry beyond its key.
 	maxEntryOverheadBytes = 2*lengthBytes + 2*binary.MaxVarintLen64
+	// largeSize in a record means that the size is in the page data.
+	largeSize = math.MaxUint32
 	// nodeBytes is the allocation size of a node, and separatorBytes a leaf's typical cost in its parent.
 	nodeBytes      = 256
 	separatorBytes = 96
@@ -43,7 +46,8 @@ type branch struct {
 
 // page is the append-only storage of a leaf.
 type page struct {
-	// data holds directories (length, bytes) and entries (length, name, size, version).
+	// data holds directories (length, bytes) and entries (length, name, size, version). The size is 0
+	// unless that of the record is largeSize.
 	data    []byte
 	records []record
 	// filter covers data[:filteredBytes].
@@ -57,6 +61,8 @@ type page struct {
 type record struct {
 	nameOffset, directoryOffset uint16
 	document                    uint32
+	// size is the object's size, up to largeSize. A text query sums it without loading page data.
+	size uint32
 }
 
 func (n *node) getSlots() []uint8 { return n.slots[:n.totals.Count] }
@@ -82,8 +88,14 @@ func (p *page) appendText(text string) uint16 {
 }
 
 func (p *page) appendEntry(directoryOffset uint16, name string, binding *Binding) {
-	p.records = append(p.records, record{nameOffset: p.appendText(name), directoryOffset: directoryOffset, document: binding.Document})
-	p.data = binary.AppendUvarint(binary.AppendUvarint(p.data, binding.Size), binding.Version)
+	p.records = append(p.records, record{
+		nameOffset: p.appendText(name), directoryOffset: directoryOffset, document: binding.Document, size: uint32(min(binding.Size, largeSize)),
+	})
+	var storedSize uint64
+	if binding.Size >= largeSize {
+		storedSize = binding.Size
+	}
+	p.data = binary.AppendUvarint(binary.AppendUvarint(p.data, storedSize), binding.Version)
 }
 
 // findSlot returns the first slot of a leaf whose key is at least key, and whether it equals key.
@@ -141,6 +153,13 @@ func (e Entry) GetDocument() uint32 { return e.record.document }
 
 // GetSize returns the object's size.
 func (e Entry) GetSize() uint64 {
+	if e.record.size < largeSize {
+		return uint64(e.record.size)
+	}
+	return e.decodeSize()
+}
+
+func (e Entry) decodeSize() uint64 {
 	size, _ := binary.Uvarint(e.getFields())
 	return size
 }
@@ -186,7 +205,7 @@ func (e Entry) getEncoding() []byte {
 
 func (e Entry) decodeBinding(key string) Binding {
 	fields := e.getFields()
-	size, length := binary.Uvarint(fields)
+	_, length := binary.Uvarint(fields)
 	version, _ := binary.Uvarint(fields[length:])
-	return Binding{Key: key, Version: version, Size: size, Document: e.record.document}
+	return Binding{Key: key, Version: version, Size: e.GetSize(), Document: e.record.document}
 }

@@ -53,8 +53,9 @@ func (p *packer) addLeaf(leaf *node) {
 	for slot := range leaf.getSlots() {
 		entry := leaf.getEntry(slot)
 		directoryOffset := p.internDirectory(aliasString(entry.getDirectory()))
-		p.scratch.records = append(p.scratch.records,
-			record{nameOffset: uint16(len(p.scratch.data)), directoryOffset: directoryOffset, document: entry.GetDocument()})
+		moved := entry.record
+		moved.nameOffset, moved.directoryOffset = uint16(len(p.scratch.data)), directoryOffset
+		p.scratch.records = append(p.scratch.records, moved)
 		p.scratch.data = append(p.scratch.data, entry.getEncoding()...)
 		p.objectBytes += entry.GetSize()
 	}
