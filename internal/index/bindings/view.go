@@ -24,6 +24,9 @@ type View struct {
 
 	documentsOnce sync.Once
 	documents     DocumentSet
+	// parts is the last result of Split.
+	partsMutex sync.Mutex
+	parts      []*View
 }
 
 // GetTotals returns the number and the summed size of the objects in the view.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/index/bindings"
@@ -13,23 +14,50 @@ import (
 	"github.com/palisade-docs/quire/internal/index/textquery"
 )
 
-func evaluateText(
-	ctx context.Context, view *bindings.View, segments []*segment.Segment, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
+// textMatches is the result of a text query in one partition, before ranking. It is immutable.
+type textMatches struct {
+	// views divide the scope, and matches has an element for each.
+	views      []*bindings.View
+	matches    []*textquery.Matches
+	statistics textquery.Statistics
+}
+
+func (s *server) evaluateText(
+	ctx context.Context, view *bindings.View, workerCount int, segments []*segment.Segment, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
 ) error {
-	parsed, err := textquery.Parse(request.Text)
+	found, err := findMatches(ctx, view, workerCount, segments, request.Text)
 	if err != nil {
 		return err
 	}
-	documents := view.GetDocuments()
-	matches, err := parsed.Evaluate(ctx, segments, textquery.Scope{Documents: documents.Documents, ExtraCounts: documents.ExtraCounts})
-	if err != nil {
-		return err
-	}
-	statistics := matches.Statistics
-	response.Statistics = encodeStatistics(statistics)
-	if request.Step == querypb.Step_STEP_STATISTICS || matches.Documents.IsEmpty() {
+	if response.Statistics = encodeStatistics(found.statistics); request.Step == querypb.Step_STEP_STATISTICS {
 		return nil
 	}
+	return found.rankMatches(ctx, workerCount, request, response)
+}
+
+func findMatches(ctx context.Context, view *bindings.View, workerCount int, segments []*segment.Segment, text string) (*textMatches, error) {
+	parsed, err := textquery.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	found := &textMatches{views: view.Split(workerCount), matches: make([]*textquery.Matches, workerCount)}
+	err = runInParallel(len(found.views), workerCount, func(index int) (err error) {
+		documents := found.views[index].GetDocuments()
+		found.matches[index], err = parsed.Evaluate(ctx, segments, textquery.Scope{Documents: documents.Documents, ExtraCounts: documents.ExtraCounts})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, matches := range found.matches {
+		found.statistics.Add(matches.Statistics)
+	}
+	return found, nil
+}
+
+// rankMatches fills in the totals and the hits.
+func (m *textMatches) rankMatches(ctx context.Context, workerCount int, request *querypb.PartitionRequest, response *querypb.PartitionResponse) error {
+	statistics := m.statistics
 	if request.Statistics != nil {
 		if len(request.Statistics.ObjectFrequencies) != len(statistics.ObjectFrequencies) {
 			return errcode.New(errcode.InvalidArgument, "page_token has statistics for %d clauses; the query has %d",
@@ -37,13 +65,35 @@ func evaluateText(
 		}
 		statistics = decodeStatistics(request.Statistics)
 	}
-	scores := newScoreTable(matches.Documents.ToArray())
-	matches.VisitScores(statistics, scores.setScore)
-	if err := ctx.Err(); err != nil {
+	partials := make([]*querypb.PartitionResponse, len(m.views))
+	err := runInParallel(len(m.views), workerCount, func(index int) error {
+		partials[index] = &querypb.PartitionResponse{}
+		matches := m.matches[index]
+		if matches.Documents.IsEmpty() {
+			return nil
+		}
+		scores := newScoreTable(matches.Documents.ToArray())
+		matches.VisitScores(statistics, scores.setScore)
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		rankEntries(m.views[index], scores, request, partials[index])
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	rankEntries(view, scores, request, response)
+	addPartialResponses(response, partials)
+	response.Hits = selectBestHits(response.Hits, int(request.Limit))
 	return nil
+}
+
+// selectBestHits sorts hits by descending score and then by key, and returns the first limit.
+func selectBestHits(hits []*querypb.Hit, limit int) []*querypb.Hit {
+	slices.SortFunc(hits, func(a, b *querypb.Hit) int {
+		return cmp.Or(cmp.Compare(b.Score, a.Score), strings.Compare(a.Key, b.Key))
+	})
+	return hits[:min(len(hits), limit)]
 }
 
 // rankEntries fills in the totals and the hits of the keys whose documents have scores.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/environment/environmenttest"
@@ -78,7 +79,14 @@ func newFixture(t *testing.T, bounds ...string) *fixture {
 	f.cluster = environmenttest.NewCluster(t, clusterMap)
 	for index, catalog := range catalogs {
 		env := f.cluster.Environments[uint64(index+1)]
-		Serve(env, catalog)
+		if index == 0 {
+			// The first node evaluates even small scopes in parallel, whatever the number of cores.
+			parallel := newServer(nil, catalog)
+			parallel.workers, parallel.minKeysPerWorker, parallel.maxWorkersPerEvaluation = semaphore.NewWeighted(8), 1, maxWorkersPerEvaluation
+			partitionMethod.Handle(env.Server, parallel.handleRequest)
+		} else {
+			Serve(env, catalog)
+		}
 		f.coordinators = append(f.coordinators, NewCoordinator(env, f, f, f.checkVersion))
 	}
 	return f

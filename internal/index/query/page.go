@@ -1,10 +1,7 @@
 package query
 
 import (
-	"cmp"
 	"context"
-	"slices"
-	"strings"
 
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/textquery"
@@ -71,10 +68,7 @@ func (s *search) collectRankedPage(ctx context.Context) ([]*querypb.Hit, error) 
 	for _, current := range s.parts {
 		hits = append(hits, current.response.Hits...)
 	}
-	slices.SortFunc(hits, func(a, b *querypb.Hit) int {
-		return cmp.Or(cmp.Compare(b.Score, a.Score), strings.Compare(a.Key, b.Key))
-	})
-	return hits[:min(len(hits), s.plan.limit)], nil
+	return selectBestHits(hits, s.plan.limit), nil
 }
 
 func (s *search) sumTotals() {

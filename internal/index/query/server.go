@@ -36,6 +36,9 @@ type server struct {
 	catalog           *generation.Catalog
 	pending, workers  *semaphore.Weighted
 	evaluationSeconds *prometheus.HistogramVec
+	// These bound the workers of one evaluation.
+	minKeysPerWorker        uint64
+	maxWorkersPerEvaluation int64
 }
 
 // Serve registers the handler that answers coordinators from catalog.
@@ -46,6 +49,7 @@ func Serve(env environment.Environment, catalog *generation.Catalog) {
 func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *server {
 	return &server{
 		catalog: catalog, pending: semaphore.NewWeighted(maxPendingRequests), workers: semaphore.NewWeighted(getWorkerCount()),
+		minKeysPerWorker: defaultMinKeysPerWorker, maxWorkersPerEvaluation: min(maxWorkersPerEvaluation, getWorkerCount()/2),
 		evaluationSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "quire_query_evaluation_seconds", Help: "Time to evaluate a query in one partition.", Buckets: latencyBuckets,
 		}, []string{"index"}),
@@ -161,11 +165,16 @@ func (s *server) evaluateRequest(
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
 	view := g.Bindings.GetView(response.Version, selector.Range)
+	workerCount := 1
+	if needsFullScan(request) {
+		workerCount += s.acquireExtraWorkers(view)
+		defer s.workers.Release(int64(workerCount - 1))
+	}
 	var err error
 	if selector.Kind == generation.KindText {
-		err = evaluateText(ctx, view, g.Segments, request, response)
+		err = s.evaluateText(ctx, view, workerCount, g.Segments, request, response)
 	} else {
-		err = evaluatePath(ctx, view, request, response)
+		err = evaluatePath(ctx, view, workerCount, request, response)
 	}
 	switch {
 	case errors.Is(err, segment.ErrCorrupt):

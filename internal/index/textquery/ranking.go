@@ -49,18 +49,6 @@ type segmentMatches struct {
 // hit is the frequency of a clause in a document.
 type hit struct{ index, frequency uint32 }
 
-// GetMemoryBytes estimates the heap memory that the matches retain.
-func (m *Matches) GetMemoryBytes() int64 {
-	byteCount := 0
-	for _, part := range m.parts {
-		byteCount += 10 * len(part.ids)
-		for _, hits := range part.hits {
-			byteCount += 8 * cap(hits)
-		}
-	}
-	return int64(byteCount)
-}
-
 // VisitScores calls visit once for each match, in no particular order. total is the sum of the
 // Statistics of all partitions in scope. It is safe for concurrent use.
 func (m *Matches) VisitScores(total Statistics, visit func(document uint32, score float64)) {
