@@ -17,6 +17,7 @@ import (
 
 // BenchmarkTextQuery measures first pages in a partition of 1 million objects. "rare" is in one
 // object of 10,000 and "common" in every second one. Each query sees a new Set, so nothing is cached.
+// A search over several partitions calls each for its statistics first.
 func BenchmarkTextQuery(b *testing.B) {
 	names, err := namespace.New(namespace.Parameters{FormatVersion: namespace.FormatVersion, ObjectCount: 1_000_000, Seed: 1, ObjectBytes: 64, ManifestBytes: 64})
 	if err != nil {
@@ -46,7 +47,7 @@ func BenchmarkTextQuery(b *testing.B) {
 	}
 	set, catalog := loader.Finish(), generation.NewCatalog()
 	defer catalog.Close()
-	s := newServer(nil, catalog)
+	s, version := newServer(nil, catalog), uint64(1)
 	getTenantRange := func(tenant int) keyspace.Range {
 		folder, _ := names.GetTenantFolders(tenant)
 		name, _, _ := strings.Cut(names.GetFolderPrefix(folder), "/")
@@ -54,19 +55,24 @@ func BenchmarkTextQuery(b *testing.B) {
 	}
 	for _, keyRange := range []keyspace.Range{getTenantRange(40), getTenantRange(0), keyspace.FullRange} {
 		for _, text := range []string{"rare", "common"} {
-			b.Run(fmt.Sprintf("objects=%d/%s", set.GetView(1, keyRange).GetTotals().Count, text), func(b *testing.B) {
-				for b.Loop() {
-					set = set.Apply(nil, 1)
-					catalog.Withdraw(1)
-					catalog.Publish(1, generation.KindText, &generation.Generation{
-						Range: keyspace.FullRange, From: 1, Through: 1, Bindings: set, Segments: []*segment.Segment{textSegment},
-					})
-					request := &querypb.PartitionRequest{PartitionId: 1, Range: topology.EncodeRange(keyRange), Text: text, Limit: defaultPageSize}
-					if _, err := s.handleRequest(b.Context(), request); err != nil {
-						b.Fatal(err)
+			for name, steps := range map[string][]querypb.Step{"one": {querypb.Step_STEP_HITS}, "several": {querypb.Step_STEP_STATISTICS, querypb.Step_STEP_HITS}} {
+				b.Run(fmt.Sprintf("objects=%d/%s/partitions=%s", set.GetView(version, keyRange).GetTotals().Count, text, name), func(b *testing.B) {
+					for b.Loop() {
+						version++
+						set = set.Apply(nil, version)
+						catalog.Withdraw(1)
+						catalog.Publish(1, generation.KindText, &generation.Generation{
+							Range: keyspace.FullRange, From: version, Through: version, Bindings: set, Segments: []*segment.Segment{textSegment},
+						})
+						for _, step := range steps {
+							request := &querypb.PartitionRequest{PartitionId: 1, Range: topology.EncodeRange(keyRange), Step: step, Text: text, Limit: defaultPageSize}
+							if _, err := s.handleRequest(b.Context(), request); err != nil {
+								b.Fatal(err)
+							}
+						}
 					}
-				}
-			})
+				})
+			}
 		}
 	}
 }

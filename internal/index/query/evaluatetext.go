@@ -6,12 +6,15 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"weak"
 
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/segment"
 	"github.com/palisade-docs/quire/internal/index/textquery"
+	"github.com/palisade-docs/quire/internal/topology"
 )
 
 // textMatches is the result of a text query in one partition, before ranking. It is immutable.
@@ -23,13 +26,18 @@ type textMatches struct {
 }
 
 func (s *server) evaluateText(
-	ctx context.Context, view *bindings.View, workerCount int, segments []*segment.Segment, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
+	ctx context.Context, view *bindings.View, workerCount int, g *generation.Generation, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
 ) error {
-	found, err := findMatches(ctx, view, workerCount, segments, request.Text)
-	if err != nil {
-		return err
+	key := matchKey{set: weak.Make(g.Bindings), keyRange: topology.DecodeRange(request.Range), version: response.Version, text: request.Text}
+	found := s.matches.getMatches(key)
+	if found == nil {
+		var err error
+		if found, err = findMatches(ctx, view, workerCount, g.Segments, request.Text); err != nil {
+			return err
+		}
 	}
 	if response.Statistics = encodeStatistics(found.statistics); request.Step == querypb.Step_STEP_STATISTICS {
+		s.matches.putMatches(key, found)
 		return nil
 	}
 	return found.rankMatches(ctx, workerCount, request, response)

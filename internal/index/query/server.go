@@ -36,6 +36,7 @@ type server struct {
 	catalog           *generation.Catalog
 	pending, workers  *semaphore.Weighted
 	evaluationSeconds *prometheus.HistogramVec
+	matches           matchCache
 	// These bound the workers of one evaluation.
 	minKeysPerWorker        uint64
 	maxWorkersPerEvaluation int64
@@ -172,7 +173,7 @@ func (s *server) evaluateRequest(
 	}
 	var err error
 	if selector.Kind == generation.KindText {
-		err = s.evaluateText(ctx, view, workerCount, g.Segments, request, response)
+		err = s.evaluateText(ctx, view, workerCount, g, request, response)
 	} else {
 		err = evaluatePath(ctx, view, workerCount, request, response)
 	}
