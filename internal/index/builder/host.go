@@ -70,6 +70,7 @@ type Host struct {
 	// backfillSlots bounds the batches that all partitions tokenize in bulk at a time.
 	backfillSlots semaphore
 	writers       writerCache
+	discardSignal lifetime.Signal
 
 	// workers, unassignedSince and retireTimes belong to the goroutine of followView.
 	workers         map[assignment]worker
@@ -90,7 +91,7 @@ func Open(config Config) (*Host, error) {
 		config: config, store: generationstore.NewStore(config.Environment, config.Directory), tasks: lifetime.NewGroup(),
 		backfillSlots: make(semaphore, min(max(2, runtime.GOMAXPROCS(0)/coresPerTokenizer), maxTokenizerCount)),
 		workers:       map[assignment]worker{}, unassignedSince: map[uint64]time.Time{}, retireTimes: map[assignment]time.Time{},
-		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}),
+		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}), discardSignal: lifetime.NewSignal(),
 	}
 	h.metrics = newMetrics(config.Metrics, h)
 	config.Catalog.SetOnCorruption(func(partitionID uint64, err error) {
@@ -104,6 +105,11 @@ func Open(config Config) (*Host, error) {
 	pollMethod.Handle(config.Server, h.handlePoll)
 	handoverMethod.Handle(config.Server, h.handleHandover)
 	h.tasks.Start(h.followView)
+	h.tasks.Start(func(ctx context.Context) {
+		for h.discardSignal.Wait(ctx) {
+			h.store.FreeDiscardedFiles(ctx)
+		}
+	})
 	return h, nil
 }
 
@@ -121,14 +127,15 @@ func (h *Host) followView(ctx context.Context) {
 		h.timeline.recordVersion(state.Watermarks.Version, time.Now())
 		if state.Map != reconciled {
 			h.reconcileWorkers(reconciled, state.Map)
-			h.removeUnassignedFiles(state.Map)
+			h.discardDroppedFiles(state.Map)
+			h.removeUnassignedFiles()
 			reconciled = state.Map
 			h.mutex.Lock()
 			close(h.mapReconciled)
 			h.reconciledMap, h.mapReconciled = reconciled, make(chan struct{})
 			h.mutex.Unlock()
 		} else if len(h.unassignedSince) > 0 {
-			h.removeUnassignedFiles(state.Map)
+			h.removeUnassignedFiles()
 		}
 		select {
 		case <-h.retirePredecessors():
@@ -206,8 +213,15 @@ func (h *Host) listCopyHolders(keyRange keyspace.Range, clusterMaps ...*topology
 	return slices.DeleteFunc(slices.Compact(nodes), func(id topology.NodeID) bool { return id == 0 || id == h.config.NodeID })
 }
 
-// removeUnassignedFiles deletes dropped generations at once, and others after unassignedRetention.
-func (h *Host) removeUnassignedFiles(clusterMap *topology.Map) {
+func (h *Host) discardDroppedFiles(clusterMap *topology.Map) {
+	h.store.DiscardDirectories(func(location generationstore.Location) bool {
+		return location.DropCount != clusterMap.CountIndexDrops()
+	})
+	h.discardSignal.Send()
+}
+
+// removeUnassignedFiles deletes the generations of other nodes' partitions after unassignedRetention.
+func (h *Host) removeUnassignedFiles() {
 	isAssigned := map[uint64]bool{}
 	for assigned := range h.workers {
 		isAssigned[assigned.id] = true
@@ -215,8 +229,8 @@ func (h *Host) removeUnassignedFiles(clusterMap *topology.Map) {
 	previous := h.unassignedSince
 	h.unassignedSince = map[uint64]time.Time{}
 	h.store.RemoveDirectories(func(location generationstore.Location) bool {
-		if location.DropCount != clusterMap.CountIndexDrops() || isAssigned[location.PartitionID] {
-			return location.DropCount != clusterMap.CountIndexDrops()
+		if isAssigned[location.PartitionID] {
+			return false
 		}
 		since, isKnown := previous[location.PartitionID]
 		if !isKnown {
