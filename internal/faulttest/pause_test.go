@@ -3,15 +3,12 @@ package faulttest
 import (
 	"context"
 	"fmt"
-	"os"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/chaos"
-	"github.com/palisade-docs/quire/internal/chaos/processcluster"
-	"github.com/palisade-docs/quire/internal/devcluster"
 	"github.com/palisade-docs/quire/internal/history"
 	"github.com/palisade-docs/quire/internal/scenario"
 )
@@ -27,19 +24,7 @@ func TestPausedLeaderInSimulation(t *testing.T) {
 
 // Only a real process can be suspended with its timers, so that it resumes as the leader.
 func TestPausedLeaderProcess(t *testing.T) {
-	executable, err := os.Executable()
-	if err != nil {
-		t.Fatal(err)
-	}
-	cluster, err := processcluster.Start(t.Context(), devcluster.Options{Binary: executable, Directory: t.TempDir(), NodeCount: 3})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if err := cluster.Close(); err != nil {
-			t.Error(err)
-		}
-	})
+	cluster := startProcesses(t, 3)
 	r := scenario.StartRecording(t, chaos.Options{Config: cluster.GetClientConfig(), WorkerCount: scenario.WorkerCount, Seed: 6, ThinkTime: scenario.ThinkTime})
 	checkPausedLeaders(r, cluster)
 	r.CheckHistory()

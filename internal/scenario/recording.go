@@ -25,10 +25,11 @@ type Recording struct {
 	random  *rand.ChaCha8
 }
 
-// StartRecording starts a load, and closes it when the test ends.
+// StartRecording starts a load, and closes it when the test ends. Without options.Prefix, no other
+// client may commit.
 func StartRecording(t *testing.T, options chaos.Options) *Recording {
 	r := &Recording{T: t, Config: options.Config, random: rand.NewChaCha8([32]byte{})}
-	options.IsExclusive = true
+	options.IsExclusive = options.Prefix == ""
 	var err error
 	if r.Load, err = chaos.StartLoad(t.Context(), &r.output, options); err != nil {
 		t.Fatalf("start the load: %v", err)
