@@ -117,3 +117,27 @@ before it accepts a version. Indexes are dropped, because a builder may have rea
 
 The test's first form emptied both divergent nodes and expected full health. With f = 1 they were two of a blob group's
 three members, so the status rightly reported possible loss. The node's last message now says to look at the status first.
+
+### Review (model-made)
+
+A second model, which had not written the fence, read it and reproduced four defects. Each has a test in `internal/healtest`.
+
+| Defect | Fix |
+|---|---|
+| A recovery that only its coordinator had stored stopped all 4 other nodes of a healthy cluster when that node returned | A node stops only on the answer of a peer with a confirmed leader, and discards a recovery which that peer lacks. Nodes without a leader merge their sets of recoveries |
+| A second recovery, on disk images from before the first, got the same cluster id, and a silent node answered from a dropped commit | Each recovery has a random id. Every recovery in only one of two sets must retain what the node has seen |
+| The voter with the retained log crashed during the 5.5 s wait. The other was forced on its shorter log, and version 2 was used again on nodes that had passed the check | The forcing call carries the retained position, and a voter that reaches no such log refuses |
+| A power cut shortly after a map change made a harmless recovery be refused for good, because the stored map had no position | Map responses carry a position, and the identity stores it with the map |
+
+Ordering concurrent recoveries by id, with the loser's nodes switching over, was rejected on paper: forced voters could switch to the
+id of an older recovery just before their election. A merged set only grows until a leader confirms one.
+
+`TestRandomForcedRecoveries` was written after the first three fixes and found nothing more; it misses the fourth defect. It has 3 and 5 voters,
+commits in flight at the crash, and reads, searches and watches on every node. Of 300 seeds (`-healtest.recoveryseeds 300`), 299 passed. In seed 255
+the three divergent nodes, with f = 2, were a whole blob group, so its bundles were unavailable. The test now skips a run in which more than
+f nodes stop and the status reports that. Such a node still holds retained data that nothing can extract. One run
+of `quire cluster recover` on three real processes with TLS dropped a commit in 5.9 s, and the node that had seen it stopped with its message.
+
+Two more limits remain, both from reading. A node that has seen a commit which an interrupted recovery would drop cannot connect to the nodes
+that stored that recovery, so the operator must complete it. The map with which a node joins has no position, so a power cut within one
+heartbeat of a join can still make a harmless recovery be refused while that node runs.

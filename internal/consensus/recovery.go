@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/palisade-docs/quire/internal/consensus/consensuspb"
+	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/lifetime"
 )
 
@@ -297,9 +298,9 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 // ForceRecovery makes a recovering node rely on the voters that it can reach. It is the operator's
 // override: if the others hold the only copies of committed entries, those are lost. Call it on every
 // recovering voter; a quorum of the configuration must still be running. It does nothing on a node
-// that has a leader, or whose state machine is ahead of every reachable log, since later entries would
-// contradict that state.
-func (n *Node) ForceRecovery() {
+// that has a leader. It fails if every reachable log is before retained, which the caller has promised to
+// keep, or behind the node's state machine, since later entries would contradict that state.
+func (n *Node) ForceRecovery(retained LogPosition) (err error) {
 	n.runLocked(func() {
 		r := &n.recovery
 		if r.isComplete() || n.leaderID != 0 {
@@ -307,13 +308,14 @@ func (n *Node) ForceRecovery() {
 		}
 		r.answers[n.config.NodeID] = n.describeState()
 		term, floor := r.answers.getBounds()
-		if appliedIndex := n.appliedIndex.Load(); appliedIndex > floor.Index {
-			n.config.Logger.Error("cannot force the recovery: the state machine is ahead of every reachable log",
-				"applied_index", appliedIndex, "last_index", floor.Index)
+		if appliedIndex := n.appliedIndex.Load(); appliedIndex > floor.Index || floor.IsBefore(retained) {
+			err = errcode.New(errcode.Unavailable, "voter %d reaches no log beyond index %d of term %d, but has applied index %d and must retain index %d of term %d",
+				n.config.NodeID, floor.Index, floor.Term, appliedIndex, retained.Index, retained.Term)
 			return
 		}
 		n.config.Logger.Warn("forced the recovery", "missing_voters", r.answers.listMissingVoters(), "last_index", floor.Index)
 		n.adoptBounds(term+forcedTermIncrement, floor)
 		n.publishStatus()
 	})
+	return err
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/consensus/logstore"
+
+	"github.com/palisade-docs/quire/internal/consensus"
 )
 
 func TestRestartedMinorityRecoversWithoutElection(t *testing.T) {
@@ -207,13 +209,20 @@ func TestOldImageVotesOnlyForLogAtFloor(t *testing.T) {
 }
 
 func TestForcedRecoveryWithoutLoss(t *testing.T) {
-	runCluster(t, 3, 3, func(_ *testing.T, c *cluster) {
+	runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
 		c.commitValues(3, 0)
 		c.cutPower(1, 2, 3)
 		c.restartNodes(2, 3)
 		c.requireNoLeader(5*time.Second, 2, 3)
-		c.getMember(2).ForceRecovery()
-		c.getMember(3).ForceRecovery()
+		for _, id := range []uint64{2, 3} {
+			retained := c.getMember(id).GetRecoveryReport().RetainedPosition
+			if c.getMember(id).ForceRecovery(consensus.LogPosition{Term: retained.Term, Index: retained.Index + 1}) == nil {
+				t.Errorf("node %d accepted a position after %+v, which no reachable log has", id, retained)
+			}
+			if err := c.getMember(id).ForceRecovery(retained); err != nil {
+				t.Fatal(err)
+			}
+		}
 		c.commitValues(1, 0)
 		c.restartNodes(1)
 		c.waitForCatchUp(1, 2, 3)
@@ -232,7 +241,9 @@ func TestForcedRecoveryStopsDivergedVoter(t *testing.T) {
 		}
 		lostSequence := c.sequence
 		c.sequence, c.acknowledgedCount = slices.Clone(lostSequence[:2]), 2
-		recovering.ForceRecovery()
+		if err := recovering.ForceRecovery(report.RetainedPosition); err != nil {
+			t.Fatal(err)
+		}
 		c.commitValues(5, 0)
 		c.waitForCatchUp(c.listRunning()...)
 		c.sequence = lostSequence

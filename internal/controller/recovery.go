@@ -31,8 +31,10 @@ const (
 
 func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.DescribeVoterRequest) (*controllerpb.DescribeVoterResponse, error) {
 	log := c.config.Log
-	if request.ShouldForceRecovery {
-		log.ForceRecovery()
+	if retained := request.Retained; retained != nil {
+		if err := log.ForceRecovery(consensus.LogPosition{Term: retained.Term, Index: retained.LogIndex}); err != nil {
+			return nil, err
+		}
 	}
 	for _, commitIndex := log.GetCommitPosition(); log.GetStatus().AppliedIndex < commitIndex; {
 		if !lifetime.Sleep(ctx, replayPollDelay) {
@@ -73,7 +75,10 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func
 		seen, err := getSeenState(ctx)
 		return &controllerpb.DescribeMemberResponse{Version: seen.Version, MapEpoch: seen.MapEpoch, LogIndex: seen.WatermarkIndex, Position: seen.Position.Encode()}, err
 	})
-	fence.Start(getSeenState, hasHeardLeader)
+	fence.Start(membership.Observer{GetSeenState: getSeenState, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
+		_, err := c.leader.BeginReadVersion().WaitForVersion(ctx)
+		return err
+	}})
 }
 
 // recoveryPlan is what the answers of the members say about a forced recovery.
@@ -107,17 +112,23 @@ func (c *Client) RecoverCluster(ctx context.Context, request *quirev1.RecoverClu
 // forceRecovery fences off the nodes that did not answer, waits until they no longer serve the versions
 // that they know, and only then lets the voters elect a leader.
 func (c *Client) forceRecovery(ctx context.Context, plan *recoveryPlan) error {
-	if err := c.fence.AddRecovery(ctx, plan.retained); err != nil {
+	recoveryID, err := c.fence.AddRecovery(ctx, plan.retained)
+	if err != nil {
 		return err
 	}
-	if err := callEach(ctx, plan.memberIDs, c.fence.ShareRecoveries); err != nil {
+	shareRecovery := func(ctx context.Context, id topology.NodeID) error { return c.fence.ShareRecovery(ctx, recoveryID, id) }
+	if err := callEach(ctx, plan.memberIDs, shareRecovery); err != nil {
 		return err
 	}
 	if !lifetime.Sleep(ctx, fenceWaitDuration) {
 		return ctx.Err()
 	}
+	// A voter discards the recovery if a leader without it was elected meanwhile.
+	if err := callEach(ctx, plan.voterIDs, shareRecovery); err != nil {
+		return err
+	}
 	return callEach(ctx, plan.voterIDs, func(ctx context.Context, id topology.NodeID) error {
-		_, err := describeVoterMethod.Call(ctx, c.env.Peers.GetPeer(id), &controllerpb.DescribeVoterRequest{ShouldForceRecovery: true})
+		_, err := describeVoterMethod.Call(ctx, c.env.Peers.GetPeer(id), &controllerpb.DescribeVoterRequest{Retained: plan.retained.Encode()})
 		return err
 	})
 }
@@ -197,7 +208,14 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 	if plan.Obstacle = findRecoveryObstacle(plan.RecoverClusterResponse, configuration, slices.Clone(plan.voterIDs)); plan.Obstacle != "" {
 		return plan
 	}
-	plan.retained = describeRetainedLog(getLastPosition(newest), voters, members)
+	// A learner cannot be elected, so its log is not retained.
+	var last consensus.LogPosition
+	for _, id := range configuration {
+		if position := getLastPosition(voters[id]); last.IsBefore(position) {
+			last = position
+		}
+	}
+	plan.retained = describeRetainedLog(last, voters, members)
 	// A member that has seen a dropped entry holds the only trace of it, and would have to be emptied.
 	divergentIDs := slices.DeleteFunc(slices.Clone(plan.memberIDs), func(id topology.NodeID) bool { return members[id].IsRetainedBy(plan.retained) })
 	if len(divergentIDs) > 0 {

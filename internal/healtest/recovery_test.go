@@ -21,9 +21,13 @@ type unrecordedFixture struct {
 }
 
 func startUnrecorded(t *testing.T, nodeCount int, seed uint64) *unrecordedFixture {
+	return startUnrecordedWithTolerance(t, nodeCount, 1, seed)
+}
+
+func startUnrecordedWithTolerance(t *testing.T, nodeCount, faultTolerance int, seed uint64) *unrecordedFixture {
 	f := &unrecordedFixture{t: t}
 	f.Cluster = testcluster.Start(t, testcluster.Options{
-		NodeCount: nodeCount, Seed: seed, Init: quire.InitOptions{FaultTolerance: new(1)},
+		NodeCount: nodeCount, Seed: seed, Init: quire.InitOptions{FaultTolerance: &faultTolerance},
 		OnNodeFailure: func(index int, err error) { f.failures.Store(index, err) },
 	})
 	f.Network.SetDelay(200*time.Microsecond, time.Millisecond)
@@ -201,6 +205,42 @@ func TestForcedRecoveryAfterACrashUnderLoadKeepsEveryNode(t *testing.T) {
 					if failure, hasFailed := f.failures.Load(index); hasFailed || !f.requireValuesOrRefusal(index, version, "acknowledged") {
 						t.Errorf("node %d does not answer at version %d; failure: %v", index, version, failure)
 					}
+				}
+			})
+		})
+	}
+}
+
+// Members have then stored a map that the restarted voters hold, but do not yet know as committed.
+func TestForcedRecoveryAfterAMapChangeKeepsEveryNode(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := startUnrecorded(t, 5, seed)
+				voters, others := f.splitByRole()
+				leader := f.FindLeader()
+				followers := slices.DeleteFunc(slices.Clone(voters), func(index int) bool { return index == leader })
+				admin := f.Connect(others[0])
+				time.Sleep(2*time.Second + time.Duration(seed)*67*time.Millisecond)
+				var change sync.WaitGroup
+				change.Go(func() {
+					_, _ = admin.ConfigureCluster(t.Context(), quire.ConfigureOptions{InitOptions: quire.InitOptions{RepairDelay: time.Hour}})
+				}) // The crash may interrupt it.
+				time.Sleep(time.Duration(1+seed%5) * 45 * time.Millisecond)
+				f.CutPower(slices.Concat(voters, others)...)
+				change.Wait()
+				for _, index := range slices.Concat(followers, others) {
+					f.Restart(index)
+				}
+				f.forceRecovery(followers...)
+				version := f.putValues(f.Connect(followers...), "next")
+				f.Restart(leader)
+				time.Sleep(2 * failoverTimeout)
+				f.requireNoFailure()
+				if !f.requireValuesOrRefusal(leader, version, "next") {
+					t.Errorf("node %d does not answer at version %d", leader, version)
 				}
 			})
 		})

@@ -27,10 +27,11 @@ type mapServer struct {
 	differences map[uint64]func() *heartbeatpb.GetMapResponse
 }
 
-func serveMaps(server *transport.Server, method mapMethod, getMap func() *topologypb.ClusterMap) *mapServer {
+func serveMaps(server *transport.Server, method mapMethod, getMap func() *topologypb.ClusterMap, getPosition func() topology.CommitPosition) *mapServer {
 	s := &mapServer{getMap: getMap}
 	method.Handle(server, func(_ context.Context, request *heartbeatpb.GetMapRequest) (*heartbeatpb.GetMapResponse, error) {
-		return s.buildResponse(request.KnownEpoch), nil
+		shared := s.buildResponse(request.KnownEpoch)
+		return &heartbeatpb.GetMapResponse{Map: shared.Map, Edits: shared.Edits, Position: getPosition().Encode()}, nil
 	})
 	return s
 }

@@ -28,7 +28,7 @@ const (
 type Sender struct {
 	env        environment.Environment
 	fillReport func(*topologypb.NodeReport)
-	saveMap    func(*topologypb.ClusterMap) error
+	saveMap    func(*topologypb.ClusterMap, topology.CommitPosition) error
 	tasks      *lifetime.Group
 	// mapFetchSlot admits one map fetch at a time.
 	mapFetchSlot chan struct{}
@@ -41,13 +41,13 @@ type Sender struct {
 	leaderHeardAt time.Time
 }
 
-// StartSender starts reporting. saveMap must make a map durable before it returns.
-func StartSender(env environment.Environment, fillReport func(*topologypb.NodeReport), saveMap func(*topologypb.ClusterMap) error) *Sender {
+// StartSender starts reporting. saveMap must make a map and its position durable before it returns.
+func StartSender(env environment.Environment, fillReport func(*topologypb.NodeReport), saveMap func(*topologypb.ClusterMap, topology.CommitPosition) error) *Sender {
 	s := &Sender{
 		env: env, fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(),
 		mapFetchSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
-	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap })
+	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
 	s.tasks.Start(func(ctx context.Context) {
 		for {
 			memberCount := s.sendRound()
@@ -143,7 +143,8 @@ func (s *Sender) startMapFetch(method mapMethod, source topology.NodeID) {
 		}
 		next, err := topology.ApplyMapEdits(known.ClusterMap, response.Map, response.Edits)
 		if err == nil {
-			err = s.saveMap(next)
+			s.env.View.Observed.Observe(topology.DecodeCommitPosition(response.Position))
+			err = s.saveMap(next, s.env.View.Observed.GetPosition())
 		}
 		if err != nil {
 			s.env.OnFatal(err)

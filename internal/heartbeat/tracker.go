@@ -84,7 +84,7 @@ type Tracker struct {
 // NewTracker registers the voter's heartbeat calls.
 func NewTracker(env environment.Environment, state ReplicatedState, log Log) *Tracker {
 	tracker := &Tracker{state: state, log: log, beats: map[topology.NodeID]lastBeat{}}
-	tracker.maps = serveMaps(env.Server, getLogMapMethod, state.GetMap)
+	tracker.maps = serveMaps(env.Server, getLogMapMethod, state.GetMap, func() topology.CommitPosition { return GetAppliedPosition(state, log) })
 	beatMethod.Handle(env.Server, tracker.receiveBeat)
 	return tracker
 }

@@ -7,5 +7,6 @@
 //     therefore never regain its former node id, and the process that stores an identity knows that
 //     no earlier process has acted under it.
 //   - Nodes exchange calls only if they have adopted the same forced recoveries. A node adopts one
-//     only if it retained everything that the node has seen, and stops otherwise.
+//     only if it retained everything that the node has seen. Otherwise the node stops, once that
+//     recovery has a leader.
 package membership

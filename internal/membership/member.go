@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/placement"
+	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/transport"
 )
@@ -197,9 +198,9 @@ func (m *Member) ServeJoins(admit func(context.Context, *topologypb.Node) (*topo
 	})
 }
 
-// SaveMap makes clusterMap durable as the newest map that this node has seen.
-func (m *Member) SaveMap(clusterMap *topologypb.ClusterMap) error {
-	return m.updateIdentity(func(next *membershippb.Identity) { next.Map = clusterMap })
+// SaveMap makes clusterMap durable as the newest map that this node has seen, with a position that covers it.
+func (m *Member) SaveMap(clusterMap *topologypb.ClusterMap, position topology.CommitPosition) error {
+	return m.updateIdentity(func(next *membershippb.Identity) { next.Map, next.MapPosition = clusterMap, position.Encode() })
 }
 
 // updateIdentity does not hold the mutex while it writes, since the disk may be stalled.
@@ -207,7 +208,7 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 	m.updateSlot <- struct{}{}
 	defer func() { <-m.updateSlot }()
 	previous := m.getIdentity()
-	next := &membershippb.Identity{NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: previous.Map, Recoveries: previous.Recoveries}
+	next := &membershippb.Identity{NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: previous.Map, MapPosition: previous.MapPosition, Recoveries: previous.Recoveries}
 	change(next)
 	if err := writeIdentity(m.config.FS, m.config.Directory, next); err != nil {
 		return err

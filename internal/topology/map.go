@@ -18,8 +18,8 @@ type Map struct {
 	nodesByID    map[NodeID]*topologypb.Node
 	groupsByID   map[uint64]*topologypb.BlobGroup
 	gatewayCount int
-	// recoveryCount is set by a View.
-	recoveryCount int
+	// recoveryDigest is set by a View.
+	recoveryDigest uint64
 }
 
 // NewMap indexes message.
@@ -44,18 +44,18 @@ func NewMap(message *topologypb.ClusterMap) *Map {
 	return m
 }
 
-func (m *Map) withRecoveryCount(count int) *Map {
-	if count == m.recoveryCount {
+func (m *Map) withRecoveryDigest(digest uint64) *Map {
+	if digest == m.recoveryDigest {
 		return m
 	}
 	changed := *m
-	changed.recoveryCount = count
+	changed.recoveryDigest = digest
 	return &changed
 }
 
-// CountIndexDrops returns how often all indexes have been dropped. A forced recovery drops them too,
-// since a builder may have read lost commits from another node.
-func (m *Map) CountIndexDrops() uint64 { return m.IndexDropCount + uint64(m.recoveryCount) }
+// CountIndexDrops returns how often all indexes have been dropped, plus the digest of the forced recoveries,
+// so only equality is meaningful. A recovery drops them since a builder may have read lost commits from another node.
+func (m *Map) CountIndexDrops() uint64 { return m.IndexDropCount + m.recoveryDigest }
 
 // FindNode returns the member with the given id, or nil.
 func (m *Map) FindNode(id NodeID) *topologypb.Node { return m.nodesByID[id] }

@@ -68,16 +68,16 @@ func (v *View) GetState() *State { return v.state.Load() }
 func (v *View) SetMap(newMap *Map) {
 	v.update(func(state *State) bool {
 		isNewer := newMap.Epoch > state.Map.Epoch
-		state.Map = newMap.withRecoveryCount(state.Map.recoveryCount)
+		state.Map = newMap.withRecoveryDigest(state.Map.recoveryDigest)
 		return isNewer
 	})
 }
 
-// SetRecoveryCount publishes the number of forced recoveries that the node has adopted.
-func (v *View) SetRecoveryCount(count int) {
+// SetRecoveryDigest publishes the digest of the forced recoveries that the node has adopted.
+func (v *View) SetRecoveryDigest(digest uint64) {
 	v.update(func(state *State) bool {
-		isDifferent := count != state.Map.recoveryCount
-		state.Map = state.Map.withRecoveryCount(count)
+		isDifferent := digest != state.Map.recoveryDigest
+		state.Map = state.Map.withRecoveryDigest(digest)
 		return isDifferent
 	})
 }

@@ -114,10 +114,10 @@ func (x *AdmitResponse) GetMap() *topologypb.ClusterMap {
 
 type DescribeVoterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Forces the voter's recovery first.
-	ShouldForceRecovery bool `protobuf:"varint,1,opt,name=should_force_recovery,json=shouldForceRecovery,proto3" json:"should_force_recovery,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If set, forces the voter's recovery first, provided that it reaches a log at or above this term and index.
+	Retained      *topologypb.CommitPosition `protobuf:"bytes,1,opt,name=retained,proto3" json:"retained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeVoterRequest) Reset() {
@@ -150,11 +150,11 @@ func (*DescribeVoterRequest) Descriptor() ([]byte, []int) {
 	return file_internal_controller_controllerpb_controller_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *DescribeVoterRequest) GetShouldForceRecovery() bool {
+func (x *DescribeVoterRequest) GetRetained() *topologypb.CommitPosition {
 	if x != nil {
-		return x.ShouldForceRecovery
+		return x.Retained
 	}
-	return false
+	return nil
 }
 
 type DescribeVoterResponse struct {
@@ -374,9 +374,9 @@ const file_internal_controller_controllerpb_controller_proto_rawDesc = "" +
 	"\fAdmitRequest\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"F\n" +
 	"\rAdmitResponse\x125\n" +
-	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"J\n" +
-	"\x14DescribeVoterRequest\x122\n" +
-	"\x15should_force_recovery\x18\x01 \x01(\bR\x13shouldForceRecovery\"\xcf\x02\n" +
+	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"[\n" +
+	"\x14DescribeVoterRequest\x12C\n" +
+	"\bretained\x18\x01 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\"\xcf\x02\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -421,13 +421,14 @@ var file_internal_controller_controllerpb_controller_proto_goTypes = []any{
 var file_internal_controller_controllerpb_controller_proto_depIdxs = []int32{
 	6, // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
 	7, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
-	8, // 2: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
-	8, // 3: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8, // 2: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
+	8, // 3: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
+	8, // 4: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controllerpb_controller_proto_init() }

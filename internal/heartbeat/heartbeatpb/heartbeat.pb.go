@@ -213,7 +213,9 @@ type GetMapResponse struct {
 	// Set if newer than known_epoch.
 	Map *topologypb.ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// If set, map is a difference from the one of known_epoch.
-	Edits         *topologypb.MapEdits `protobuf:"bytes,2,opt,name=edits,proto3" json:"edits,omitempty"`
+	Edits *topologypb.MapEdits `protobuf:"bytes,2,opt,name=edits,proto3" json:"edits,omitempty"`
+	// Covers the epoch of map.
+	Position      *topologypb.CommitPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *GetMapResponse) GetEdits() *topologypb.MapEdits {
 	return nil
 }
 
+func (x *GetMapResponse) GetPosition() *topologypb.CommitPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescriptor
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
@@ -287,10 +296,11 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"0\n" +
 	"\rGetMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\"\x80\x01\n" +
+	"knownEpoch\"\xc5\x01\n" +
 	"\x0eGetMapResponse\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x127\n" +
-	"\x05edits\x18\x02 \x01(\v2!.quire.internal.topology.MapEditsR\x05editsB?Z=github.com/palisade-docs/quire/internal/heartbeat/heartbeatpbb\x06proto3"
+	"\x05edits\x18\x02 \x01(\v2!.quire.internal.topology.MapEditsR\x05edits\x12C\n" +
+	"\bposition\x18\x03 \x01(\v2'.quire.internal.topology.CommitPositionR\bpositionB?Z=github.com/palisade-docs/quire/internal/heartbeat/heartbeatpbb\x06proto3"
 
 var (
 	file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescOnce sync.Once
@@ -324,11 +334,12 @@ var file_internal_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
 	4, // 3: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
 	8, // 4: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
 	9, // 5: quire.internal.heartbeat.GetMapResponse.edits:type_name -> quire.internal.topology.MapEdits
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 6: quire.internal.heartbeat.GetMapResponse.position:type_name -> quire.internal.topology.CommitPosition
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_heartbeat_heartbeatpb_heartbeat_proto_init() }

@@ -30,9 +30,10 @@ type Identity struct {
 	InitialMap *topologypb.ClusterMap `protobuf:"bytes,2,opt,name=initial_map,json=initialMap,proto3" json:"initial_map,omitempty"`
 	// The newest map that the node has seen.
 	Map *topologypb.ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
-	// The forced recoveries that the node has adopted, oldest first. Each has the last entry of the
-	// retained log, and the newest version and map epoch that this log is known to produce.
-	Recoveries    []*topologypb.CommitPosition `protobuf:"bytes,4,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// The set of forced recoveries that the node has adopted.
+	Recoveries []*Recovery `protobuf:"bytes,4,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// Covers the epoch of map. Unset for the map with which the node joined.
+	MapPosition   *topologypb.CommitPosition `protobuf:"bytes,5,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,9 +89,71 @@ func (x *Identity) GetMap() *topologypb.ClusterMap {
 	return nil
 }
 
-func (x *Identity) GetRecoveries() []*topologypb.CommitPosition {
+func (x *Identity) GetRecoveries() []*Recovery {
 	if x != nil {
 		return x.Recoveries
+	}
+	return nil
+}
+
+func (x *Identity) GetMapPosition() *topologypb.CommitPosition {
+	if x != nil {
+		return x.MapPosition
+	}
+	return nil
+}
+
+// Recovery is one run of a forced recovery, which may have been interrupted.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, since two runs on older disk images may retain the same log.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The last entry of the retained log, and the newest version and map epoch that it is known to produce.
+	Retained      *topologypb.CommitPosition `protobuf:"bytes,2,opt,name=retained,proto3" json:"retained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Recovery) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Recovery) GetRetained() *topologypb.CommitPosition {
+	if x != nil {
+		return x.Retained
 	}
 	return nil
 }
@@ -103,7 +166,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[1]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +178,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[1]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +191,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{1}
+	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{2}
 }
 
 type DescribeResponse struct {
@@ -143,7 +206,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[2]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +218,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[2]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +231,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DescribeResponse) GetNode() *topologypb.Node {
@@ -201,7 +264,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +276,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +289,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JoinRequest) GetNode() *topologypb.Node {
@@ -238,16 +301,18 @@ func (x *JoinRequest) GetNode() *topologypb.Node {
 
 // Recoveries is one node's Identity.recoveries.
 type Recoveries struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	ClusterId     string                       `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Recoveries    []*topologypb.CommitPosition `protobuf:"bytes,2,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Recoveries []*Recovery            `protobuf:"bytes,2,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// In an answer: a majority of the voters with these recoveries confirmed a leader after the request arrived.
+	IsConfirmed   bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +324,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +337,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Recoveries) GetClusterId() string {
@@ -282,11 +347,18 @@ func (x *Recoveries) GetClusterId() string {
 	return ""
 }
 
-func (x *Recoveries) GetRecoveries() []*topologypb.CommitPosition {
+func (x *Recoveries) GetRecoveries() []*Recovery {
 	if x != nil {
 		return x.Recoveries
 	}
 	return nil
+}
+
+func (x *Recoveries) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
 }
 
 type Empty struct {
@@ -297,7 +369,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +381,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,22 +394,26 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 var File_internal_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"1internal/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a+internal/topology/topologypb/topology.proto\"\xe9\x01\n" +
+	"1internal/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a+internal/topology/topologypb/topology.proto\"\xb1\x02\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
 	"initialMap\x125\n" +
-	"\x03map\x18\x03 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12G\n" +
+	"\x03map\x18\x03 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12C\n" +
 	"\n" +
-	"recoveries\x18\x04 \x03(\v2'.quire.internal.topology.CommitPositionR\n" +
-	"recoveries\"\x11\n" +
+	"recoveries\x18\x04 \x03(\v2#.quire.internal.membership.RecoveryR\n" +
+	"recoveries\x12J\n" +
+	"\fmap_position\x18\x05 \x01(\v2'.quire.internal.topology.CommitPositionR\vmapPosition\"_\n" +
+	"\bRecovery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12C\n" +
+	"\bretained\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\"\x11\n" +
 	"\x0fDescribeRequest\"}\n" +
 	"\x10DescribeResponse\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\x12\x1d\n" +
@@ -345,14 +421,15 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"@\n" +
 	"\vJoinRequest\x121\n" +
-	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"t\n" +
+	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\x93\x01\n" +
 	"\n" +
 	"Recoveries\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12G\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12C\n" +
 	"\n" +
-	"recoveries\x18\x02 \x03(\v2'.quire.internal.topology.CommitPositionR\n" +
-	"recoveries\"\a\n" +
+	"recoveries\x18\x02 \x03(\v2#.quire.internal.membership.RecoveryR\n" +
+	"recoveries\x12!\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\"\a\n" +
 	"\x05EmptyBAZ?github.com/palisade-docs/quire/internal/membership/membershippbb\x06proto3"
 
 var (
@@ -367,30 +444,33 @@ func file_internal_membership_membershippb_membership_proto_rawDescGZIP() []byte
 	return file_internal_membership_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_membership_membershippb_membership_proto_goTypes = []any{
 	(*Identity)(nil),                  // 0: quire.internal.membership.Identity
-	(*DescribeRequest)(nil),           // 1: quire.internal.membership.DescribeRequest
-	(*DescribeResponse)(nil),          // 2: quire.internal.membership.DescribeResponse
-	(*JoinRequest)(nil),               // 3: quire.internal.membership.JoinRequest
-	(*Recoveries)(nil),                // 4: quire.internal.membership.Recoveries
-	(*Empty)(nil),                     // 5: quire.internal.membership.Empty
-	(*topologypb.ClusterMap)(nil),     // 6: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 7: quire.internal.topology.CommitPosition
-	(*topologypb.Node)(nil),           // 8: quire.internal.topology.Node
+	(*Recovery)(nil),                  // 1: quire.internal.membership.Recovery
+	(*DescribeRequest)(nil),           // 2: quire.internal.membership.DescribeRequest
+	(*DescribeResponse)(nil),          // 3: quire.internal.membership.DescribeResponse
+	(*JoinRequest)(nil),               // 4: quire.internal.membership.JoinRequest
+	(*Recoveries)(nil),                // 5: quire.internal.membership.Recoveries
+	(*Empty)(nil),                     // 6: quire.internal.membership.Empty
+	(*topologypb.ClusterMap)(nil),     // 7: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 8: quire.internal.topology.CommitPosition
+	(*topologypb.Node)(nil),           // 9: quire.internal.topology.Node
 }
 var file_internal_membership_membershippb_membership_proto_depIdxs = []int32{
-	6, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
-	6, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
-	7, // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.topology.CommitPosition
-	8, // 3: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
-	8, // 4: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
-	7, // 5: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.topology.CommitPosition
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
+	7, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
+	1, // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
+	8, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
+	8, // 4: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
+	9, // 5: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
+	9, // 6: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
+	1, // 7: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_membership_membershippb_membership_proto_init() }
@@ -404,7 +484,7 @@ func file_internal_membership_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_membership_membershippb_membership_proto_rawDesc), len(file_internal_membership_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
