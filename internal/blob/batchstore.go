@@ -42,6 +42,8 @@ type batchStore struct {
 	buckets map[bucketKey]*batchBucket
 	// newestSnapshots has the maximum for each segment with a batch.
 	newestSnapshots map[uint64]uint64
+	// deferred is the write that still accepts batches, or nil.
+	deferred *deferredWrite
 }
 
 func openBatchStore(env environment.Environment, directory string, onDamage func(uint64, itemID, error), onSegmentDamage func(uint64, error)) (*batchStore, error) {
@@ -102,11 +104,15 @@ func (s *batchStore) removeEntry(groupID uint64, id itemID, position wal.Positio
 }
 
 func (s *batchStore) storeItems(groupID uint64, items []*blobpb.Item) error {
+	return s.storeItemsOfGroups(func(int) uint64 { return groupID }, items)
+}
+
+func (s *batchStore) storeItemsOfGroups(getGroupID func(index int) uint64, items []*blobpb.Item) error {
 	if usage := s.env.Disk.GetUsage(); disk.GetSpaceLevel(usage) == disk.SpaceExhausted {
 		return errcode.New(errcode.NoSpace, "node %d has %d free bytes", s.env.NodeID, usage.AvailBytes)
 	}
 	defer s.tracker.endAppend(s.tracker.beginAppend())
-	positions, err := appendItems(s.log, func(int) uint64 { return groupID }, items)
+	positions, err := appendItems(s.log, getGroupID, items)
 	if err == nil {
 		err = s.log.Sync()
 	}
@@ -114,7 +120,7 @@ func (s *batchStore) storeItems(groupID uint64, items []*blobpb.Item) error {
 		return reportLogFailure(s.env, s.log, err)
 	}
 	for index, item := range items {
-		s.addEntry(groupID, getItemID(item), positions[index])
+		s.addEntry(getGroupID(index), getItemID(item), positions[index])
 	}
 	s.tracker.observeSegment(positions[len(positions)-1].Segment)
 	return nil

@@ -43,6 +43,8 @@ type memberState struct {
 	stragglerBytes int
 	avoidUntil     time.Time
 	meanLatency    time.Duration
+	// overtakenAt is the last time that a deferred call completed a quorum in this member's stead.
+	overtakenAt time.Time
 }
 
 // writeLane is the state of the writes on one transport lane.
@@ -58,6 +60,8 @@ type writeLane struct {
 	members map[topology.NodeID]*memberState
 	// medianCallLatency is a running estimate over the calls to other nodes.
 	medianCallLatency time.Duration
+	// latestAttemptTime is the start of the latest attempt that chooseDeferredMembers saw.
+	latestAttemptTime time.Time
 }
 
 // getMember creates the state if needed. The caller holds l.mutex.
@@ -133,6 +137,17 @@ func (c *Client) getGroupChoices() *groupChoices {
 	return choices
 }
 
+// countHealthyMembers counts the members that answer on lane and whose disks are below refusingLevel.
+func (c *Client) countHealthyMembers(lane *writeLane, group *topologypb.BlobGroup, refusingLevel disk.SpaceLevel, now time.Time) (count int) {
+	fullNodes := c.env.View.GetState().FullNodes
+	for _, member := range group.Members {
+		if lane.isResponsive(member, now) && fullNodes[member] < refusingLevel && (member == c.env.NodeID || c.env.Peers.IsHealthy(member)) {
+			count++
+		}
+	}
+	return count
+}
+
 // chooseGroup returns a random writable group outside excludedIDs with as few unhealthy members as it
 // can find, and whether the healthy ones make a write quorum. It returns nil if there is no group.
 // A batch may use the reserved space, and a small one prefers local groups and bundle groups.
@@ -146,7 +161,7 @@ func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64
 	if isBatch {
 		refusingLevel = disk.SpaceExhausted
 	}
-	bestSlack, fullNodes := 0, c.env.View.GetState().FullNodes
+	bestSlack := 0
 	for _, groups := range candidateLists {
 		// The first probes are independent, which keeps the choice even when some groups are unhealthy.
 		// The scan after them finds any group that is left.
@@ -159,12 +174,7 @@ func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64
 			if slices.Contains(excludedIDs, group.Id) {
 				continue
 			}
-			healthyCount := 0
-			for _, member := range group.Members {
-				if lane.isResponsive(member, now) && fullNodes[member] < refusingLevel && (member == c.env.NodeID || c.env.Peers.IsHealthy(member)) {
-					healthyCount++
-				}
-			}
+			healthyCount := c.countHealthyMembers(lane, group, refusingLevel, now)
 			if healthyCount == len(group.Members) {
 				return group, true
 			}

@@ -89,23 +89,39 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 	if group := waitForGroup(ctx, h.env.View, request.GroupId, request.GroupEpoch); !h.isMemberAt(group, request.GroupEpoch) || topology.IsGroupFenced(group) {
 		return &blobpb.PutResponse{IsFenced: true}, nil
 	}
-	startTime := time.Now()
-	if err := h.useInventory(request.Kind, func(store inventory) error { return store.storeItems(request.GroupId, request.Items) }); err != nil {
+	var err error
+	if isBatch && request.IsDeferred {
+		err = h.batches.storeDeferred(request.GroupId, request.Items)
+	} else {
+		err = h.storeAtOnce(request, byteCount)
+	}
+	if err != nil {
 		return nil, err
 	}
-	source, elapsed := throttle.SourceChunkSync, time.Since(startTime)
 	if isBatch {
-		source = throttle.SourceBundleSync
-		h.metrics.storeBatchSeconds.Observe(elapsed.Seconds())
 		h.metrics.storedBatchBytes.Add(float64(byteCount))
 	} else {
 		h.metrics.storedChunkBytes.Add(float64(byteCount))
 	}
+	// If the epoch has changed, a joining node may have taken this holder's inventory without the items.
+	return &blobpb.PutResponse{IsFenced: !h.isMemberAt(h.findGroup(request.GroupId), request.GroupEpoch)}, nil
+}
+
+// storeAtOnce stores the items of request, which have byteCount bytes, and records the latency.
+func (h *Holder) storeAtOnce(request *blobpb.PutRequest, byteCount int) error {
+	startTime := time.Now()
+	if err := h.useInventory(request.Kind, func(store inventory) error { return store.storeItems(request.GroupId, request.Items) }); err != nil {
+		return err
+	}
+	source, elapsed := throttle.SourceChunkSync, time.Since(startTime)
+	if request.Kind == blobpb.Kind_KIND_BATCH {
+		source = throttle.SourceBundleSync
+		h.metrics.storeBatchSeconds.Observe(elapsed.Seconds())
+	}
 	if byteCount <= maxObservedWriteBytes {
 		h.env.Background.ObserveLatency(source, elapsed)
 	}
-	// If the epoch has changed, a joining node may have taken this holder's inventory without the items.
-	return &blobpb.PutResponse{IsFenced: !h.isMemberAt(h.findGroup(request.GroupId), request.GroupEpoch)}, nil
+	return nil
 }
 
 // readBatch returns a reader of the stored batch, which is empty if the holder lacks the batch.

@@ -45,6 +45,7 @@ type memberCall struct {
 	attempt                        *attempt
 	nodeID                         topology.NodeID
 	member                         *memberState
+	isDeferred                     bool
 	err                            error
 	isDone, isOverdue, isStraggler bool
 }
@@ -115,6 +116,9 @@ func (w *write) run(ctx context.Context, beforeSend func(*topologypb.BlobGroup))
 		case call := <-w.finished:
 			isWon, isLost := w.recordResult(call)
 			if isWon {
+				if call.isDeferred {
+					w.lane.markOvertakenMembers(call.attempt)
+				}
 				w.lane.recordLatency(time.Since(call.attempt.startTime), hedgeDelay)
 				return call.attempt, nil
 			}
@@ -150,22 +154,27 @@ func (w *write) startAttempt(group *topologypb.BlobGroup) {
 	ctx, cancel := context.WithTimeout(w.client.tasks.GetContext(), callTimeout)
 	current := &attempt{group: group, startTime: time.Now(), calls: make([]memberCall, len(group.Members)), cancel: cancel, runningCount: len(group.Members)}
 	w.attempts, w.runningIDs = append(w.attempts, current), append(w.runningIDs, group.Id)
+	members, promptCount := group.Members, len(group.Members)
+	if w.lane == &w.client.bundleLane && len(w.attempts) == 1 {
+		members, promptCount = w.client.chooseDeferredMembers(group, current.startTime)
+	}
 	w.lane.mutex.Lock()
-	for index, nodeID := range group.Members {
+	for index, nodeID := range members {
 		call := &current.calls[index]
-		*call = memberCall{attempt: current, nodeID: nodeID, member: w.lane.getMember(nodeID)}
+		*call = memberCall{attempt: current, nodeID: nodeID, member: w.lane.getMember(nodeID), isDeferred: index >= promptCount}
 		if call.member.stragglerBytes >= w.lane.maxStragglerBytes {
 			call.err = errcode.New(errcode.Unavailable, "%d bytes of earlier writes are unanswered", call.member.stragglerBytes)
 		}
 	}
 	w.lane.mutex.Unlock()
-	request := &blobpb.PutRequest{GroupId: group.Id, GroupEpoch: group.Epoch, Kind: w.kind, Items: w.items}
 	for index := range current.calls {
-		w.client.tasks.Start(func(context.Context) { w.runCall(ctx, &current.calls[index], request) })
+		w.client.tasks.Start(func(context.Context) { w.runCall(ctx, &current.calls[index]) })
 	}
 }
 
-func (w *write) runCall(ctx context.Context, call *memberCall, request *blobpb.PutRequest) {
+func (w *write) runCall(ctx context.Context, call *memberCall) {
+	group := call.attempt.group
+	request := &blobpb.PutRequest{GroupId: group.Id, GroupEpoch: group.Epoch, Kind: w.kind, Items: w.items, IsDeferred: call.isDeferred}
 	err, isMemberAtFault := call.err, false
 	if err == nil {
 		var response *blobpb.PutResponse
@@ -184,7 +193,7 @@ func (w *write) runCall(ctx context.Context, call *memberCall, request *blobpb.P
 	}
 	if isMemberAtFault {
 		call.member.avoidUntil = time.Now().Add(failurePenalty)
-	} else if err == nil && w.kind == blobpb.Kind_KIND_BATCH && w.lane == &w.client.bundleLane && call.nodeID != w.client.env.NodeID {
+	} else if err == nil && w.lane == &w.client.bundleLane && !call.isDeferred && call.nodeID != w.client.env.NodeID {
 		w.lane.recordCallLatency(call.member, time.Since(call.attempt.startTime))
 	}
 	call.attempt.runningCount--

@@ -140,11 +140,13 @@ func (x *Item) GetData() []byte {
 }
 
 type PutRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	GroupEpoch    uint64                 `protobuf:"varint,2,opt,name=group_epoch,json=groupEpoch,proto3" json:"group_epoch,omitempty"`
-	Kind          Kind                   `protobuf:"varint,3,opt,name=kind,proto3,enum=quire.internal.blob.Kind" json:"kind,omitempty"`
-	Items         []*Item                `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	GroupId    uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	GroupEpoch uint64                 `protobuf:"varint,2,opt,name=group_epoch,json=groupEpoch,proto3" json:"group_epoch,omitempty"`
+	Kind       Kind                   `protobuf:"varint,3,opt,name=kind,proto3,enum=quire.internal.blob.Kind" json:"kind,omitempty"`
+	Items      []*Item                `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
+	// The writer expects its quorum from other members, so a batch may wait to share a sync with later ones.
+	IsDeferred    bool `protobuf:"varint,5,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *PutRequest) GetItems() []*Item {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *PutRequest) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
 }
 
 type PutResponse struct {
@@ -1069,14 +1078,16 @@ const file_internal_blob_blobpb_blob_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x06R\bsequence\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xa8\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xc9\x01\n" +
 	"\n" +
 	"PutRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
 	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +
 	"groupEpoch\x12-\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x19.quire.internal.blob.KindR\x04kind\x12/\n" +
-	"\x05items\x18\x04 \x03(\v2\x19.quire.internal.blob.ItemR\x05items\"*\n" +
+	"\x05items\x18\x04 \x03(\v2\x19.quire.internal.blob.ItemR\x05items\x12\x1f\n" +
+	"\vis_deferred\x18\x05 \x01(\bR\n" +
+	"isDeferred\"*\n" +
 	"\vPutResponse\x12\x1b\n" +
 	"\tis_fenced\x18\x01 \x01(\bR\bisFenced\"|\n" +
 	"\vPushRequest\x12\x19\n" +
