@@ -1,9 +1,9 @@
 // Package consensus orders proposals with Raft and applies them to a state machine on every member.
 //
-// One mutex guards the Raft state, and no disk I/O runs under it. A proposer, a connection's reader
-// or the ticker takes the mutex, steps Raft and sends the resulting messages itself (ready.go). Only
-// disk writes (writer.go), the state machine (apply.go) and reads of uncached entries (messages.go)
-// run on other goroutines.
+// One mutex guards the Raft state, and no I/O runs under it. A proposer, a connection's reader or the
+// ticker takes the mutex, steps Raft (ready.go) and then sends the resulting messages itself
+// (outbox.go). Only disk writes (writer.go), the state machine (apply.go) and reads of uncached
+// entries (messages.go) run on other goroutines.
 //
 // Invariants:
 //   - An append or a vote is acknowledged only after it is synced. A committed entry may be applied

@@ -61,8 +61,8 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	case n.getPeer(to).isRedundant(message):
 	case messageType == raftpb.MsgApp && (len(n.getPeer(to).unloaded) > 0 || slices.ContainsFunc(message.Entries, logstore.IsPlaceholder)):
 		n.queueUnloaded(message)
-	case raftMethod.Send(n.config.Peers.GetPeer(to), n.encodeMessage(message)) != nil:
-		n.raft.ReportUnreachable(to)
+	default:
+		n.outbox.pending = append(n.outbox.pending, outgoingMessage{to: to, message: n.encodeMessage(message)})
 	}
 }
 

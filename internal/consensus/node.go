@@ -129,6 +129,7 @@ type Node struct {
 	isYielding bool
 	peers      map[uint64]*peer
 	writes     writeQueue
+	outbox     outbox
 	election   election
 	recovery   recovery
 	snapshots  snapshots
@@ -234,6 +235,7 @@ func (n *Node) runLocked(action func()) bool {
 	}
 	action()
 	n.processReady()
+	n.flushOutbox()
 	return true
 }
 
