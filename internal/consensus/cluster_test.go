@@ -259,6 +259,20 @@ func (c *cluster) proposeValue(m *member, byteCount int) error {
 	return err
 }
 
+// proposeAtInterval starts valueCount proposals on m, one per interval, and waits for them.
+func (c *cluster) proposeAtInterval(m *member, valueCount int, interval time.Duration) {
+	var proposers sync.WaitGroup
+	for range valueCount {
+		proposers.Go(func() {
+			if err := c.proposeValue(m, 0); err != nil {
+				c.t.Error(err)
+			}
+		})
+		time.Sleep(interval)
+	}
+	proposers.Wait()
+}
+
 // commitValues commits valueCount values of byteCount bytes through any leader but excludedIDs.
 func (c *cluster) commitValues(valueCount, byteCount int, excludedIDs ...uint64) {
 	c.t.Helper()

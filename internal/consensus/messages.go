@@ -28,6 +28,8 @@ type peer struct {
 	silentTicks int
 	// lastSent identifies the latest append or acknowledgement sent during this tick.
 	lastSent messageKey
+	// notification is an empty append that is held back, or nil.
+	notification *raftpb.Message
 	// unloaded holds the appends that wait for a disk read, or behind one, in order.
 	unloaded          []*raftpb.Message
 	isSendingSnapshot bool
@@ -58,25 +60,36 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 		n.stepOwnResponse(message)
 	case messageType == raftpb.MsgSnap:
 		n.startSnapshotTransfer(to)
-	case n.getPeer(to).isRedundant(message):
-	case messageType == raftpb.MsgApp && (len(n.getPeer(to).unloaded) > 0 || slices.ContainsFunc(message.Entries, logstore.IsPlaceholder)):
-		n.queueUnloaded(message)
+	case messageType == raftpb.MsgApp || isAcknowledgement(message):
+		n.sendUnlessRedundant(n.getPeer(to), message)
 	default:
-		n.outbox.pending = append(n.outbox.pending, outgoingMessage{to: to, message: n.encodeMessage(message)})
+		n.sendToPeer(n.getPeer(to), message)
 	}
 }
 
-// isRedundant reports whether message repeats the previous one of this tick. Raft sends an empty
-// append after each heartbeat response, and acknowledges each commit notification; repeating either
-// once per tick suffices to recover from loss.
-func (p *peer) isRedundant(message *raftpb.Message) bool {
-	if message.GetType() != raftpb.MsgApp && !isAcknowledgement(message) {
-		return false
+// sendUnlessRedundant drops an append or acknowledgement that repeats the previous one of this tick.
+// Raft sends an empty append after each heartbeat response, and acknowledges each commit notification;
+// repeating either once per tick suffices to recover from loss.
+func (n *Node) sendUnlessRedundant(p *peer, message *raftpb.Message) {
+	previous := p.lastSent
+	p.lastSent = messageKey{message.GetType(), message.GetTerm(), message.GetIndex() + uint64(len(message.Entries)), message.GetCommit()}
+	isRepeated := p.lastSent == previous
+	previous.commit = p.lastSent.commit
+	switch {
+	case len(message.Entries) > 0 || p.lastSent != previous:
+		n.sendToPeer(p, message)
+	case !isRepeated:
+		n.holdNotification(p, message)
 	}
-	key := messageKey{message.GetType(), message.GetTerm(), message.GetIndex() + uint64(len(message.Entries)), message.GetCommit()}
-	isRepeated := key == p.lastSent && len(message.Entries) == 0
-	p.lastSent = key
-	return isRepeated
+}
+
+func (n *Node) sendToPeer(p *peer, message *raftpb.Message) {
+	p.dropSupersededNotification(message)
+	if message.GetType() == raftpb.MsgApp && (len(p.unloaded) > 0 || slices.ContainsFunc(message.Entries, logstore.IsPlaceholder)) {
+		n.queueUnloaded(message)
+	} else {
+		n.outbox.pending = append(n.outbox.pending, outgoingMessage{to: message.GetTo(), message: n.encodeMessage(message)})
+	}
 }
 
 // queueUnloaded sends an append from a goroutine that reads its entries from disk, so that a lagging

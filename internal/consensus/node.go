@@ -101,8 +101,8 @@ type Node struct {
 	incarnation uint64
 	// machineLock is held around Apply and RestoreSnapshot.
 	machineLock chan struct{}
-	// applySignal and writeSignal wake the applier and the writer.
-	applySignal, writeSignal lifetime.Signal
+	// applySignal, writeSignal and notifySignal wake the applier, the writer and the ticker.
+	applySignal, writeSignal, notifySignal lifetime.Signal
 
 	status        atomic.Pointer[Status]
 	appendedBytes atomic.Uint64
@@ -157,7 +157,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		config: config, metrics: newMetrics(config.Metrics), files: store.Files, log: store.Log, group: lifetime.NewGroup(),
 		incarnation: rand.Uint64() | 1, machineLock: make(chan struct{}, 1),
-		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(),
+		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
 		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{},
 	}
@@ -263,6 +263,8 @@ func (n *Node) runTicker(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			n.runLocked(n.advanceTick)
+		case <-n.notifySignal:
+			n.runLocked(n.sendNotifications)
 		case <-ctx.Done():
 			return
 		}
@@ -271,6 +273,7 @@ func (n *Node) runTicker(ctx context.Context) {
 
 func (n *Node) advanceTick() {
 	n.isYielding = false
+	n.sendNotifications()
 	for _, p := range n.peers {
 		p.lastSent = messageKey{}
 		p.silentTicks++

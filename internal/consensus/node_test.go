@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/consensus"
+	"github.com/palisade-docs/quire/internal/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/errcode"
 )
 
@@ -66,6 +68,30 @@ func TestFollowersLearnCommitWithoutTickOrSync(t *testing.T) {
 		time.Sleep(time.Second)
 		if addedCount := follower.getCounter("sync_seconds") - syncCount; addedCount != 20 {
 			t.Errorf("got %d syncs for 20 entries", addedCount)
+		}
+	})
+}
+
+func TestPipelinedEntriesCarryTheCommitIndex(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.commitValues(1, 0)
+		time.Sleep(time.Second)
+		leaderID := c.findLeader()
+		var writeCount atomic.Int64
+		c.Network.SetTap(func(from, _ string, _ uint64, _ []byte) {
+			if from == environmenttest.GetAddress(leaderID) {
+				writeCount.Add(1)
+			}
+		})
+		c.proposeAtInterval(c.getMember(leaderID), 100, 50*time.Microsecond)
+		time.Sleep(time.Millisecond)
+		for _, id := range c.listRunning() {
+			if valueCount := len(c.getMember(id).machine.getState().Values); valueCount != 101 {
+				t.Errorf("node %d has %d values, expected 101", id, valueCount)
+			}
+		}
+		if count := writeCount.Load(); count > 210 {
+			t.Errorf("the leader wrote %d messages for 100 entries, expected at most 210", count)
 		}
 	})
 }

@@ -53,6 +53,8 @@ func (n *Node) ReadUnconfirmedIndex(ctx context.Context) (Status, error) {
 			round.index = max(n.log.State.Commit, n.leadership.firstIndex)
 			n.leadership.reads.unapplied = append(n.leadership.reads.unapplied, round)
 			n.releaseReads()
+			// The reader may need a follower's feed to reach the index.
+			n.sendNotifications()
 		}
 	})
 	if round.index == 0 {

@@ -32,10 +32,6 @@ func (n *Node) handleReady(ready raft.Ready) error {
 	if n.role == raft.StateLeader && n.leadership == nil {
 		n.startLeadership()
 	}
-	if n.log.State.Commit > previousState.Commit {
-		n.observeCommit(previousState.Commit)
-		n.applySignal.Send()
-	}
 	for _, readState := range ready.ReadStates {
 		n.confirmRead(readState)
 	}
@@ -50,6 +46,11 @@ func (n *Node) handleReady(ready raft.Ready) error {
 		default:
 			n.sendMessage(message)
 		}
+	}
+	// The goroutine that is woken last runs next on this thread.
+	if n.log.State.Commit > previousState.Commit {
+		n.observeCommit(previousState.Commit)
+		n.applySignal.Send()
 	}
 	hasCaughtUp := n.checkFloorReached()
 	if hasCaughtUp || ready.SoftState != nil || n.log.State.Term != previousState.Term || n.configuration != previousConfiguration {
