@@ -25,6 +25,7 @@ type leadership struct {
 	// previousCommitIndex is the commit index at the previous tick.
 	previousCommitIndex uint64
 	reads               reads
+	deferral            deferral
 	// ctx ends with the leadership.
 	ctx    context.Context
 	cancel context.CancelFunc

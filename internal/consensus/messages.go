@@ -88,7 +88,9 @@ func (n *Node) sendToPeer(p *peer, message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgApp && (len(p.unloaded) > 0 || slices.ContainsFunc(message.Entries, logstore.IsPlaceholder)) {
 		n.queueUnloaded(message)
 	} else {
-		n.outbox.pending = append(n.outbox.pending, outgoingMessage{to: message.GetTo(), message: n.encodeMessage(message)})
+		encoded := n.encodeMessage(message)
+		encoded.IsDeferred = len(message.Entries) > 0 && message.GetTo() == n.getDeferredID()
+		n.outbox.pending = append(n.outbox.pending, outgoingMessage{to: message.GetTo(), message: encoded})
 	}
 }
 
@@ -189,6 +191,7 @@ func (n *Node) handleMessage(encoded *consensuspb.RaftMessage) {
 		}
 		p.incarnation, p.silentTicks = encoded.Incarnation, 0
 		if n.recovery.isAdmitted && n.filterMessage(message) {
+			n.writes.mayDefer = encoded.IsDeferred
 			n.stepRaft(message)
 		}
 	})

@@ -159,7 +159,7 @@ func Open(config Config) (*Node, error) {
 		incarnation: rand.Uint64() | 1, machineLock: make(chan struct{}, 1),
 		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
-		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{},
+		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(),
 	}
 	n.appliedIndex.Store(checkpointIndex)
 	n.advanceCommitPosition(max(checkpointIndex, n.log.State.Commit))
@@ -235,6 +235,7 @@ func (n *Node) runLocked(action func()) bool {
 	}
 	action()
 	n.processReady()
+	n.writes.mayDefer = false
 	n.flushOutbox()
 	return true
 }

@@ -66,7 +66,7 @@ func TestFollowersLearnCommitWithoutTickOrSync(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second)
-		if addedCount := follower.getCounter("sync_seconds") - syncCount; addedCount != 20 {
+		if addedCount := follower.getCounter("sync_seconds") - syncCount; addedCount > 20 {
 			t.Errorf("got %d syncs for 20 entries", addedCount)
 		}
 	})

@@ -31,10 +31,15 @@ func (n *Node) flushOutbox() {
 	for len(o.pending) > 0 && !n.isStopped {
 		messages := o.pending
 		o.pending = o.spare
+		deferredID := n.getDeferredID()
 		n.mutex.Unlock()
-		for index := range messages {
-			outgoing := &messages[index]
-			outgoing.err = raftMethod.Send(n.config.Peers.GetPeer(outgoing.to), outgoing.message)
+		// No commit waits for the deferred voter, so its messages go last.
+		for _, isForDeferred := range [...]bool{false, true} {
+			for index := range messages {
+				if outgoing := &messages[index]; (outgoing.to == deferredID) == isForDeferred {
+					outgoing.err = raftMethod.Send(n.config.Peers.GetPeer(outgoing.to), outgoing.message)
+				}
+			}
 		}
 		n.mutex.Lock()
 		for _, outgoing := range messages {

@@ -53,6 +53,8 @@ func (n *Node) appendProposal(p *proposal, data []byte) error {
 		return errcode.New(errcode.Overloaded, "the leader has %d pending proposals and %d unapplied or unsynced bytes",
 			len(n.proposals), backlogBytes)
 	}
+	n.updateDeferral(p.startTime)
+	n.writes.mayDefer = n.getDeferredID() == n.config.NodeID
 	if err := n.raft.Propose(data); err != nil {
 		return errcode.New(errcode.NotLeader, "node %d is transferring its leadership", n.config.NodeID)
 	}

@@ -50,6 +50,7 @@ func (n *Node) handleReady(ready raft.Ready) error {
 	// The goroutine that is woken last runs next on this thread.
 	if n.log.State.Commit > previousState.Commit {
 		n.observeCommit(previousState.Commit)
+		n.deferSlowestVoter()
 		n.applySignal.Send()
 	}
 	hasCaughtUp := n.checkFloorReached()

@@ -30,13 +30,38 @@ type writeQueue struct {
 	isWriting bool
 	// elapsedTicks is the age of the running write.
 	elapsedTicks int
+	// mayDefer is set while Raft handles the input of a deferred voter.
+	mayDefer bool
+	// isDeferred is set while batch holds only deferred writes, until deferralTimer fires.
+	isDeferred    bool
+	deferralTimer *time.Timer
+}
+
+func newWriteQueue() writeQueue {
+	timer := time.NewTimer(deferralDelay)
+	timer.Stop()
+	return writeQueue{deferralTimer: timer}
+}
+
+func (q *writeQueue) endDeferral() {
+	if q.isDeferred {
+		q.isDeferred = false
+		q.deferralTimer.Stop()
+	}
 }
 
 func (q *writeQueue) isStalled() bool { return q.isWriting && q.elapsedTicks >= stallTicks }
 
 func (n *Node) queueWrite(write logstore.Write) {
-	n.writes.batch.Writes = append(n.writes.batch.Writes, write)
-	n.writeSignal.Send()
+	queue := &n.writes
+	queue.batch.Writes = append(queue.batch.Writes, write)
+	if !queue.mayDefer {
+		queue.endDeferral()
+		n.writeSignal.Send()
+	} else if len(queue.batch.Writes) == 1 {
+		queue.isDeferred = true
+		queue.deferralTimer.Reset(deferralDelay)
+	}
 }
 
 // queueResponses holds Raft's acknowledgements back until every earlier write is durable.
@@ -76,6 +101,10 @@ func (n *Node) runWriter(ctx context.Context) {
 		clear(batch.Writes)
 		clear(responses)
 		queue := &n.writes
+		if queue.isDeferred {
+			batch.Writes, responses, queue.isWriting = batch.Writes[:0], responses[:0], false
+			return
+		}
 		batch.Writes, queue.batch.Writes = queue.batch.Writes, batch.Writes[:0]
 		responses, queue.responses = queue.responses, responses[:0]
 		queue.isWriting, queue.elapsedTicks = len(batch.Writes) > 0, 0
@@ -94,6 +123,8 @@ func (n *Node) runWriter(ctx context.Context) {
 	for {
 		select {
 		case <-n.writeSignal:
+		case <-n.writes.deferralTimer.C:
+			n.runLocked(n.writes.endDeferral)
 		case <-ctx.Done():
 			return
 		}

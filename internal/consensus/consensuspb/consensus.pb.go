@@ -299,15 +299,17 @@ type RaftMessage struct {
 	Type int32  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
 	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	// A random number that the sender draws at each start.
-	Incarnation   uint64   `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Term          uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64   `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64   `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	Commit        uint64   `protobuf:"varint,7,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject        bool     `protobuf:"varint,8,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint    uint64   `protobuf:"varint,9,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context       []byte   `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*Entry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
+	Incarnation uint64   `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Term        uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm     uint64   `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index       uint64   `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Commit      uint64   `protobuf:"varint,7,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject      bool     `protobuf:"varint,8,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint  uint64   `protobuf:"varint,9,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context     []byte   `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
+	Entries     []*Entry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The leader expects its quorum from other voters, so the entries may wait to share a sync with later ones.
+	IsDeferred    bool `protobuf:"varint,12,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *RaftMessage) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
 }
 
 type Empty struct {
@@ -775,7 +784,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10is_configuration\x18\x02 \x01(\bR\x0fisConfiguration\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xc2\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xe3\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12 \n" +
@@ -789,7 +798,9 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x129\n" +
-	"\aentries\x18\v \x03(\v2\x1f.quire.internal.consensus.EntryR\aentries\"\a\n" +
+	"\aentries\x18\v \x03(\v2\x1f.quire.internal.consensus.EntryR\aentries\x12\x1f\n" +
+	"\vis_deferred\x18\f \x01(\bR\n" +
+	"isDeferred\"\a\n" +
 	"\x05Empty\"e\n" +
 	"\fQueryRequest\x12:\n" +
 	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\x12\x19\n" +
