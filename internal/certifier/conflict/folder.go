@@ -17,6 +17,20 @@ const (
 	pathLengthBytes = 2
 )
 
+// pathSeed is random, so that no choice of paths fills one region of a folderTable.
+var pathSeed = maphash.MakeSeed()
+
+// hashedPath is the path of a folder, and its hash.
+type hashedPath struct {
+	path []byte
+	hash uint64
+}
+
+func hashPath(path []byte) hashedPath { return hashedPath{path, maphash.Bytes(pathSeed, path)} }
+
+// getParent requires a path that is not empty.
+func (p hashedPath) getParent() hashedPath { return hashPath(trimName(p.path[:len(p.path)-1])) }
+
 // folderID is a slot of a folderTable plus one. 0 is no folder.
 type folderID uint32
 
@@ -44,14 +58,13 @@ type folder struct {
 // Pages are allocated on first use.
 type folderTable struct {
 	pages                  [][]folder
-	seed                   maphash.Seed
 	folderCount, pageCount int
 	paths                  arena
 }
 
 // newFolderTable requires a slotCount that is a power of two and at least foldersPerPage.
 func newFolderTable(slotCount int) folderTable {
-	return folderTable{pages: make([][]folder, slotCount/foldersPerPage), seed: maphash.MakeSeed()}
+	return folderTable{pages: make([][]folder, slotCount/foldersPerPage)}
 }
 
 func (t *folderTable) getSlotCount() int { return len(t.pages) * foldersPerPage }
@@ -72,47 +85,63 @@ func (t *folderTable) getPath(f *folder) []byte {
 	return stored[pathLengthBytes:][:binary.LittleEndian.Uint16(stored)]
 }
 
-// probe returns the slot that holds path, or else the unused slot for it.
-func (t *folderTable) probe(path []byte) (id folderID, hashTag uint16, isFound bool) {
-	hash, mask := maphash.Bytes(t.seed, path), uint32(t.getSlotCount()-1)
-	hashTag = uint16(hash >> 48)
-	for slot := uint32(hash) & mask; ; slot = (slot + 1) & mask {
+func (t *folderTable) getHomeSlot(hash uint64) uint32 {
+	return uint32(hash) & uint32(t.getSlotCount()-1)
+}
+
+func getHashTag(hash uint64) uint16 { return uint16(hash >> 48) }
+
+// findTag returns the first folder with hashTag from slot onward, or else the first unused slot.
+func (t *folderTable) findTag(slot uint32, hashTag uint16) (id folderID, isFound bool) {
+	for mask := uint32(t.getSlotCount() - 1); ; slot++ {
+		slot &= mask
 		page := t.pages[slot/foldersPerPage]
 		if page == nil || page[slot%foldersPerPage].pathOffset == 0 {
-			return folderID(slot + 1), hashTag, false
+			return folderID(slot + 1), false
 		}
-		if f := &page[slot%foldersPerPage]; f.hashTag == hashTag && bytes.Equal(t.getPath(f), path) {
-			return folderID(slot + 1), hashTag, true
+		if page[slot%foldersPerPage].hashTag == hashTag {
+			return folderID(slot + 1), true
 		}
 	}
 }
 
-// findNewerFolder returns the folder at path if its subtree was written after snapshot, else nil.
-func (t *folderTable) findNewerFolder(path []byte, snapshot uint32) *folder {
-	if id, _, isFound := t.probe(path); isFound && t.getFolder(id).subtreeVersion > snapshot {
+// probe returns the slot that holds folder, or else the unused slot for it.
+func (t *folderTable) probe(folder hashedPath) (id folderID, isFound bool) {
+	// The id of a slot is the number of the next one.
+	for slot := t.getHomeSlot(folder.hash); ; slot = uint32(id) {
+		if id, isFound = t.findTag(slot, getHashTag(folder.hash)); !isFound || bytes.Equal(t.getPath(t.getFolder(id)), folder.path) {
+			return id, isFound
+		}
+	}
+}
+
+// findNewerFolder returns the folder at target if its subtree was written after snapshot, else nil.
+func (t *folderTable) findNewerFolder(target hashedPath, snapshot uint32) *folder {
+	if id, isFound := t.probe(target); isFound && t.getFolder(id).subtreeVersion > snapshot {
 		return t.getFolder(id)
 	}
 	return nil
 }
 
-// insertFolder returns the folder at path, and creates it and its ancestors if necessary.
-func (t *folderTable) insertFolder(path []byte) folderID {
-	id, hashTag, isFound := t.probe(path)
+// insertFolder returns the id of inserted, and creates it and its ancestors if necessary.
+func (t *folderTable) insertFolder(inserted hashedPath) folderID {
+	id, isFound := t.probe(inserted)
 	if isFound {
 		return id
 	}
+	path := inserted.path
 	if page := &t.pages[(id-1)/foldersPerPage]; *page == nil {
 		*page = make([]folder, foldersPerPage)
 		t.pageCount++
 	}
 	t.folderCount++
 	f := t.getFolder(id)
-	f.pathOffset, f.hashTag = t.paths.allocate(pathLengthBytes+len(path)), hashTag
+	f.pathOffset, f.hashTag = t.paths.allocate(pathLengthBytes+len(path)), getHashTag(inserted.hash)
 	stored := t.paths.getTail(f.pathOffset)
 	binary.LittleEndian.PutUint16(stored, uint16(len(path)))
 	copy(stored[pathLengthBytes:], path)
 	if len(path) > 0 {
-		f.parent = t.insertFolder(trimName(path[:len(path)-1]))
+		f.parent = t.insertFolder(inserted.getParent())
 	}
 	return id
 }

@@ -29,12 +29,12 @@ func (g *generation) getMemoryBytes() int {
 	return g.folders.getMemoryBytes() + g.chunks.getSize() + g.tree.getMemoryBytes()
 }
 
-// addGroup records the writes of keys, which all have the folder at path.
-func (g *generation) addGroup(path []byte, keys [][]byte, absoluteVersion keyspace.Version) {
+// addGroup records the writes of keys, which are all in folder.
+func (g *generation) addGroup(folder hashedPath, keys [][]byte, absoluteVersion keyspace.Version) {
 	g.lastVersion = absoluteVersion
 	g.keyCount += len(keys)
 	version := uint32(absoluteVersion - g.baseVersion)
-	id := g.folders.insertFolder(path)
+	id, path := g.folders.insertFolder(folder), folder.path
 	f := g.folders.getFolder(id)
 	f.directVersion = version
 	if int(f.pendingCount)+len(keys) <= g.limits.pendingCount {
@@ -120,10 +120,10 @@ func (g *generation) indexStaleChildren(f *folder, path []byte) {
 	}
 }
 
-// countCleanKeys returns how many leading keys, which all have the folder at path, were not written
+// countCleanKeys returns how many leading keys, which are all in folder, were not written
 // after snapshot.
-func (g *generation) countCleanKeys(path []byte, keys [][]byte, snapshot uint32) int {
-	f := g.folders.findNewerFolder(path, snapshot)
+func (g *generation) countCleanKeys(folder hashedPath, keys [][]byte, snapshot uint32) int {
+	f, path := g.folders.findNewerFolder(folder, snapshot), folder.path
 	if f == nil || f.directVersion <= snapshot {
 		return len(keys)
 	}
@@ -147,12 +147,13 @@ func countKeysBefore(keys [][]byte, pathLength int, name []byte) int {
 	return len(keys)
 }
 
-// isRangeWritten requires start < end, and that every key between them starts with path.
+// isRangeWritten requires start < end, and that every key between them starts with the path of folder.
 //
 // A folder that is a prefix of neither bound lies wholly inside or wholly outside the range. So only
 // the prefixes of the bounds need their direct writes and their child folders examined.
-func (g *generation) isRangeWritten(path, start, end []byte, snapshot uint32) bool {
-	if g.folders.findNewerFolder(path, snapshot) == nil {
+func (g *generation) isRangeWritten(folder hashedPath, start, end []byte, snapshot uint32) bool {
+	path := folder.path
+	if g.folders.findNewerFolder(folder, snapshot) == nil {
 		return false
 	}
 	if g.scanFolders(start, len(path), start, end, snapshot) {
@@ -174,7 +175,7 @@ func (g *generation) isRangeWritten(path, start, end []byte, snapshot uint32) bo
 func (g *generation) scanFolders(bound []byte, pathLength int, start, end []byte, snapshot uint32) (isWritten bool) {
 	for !isWritten {
 		path := bound[:pathLength]
-		f := g.folders.findNewerFolder(path, snapshot)
+		f := g.folders.findNewerFolder(hashPath(path), snapshot)
 		if f == nil {
 			break
 		}

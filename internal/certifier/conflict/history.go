@@ -33,10 +33,7 @@ type History struct {
 	generations []*generation
 	floor       keyspace.Version
 	limits      limits
-
-	prefetchQueue []folderID
-	// prefetchSink keeps the compiler from removing the loads of Prefetch.
-	prefetchSink uint32
+	prefetcher  prefetcher
 }
 
 // NewHistory returns an empty History.
@@ -48,7 +45,7 @@ func NewHistory() *History {
 // most keyspace.MaxKeyBytes bytes.
 func (h *History) Add(keys *KeyList, version keyspace.Version) {
 	for _, group := range keys.groups {
-		h.getActiveGeneration(version).addGroup(group.path, group.keys, version)
+		h.getActiveGeneration(version).addGroup(group.folder, group.keys, version)
 	}
 }
 
@@ -78,7 +75,7 @@ func (h *History) FindWrittenKey(keys *KeyList, snapshot keyspace.Version) int {
 	for _, group := range keys.groups {
 		cleanCount := len(group.keys)
 		for _, g := range generations {
-			cleanCount = g.countCleanKeys(group.path, group.keys[:cleanCount], g.getRelativeSnapshot(snapshot))
+			cleanCount = g.countCleanKeys(group.folder, group.keys[:cleanCount], g.getRelativeSnapshot(snapshot))
 		}
 		if offset += cleanCount; cleanCount < len(group.keys) {
 			return offset
@@ -94,9 +91,10 @@ func (h *History) IsRangeWritten(start, end []byte, snapshot keyspace.Version) b
 		return false
 	}
 	path, isWholeFolder := findEnclosingFolder(start, end)
+	folder := hashPath(path)
 	for _, g := range slices.Backward(generations) {
-		if isWholeFolder && g.folders.findNewerFolder(path, g.getRelativeSnapshot(snapshot)) != nil ||
-			!isWholeFolder && g.isRangeWritten(path, start, end, g.getRelativeSnapshot(snapshot)) {
+		if isWholeFolder && g.folders.findNewerFolder(folder, g.getRelativeSnapshot(snapshot)) != nil ||
+			!isWholeFolder && g.isRangeWritten(folder, start, end, g.getRelativeSnapshot(snapshot)) {
 			return true
 		}
 	}

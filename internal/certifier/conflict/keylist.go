@@ -11,10 +11,10 @@ type KeyList struct {
 	groups []keyGroup
 }
 
-// keyGroup has 1 to maxGroupKeyCount keys, all with the folder at path.
+// keyGroup has 1 to maxGroupKeyCount keys, all in one folder.
 type keyGroup struct {
-	path []byte
-	keys [][]byte
+	folder hashedPath
+	keys   [][]byte
 }
 
 // Assign makes l refer to keys. Any order is correct, and ascending order is fastest.
@@ -27,7 +27,7 @@ func (l *KeyList) Assign(keys [][]byte) {
 				break
 			}
 		}
-		l.groups = append(l.groups, keyGroup{path: path, keys: keys[:count]})
+		l.groups = append(l.groups, keyGroup{folder: hashPath(path), keys: keys[:count]})
 		keys = keys[count:]
 	}
 }
