@@ -55,17 +55,19 @@ func (r shardReader) listPage(ctx context.Context, snapshot keyspace.Version, op
 // readPage returns the result at snapshot of a read under keys. A cacheKey whose range has neither
 // a start nor an end bypasses the cache.
 func (r shardReader) readPage(snapshot keyspace.Version, keys []string, cacheKey shard.ListOptions, read func(keyspace.Version) (shard.Page, error)) (shard.Page, error) {
-	span := versionSpan{r.chooseVersion(snapshot, keys...), snapshot}
+	span := versionSpan{last: snapshot}
 	// Only a replica can tell whether an old snapshot is still readable.
 	isCacheable := cacheKey.Range != keyspace.Range{} && r.router.GetLocalVersion(keys[0]) == 0 &&
 		snapshot >= r.view.GetState().Watermarks.ConflictFloor
 	if isCacheable {
+		span.first = r.writes.FindOldestEquivalentVersion(snapshot, keys...)
 		if page, isFound := r.cache.pages.findResult(cacheKey, span); isFound {
 			return page, nil
 		}
 	}
-	page, err := read(span.first)
-	if span.first < snapshot && errcode.Has(err, errcode.SnapshotTooOld) {
+	version := r.chooseVersion(snapshot, keys...)
+	page, err := read(version)
+	if version < snapshot && errcode.Has(err, errcode.SnapshotTooOld) {
 		page, err = read(snapshot)
 	}
 	if err == nil && isCacheable {

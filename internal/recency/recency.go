@@ -22,8 +22,9 @@ import (
 	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
-// The bucket count and the hash are part of the wire format.
-const bucketCount = 1 << 18
+// The bucket count and the hash are part of the wire format. At 25,000 commits/s other folders write
+// a bucket about every 10 s, which bounds the life of a cached read.
+const bucketCount = 1 << 20
 
 const (
 	// settleDuration exceeds the interval of an idle replica's feed poll, so every healthy replica is
@@ -67,9 +68,9 @@ type Table struct {
 	versions      []keyspace.Version
 	base, through keyspace.Version
 	updatedAt     time.Time
-	// settling becomes base once it is settleDuration old.
-	settling      keyspace.Version
-	settlingSince time.Time
+	// settling becomes settled once it is settleDuration old.
+	settling, settled keyspace.Version
+	settlingSince     time.Time
 }
 
 // GetThrough returns the version after which the next summary must begin, and whether it is so recent
@@ -108,19 +109,32 @@ func (t *Table) ApplySummary(after, through keyspace.Version, summary []byte) {
 	}
 	t.through, t.updatedAt = through, now
 	if now.Sub(t.settlingSince) >= settleDuration {
-		t.base, t.settling, t.settlingSince = max(t.base, t.settling), through, now
+		t.settled, t.settling, t.settlingSince = t.settling, through, now
 	}
 }
 
 // FindEquivalentVersion returns a version, at most snapshot, from which through snapshot nothing
 // changed in the folder of any of keys or below it. A key may also be the prefix of a listing.
+// It goes back no further than a replica could need.
 func (t *Table) FindEquivalentVersion(snapshot keyspace.Version, keys ...string) keyspace.Version {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
+	return t.findVersionFrom(max(t.base, t.settled), snapshot, keys)
+}
+
+// FindOldestEquivalentVersion is FindEquivalentVersion as far back as the table knows.
+func (t *Table) FindOldestEquivalentVersion(snapshot keyspace.Version, keys ...string) keyspace.Version {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.findVersionFrom(t.base, snapshot, keys)
+}
+
+// findVersionFrom requires t.mutex, and a floor at or above t.base.
+func (t *Table) findVersionFrom(floor, snapshot keyspace.Version, keys []string) keyspace.Version {
 	if snapshot > t.through {
 		return snapshot
 	}
-	version, previousFolder := max(t.base, keyspace.InitialVersion), ""
+	version, previousFolder := max(floor, keyspace.InitialVersion), ""
 	for _, key := range keys {
 		folder := keyspace.GetFolder(key)
 		if folder == "" {

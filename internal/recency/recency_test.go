@@ -3,6 +3,8 @@ package recency
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -25,8 +27,8 @@ func TestNoWriteLiesBetweenTheEquivalentVersionAndTheSnapshot(t *testing.T) {
 			table.ApplySummary(after, through, summary)
 
 			snapshot, prefix := rapid.Uint64Range(1, 11).Draw(t, "snapshot"), keyGenerator.Draw(t, "prefix")
-			equivalent := table.FindEquivalentVersion(snapshot, prefix)
-			if equivalent < keyspace.InitialVersion || equivalent > snapshot {
+			equivalent := table.FindOldestEquivalentVersion(snapshot, prefix)
+			if equivalent < keyspace.InitialVersion || equivalent > table.FindEquivalentVersion(snapshot, prefix) || equivalent > snapshot {
 				t.Fatalf("the equivalent of snapshot %d is %d", snapshot, equivalent)
 			}
 			for version := equivalent + 1; version <= snapshot; version++ {
@@ -47,6 +49,20 @@ func TestQuietFolderIsReadAtItsLastWrite(t *testing.T) {
 			t.Errorf("the equivalent version of %q is %d, expected %d", key, version, expected)
 		}
 	}
+}
+
+func TestOnlyTheOldestEquivalentVersionPrecedesTheSettledOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		table.ApplySummary(1, 4, SummarizeEntry(4, []string{"quiet/x"}))
+		for version := uint64(5); version <= 9; version++ {
+			time.Sleep(settleDuration)
+			table.ApplySummary(version-1, version, SummarizeEntry(version, []string{"busy/x"}))
+		}
+		if oldest, settled := table.FindOldestEquivalentVersion(9, "quiet/"), table.FindEquivalentVersion(9, "quiet/"); oldest != 4 || settled != 8 {
+			t.Errorf("the equivalent versions are %d and %d, expected 4 and 8", oldest, settled)
+		}
+	})
 }
 
 func FuzzApplySummary(f *testing.F) {
