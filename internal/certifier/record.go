@@ -17,7 +17,7 @@ import (
 //	(a resolve record ends here)
 //	oldest lease epoch          if flagHasUploads
 //	bundle hash, writes digest
-//	write keys                  count; each is shared length << 1 | is read, suffix
+//	write keys                  count; each is shared length << 1 | is read, suffix (see writekeys.go)
 //	read keys, not written      count; each is base, shared length, suffix
 //	ranges                      count; each is base, shared length, suffix, shared length, suffix
 //
@@ -28,6 +28,8 @@ const (
 	flagHasUploads
 	flagSameIDSnapshot
 	flagOtherIDSnapshot
+	// flagHasCopies selects the encoding of write keys. Release 0.1.0 wrote records without it.
+	flagHasCopies
 	flagLimit
 )
 
@@ -51,6 +53,7 @@ type Record struct {
 
 // AppendRecord appends the encoding of record.
 func AppendRecord(buffer []byte, record *Record) []byte {
+	recordStart := len(buffer)
 	buffer = appendRecordHeader(buffer, record)
 	if record.IsResolve {
 		return buffer
@@ -58,7 +61,8 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	var stackBuffer [16]string
 	unwrittenKeys, readKeys := stackBuffer[:0], record.ReadKeys
 	buffer = binary.AppendUvarint(buffer, uint64(len(record.WriteKeys)))
-	previous := ""
+	var slots [smallTailTableSize]uint32
+	previous, tails := "", newTailTable(slots[:], len(record.WriteKeys), recordStart)
 	for _, key := range record.WriteKeys {
 		for len(readKeys) > 0 && readKeys[0] < key {
 			unwrittenKeys, readKeys = append(unwrittenKeys, readKeys[0]), readKeys[1:]
@@ -68,7 +72,7 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 		if len(readKeys) > 0 && readKeys[0] == key {
 			head, readKeys = head|1, readKeys[1:]
 		}
-		buffer = codec.AppendBytes(binary.AppendUvarint(buffer, head), key[sharedLength:])
+		buffer = tails.appendSuffix(binary.AppendUvarint(buffer, head), key, sharedLength)
 		previous = key
 	}
 	unwrittenKeys = append(unwrittenKeys, readKeys...)
@@ -90,11 +94,11 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 }
 
 func appendRecordHeader(buffer []byte, record *Record) []byte {
-	var flags byte
+	var flags byte = flagHasCopies
 	if record.IsResolve {
 		flags = flagIsResolve
 	} else if record.HasUploads {
-		flags = flagHasUploads
+		flags |= flagHasUploads
 	}
 	if record.ID.Snapshot == record.Snapshot {
 		flags |= flagSameIDSnapshot
@@ -128,12 +132,12 @@ func appendBasedKey(buffer []byte, writeKeys []string, previous, key string) []b
 
 // recordHeader is the part of a record before its keys.
 type recordHeader struct {
-	id                    TransactionID
-	snapshot              uint64
-	isResolve, hasUploads bool
-	oldestLeaseEpoch      uint64
-	bundleHash            object.BundleHash
-	writesDigest          [8]byte
+	id                               TransactionID
+	snapshot                         uint64
+	isResolve, hasUploads, hasCopies bool
+	oldestLeaseEpoch                 uint64
+	bundleHash                       object.BundleHash
+	writesDigest                     [8]byte
 }
 
 func (h *recordHeader) decode(reader *codec.Reader) {
@@ -141,7 +145,7 @@ func (h *recordHeader) decode(reader *codec.Reader) {
 	if flags >= flagLimit {
 		reader.Fail()
 	}
-	*h = recordHeader{isResolve: flags&flagIsResolve != 0, hasUploads: flags&flagHasUploads != 0}
+	*h = recordHeader{isResolve: flags&flagIsResolve != 0, hasUploads: flags&flagHasUploads != 0, hasCopies: flags&flagHasCopies != 0}
 	copy(h.id.Hash[:], reader.ReadFixed(len(h.id.Hash)))
 	h.snapshot = reader.ReadUvarint()
 	if flags&flagOtherIDSnapshot != 0 {
@@ -183,11 +187,12 @@ func (r EncodedRecord) VisitWriteKeys(visit func(key []byte) bool) {
 	defer keyBufferPool.Put(buffer)
 	key := buffer[:0]
 	for range reader.ReadCount() {
-		sharedLength, suffix := reader.ReadUvarint()>>1, reader.ReadBytes()
+		sharedLength := reader.ReadUvarint() >> 1
+		literal, copied := r.readSuffix(&reader, header.hasCopies)
 		if reader.Err() != nil || sharedLength > uint64(len(key)) {
 			return
 		}
-		if key = append(key[:sharedLength], suffix...); !visit(key) {
+		if key = append(append(key[:sharedLength], literal...), copied...); !visit(key) {
 			return
 		}
 	}

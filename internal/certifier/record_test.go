@@ -65,6 +65,48 @@ func TestReadsOfWrittenKeysAddNoBytes(t *testing.T) {
 	requireEqual(t, "record size with a listing", len(AppendRecord(nil, &record)), blindBytes+6)
 }
 
+func TestMovedNamesAreStoredOnce(t *testing.T) {
+	for _, fileCount := range []int{6, 5000} {
+		var sources, destinations []string
+		for index := range fileCount {
+			name := fmt.Sprintf("%x.md", object.HashBundle([]byte(fmt.Sprint(index))))
+			sources, destinations = append(sources, "inbox/"+name), append(destinations, "archive/2024/"+name)
+		}
+		record := Record{WriteKeys: sortDistinct(slices.Concat(sources, destinations))}
+		// The prefix shows that copies are relative to their record.
+		encoded := EncodedRecord(AppendRecord([]byte("prefix"), &record)[len("prefix"):])
+		var decoded decodedRecord
+		decoded.decode(encoded)
+		if !slices.Equal(convertToStrings(decoded.writeKeys), record.WriteKeys) || !slices.Equal(collectWriteKeys(encoded), record.WriteKeys) {
+			t.Fatalf("the keys of %d moves changed in the round trip", fileCount)
+		}
+		if deleteBytes := len(AppendRecord(nil, &Record{WriteKeys: sortDistinct(sources)})); len(encoded) > deleteBytes*5/4 {
+			t.Errorf("%d moves take %d bytes and their sources alone %d, expected at most a quarter more", fileCount, len(encoded), deleteBytes)
+		}
+	}
+}
+
+func TestWriteKeysWithRepeatedTailsRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		keys := rapid.SliceOf(rapid.StringMatching(`[ab\x00]{1,3}(/|a{0,12})(notes\.md|\x00{9})?`)).Draw(t, "keys")
+		record := Record{WriteKeys: sortDistinct(keys)}
+		var decoded decodedRecord
+		decoded.decode(AppendRecord(nil, &record))
+		requireEqual(t, "isMalformed", decoded.isMalformed, false)
+		requireEqual(t, "keys", fmt.Sprintf("%q", decoded.writeKeys), fmt.Sprintf("%q", record.WriteKeys))
+	})
+}
+
+func TestRecordWithoutCopiesIsDecoded(t *testing.T) {
+	// Flags, id hash, snapshot, bundle hash and digest; two write keys, the second also read; no other reads.
+	encoded := EncodedRecord(slices.Concat([]byte{flagSameIDSnapshot}, make([]byte, 16), []byte{9}, make([]byte, 40),
+		[]byte("\x02\x00\x05a/one\x05\x03two\x00\x00")))
+	var decoded decodedRecord
+	decoded.decode(encoded)
+	requireEqual(t, "isMalformed", decoded.isMalformed, false)
+	requireEqual(t, "keys", fmt.Sprintf("%s %s %s", decoded.writeKeys, decoded.readKeys, collectWriteKeys(encoded)), "[a/one a/two] [a/two] [a/one a/two]")
+}
+
 func TestRecordLimits(t *testing.T) {
 	voter := newTestVoter(t, nil)
 	longestKey := strings.Repeat("k", keyspace.MaxKeyBytes)
@@ -95,6 +137,7 @@ func FuzzApply(f *testing.F) {
 		f.Add(entry[:random.IntN(len(entry))])
 		f.Add(encodeCommand(100, generateCommand(random, &topologypb.Watermarks{Version: 1}, 1, true)))
 	}
+	f.Add(encodeRecords(100, Record{Snapshot: 1, WriteKeys: []string{"a/first-note.md", "b/first-note.md"}}))
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		voter, control := newTestVoter(t, nil), newTestVoter(t, nil)
 		voter.commitWrite("a/b")

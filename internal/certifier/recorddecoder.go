@@ -36,7 +36,7 @@ func (d *decodedRecord) decode(encoded EncodedRecord) {
 	d.recordHeader.decode(&reader)
 	d.writeKeys, d.readKeys, d.rangeBounds, d.keyBytes = d.writeKeys[:0], d.readKeys[:0], d.rangeBounds[:0], d.keyBytes[:0]
 	if !d.isResolve {
-		d.decodeWriteKeys(&reader)
+		d.decodeWriteKeys(encoded, &reader)
 	}
 	writtenReadCount := len(d.readKeys)
 	if !d.isResolve {
@@ -51,11 +51,12 @@ func (d *decodedRecord) decode(encoded EncodedRecord) {
 	d.isMalformed = reader.Finish() != nil
 }
 
-func (d *decodedRecord) decodeWriteKeys(reader *codec.Reader) {
+func (d *decodedRecord) decodeWriteKeys(encoded EncodedRecord, reader *codec.Reader) {
 	var key []byte
 	for range reader.ReadCount() {
 		head := reader.ReadUvarint()
-		key = d.readKey(reader, key, head>>1)
+		literal, copied := encoded.readSuffix(reader, d.hasCopies)
+		key = d.appendKey(reader, key, head>>1, literal, copied)
 		if len(key) == 0 || len(key) > keyspace.MaxKeyBytes || len(d.writeKeys) == keyspace.MaxWriteCount {
 			reader.Fail()
 			return
@@ -76,7 +77,7 @@ func (d *decodedRecord) decodeReads(reader *codec.Reader) {
 	var end []byte
 	for range reader.ReadCount() {
 		start := d.readBasedKey(reader, end)
-		end = d.readKey(reader, start, reader.ReadUvarint())
+		end = d.readKey(reader, start)
 		d.rangeBounds = append(d.rangeBounds, start, end)
 	}
 }
@@ -87,18 +88,22 @@ func (d *decodedRecord) readBasedKey(reader *codec.Reader, previous []byte) []by
 	} else if base > 0 {
 		previous = d.writeKeys[base-1]
 	}
-	return d.readKey(reader, previous, reader.ReadUvarint())
+	return d.readKey(reader, previous)
 }
 
-// readKey reads a suffix and returns it behind the first sharedLength bytes of previous.
-func (d *decodedRecord) readKey(reader *codec.Reader, previous []byte, sharedLength uint64) []byte {
-	suffix := reader.ReadBytes()
+func (d *decodedRecord) readKey(reader *codec.Reader, previous []byte) []byte {
+	sharedLength := reader.ReadUvarint()
+	return d.appendKey(reader, previous, sharedLength, reader.ReadBytes(), nil)
+}
+
+// appendKey stores and returns the first sharedLength bytes of previous, literal and copied.
+func (d *decodedRecord) appendKey(reader *codec.Reader, previous []byte, sharedLength uint64, literal, copied []byte) []byte {
 	offset := len(d.keyBytes)
-	if sharedLength > uint64(len(previous)) || int(sharedLength)+len(suffix) > keyspace.MaxKeyBytes+1 || offset > maxDecodedBytes {
+	if sharedLength > uint64(len(previous)) || int(sharedLength)+len(literal)+len(copied) > keyspace.MaxKeyBytes+1 || offset > maxDecodedBytes {
 		reader.Fail()
 		return nil
 	}
-	d.keyBytes = append(append(d.keyBytes, previous[:sharedLength]...), suffix...)
+	d.keyBytes = append(append(append(d.keyBytes, previous[:sharedLength]...), literal...), copied...)
 	return d.keyBytes[offset:]
 }
 

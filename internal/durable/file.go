@@ -50,23 +50,30 @@ func WriteFile(fs vfs.FS, path string, formatVersion uint32, payload []byte) err
 // error wraps fs.ErrNotExist for a missing file and ErrCorrupt for a damaged one. An intact file of
 // another format version gives an error that wraps neither.
 func ReadFile(fs vfs.FS, path string, formatVersion uint32) ([]byte, error) {
+	payload, _, err := ReadFileSince(fs, path, formatVersion, formatVersion)
+	return payload, err
+}
+
+// ReadFileSince is ReadFile for any format version from oldestVersion through formatVersion. It also
+// returns the version of the file.
+func ReadFileSince(fs vfs.FS, path string, oldestVersion, formatVersion uint32) (payload []byte, version uint32, err error) {
 	file, err := fs.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	content, err := io.ReadAll(file)
 	if err = errors.Join(err, file.Close()); err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+		return nil, 0, fmt.Errorf("read %s: %w", path, err)
 	}
 	end := len(content) - checksumBytes
 	if end < headerBytes || string(content[:len(fileMagic)]) != fileMagic ||
 		binary.LittleEndian.Uint32(content[end:]) != codec.ComputeChecksum(content[:end]) {
-		return nil, fmt.Errorf("%s (%d bytes): %w", path, len(content), ErrCorrupt)
+		return nil, 0, fmt.Errorf("%s (%d bytes): %w", path, len(content), ErrCorrupt)
 	}
-	if version := binary.LittleEndian.Uint32(content[len(fileMagic):]); version != formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d", path, version, formatVersion)
+	if version = binary.LittleEndian.Uint32(content[len(fileMagic):]); version < oldestVersion || version > formatVersion {
+		return nil, 0, fmt.Errorf("%s has format version %d, expected %d", path, version, formatVersion)
 	}
-	return content[headerBytes:end], nil
+	return content[headerBytes:end], version, nil
 }
 
 // MakeDirectory creates path and its missing ancestors, and makes their names durable.

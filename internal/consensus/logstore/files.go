@@ -11,7 +11,12 @@ import (
 	"github.com/palisade-docs/quire/internal/wal"
 )
 
-const metadataFormatVersion = 1
+// Version 2 has the layout of version 1. It keeps release 0.1.0 from opening a log with proposals that
+// its state machine would reject.
+const (
+	oldestMetadataFormatVersion = 1
+	metadataFormatVersion       = 2
+)
 
 // Write is one change to the stored log.
 type Write struct {

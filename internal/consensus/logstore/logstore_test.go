@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/palisade-docs/quire/internal/consensus/consensuspb"
+	"github.com/palisade-docs/quire/internal/durable"
 )
 
 // logModel is the expected content of a log: terms[i] is the term at index baseIndex+i.
@@ -203,4 +204,25 @@ func FuzzDecodeRecord(f *testing.F) {
 			t.Errorf("%+v was encoded and decoded as %+v, %v", decoded, again, err)
 		}
 	})
+}
+
+func TestOpenRaisesTheFormatVersion(t *testing.T) {
+	fs := vfs.NewMem()
+	encoded, _ := (&consensuspb.LogMetadata{
+		Base: &consensuspb.Base{Index: 1, Term: 1, Configuration: &consensuspb.Configuration{Index: 1, Voters: []uint64{1, 2}}}, Term: 7,
+	}).MarshalVT()
+	if err := errors.Join(fs.MkdirAll("/log", 0o700), durable.WriteFile(fs, "/log/metadata", oldestMetadataFormatVersion, encoded)); err != nil {
+		t.Fatal(err)
+	}
+	store, err := openStore(fs, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Files.Close()
+	if store.Damage != nil || store.Log.State.Term != 7 {
+		t.Errorf("the log has term %d and damage %v, expected term 7 and none", store.Log.State.Term, store.Damage)
+	}
+	if _, err := durable.ReadFile(fs, "/log/metadata", metadataFormatVersion); err != nil {
+		t.Error(err)
+	}
 }

@@ -56,6 +56,8 @@ type replayer struct {
 	damage error
 	// newestVoters are the voters of the last configuration in any intact record.
 	newestVoters []uint64
+	// isMetadataCurrent is false if the metadata file is missing or has an older format version.
+	isMetadataCurrent bool
 }
 
 // Open opens or creates the log in options.Directory. It reduces a damaged log to its intact prefix,
@@ -84,7 +86,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.finishOpen(options, files, isNew); err != nil {
+	if err := r.finishOpen(options, files); err != nil {
 		return nil, errors.Join(err, files.Close())
 	}
 	return &Store{Log: r.log, Files: files, Damage: r.damage, RepairPeers: files.metadata.RepairPeers}, nil
@@ -99,7 +101,8 @@ func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool,
 		metadata:     &consensuspb.LogMetadata{Base: &consensuspb.Base{Index: 1, Term: 1, Configuration: initial}},
 		newestVoters: initial.Voters,
 	}
-	encoded, err := durable.ReadFile(options.FS, metadataPath, metadataFormatVersion)
+	encoded, version, err := durable.ReadFileSince(options.FS, metadataPath, oldestMetadataFormatVersion, metadataFormatVersion)
+	r.isMetadataCurrent = version == metadataFormatVersion
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		isNew = true
@@ -175,7 +178,7 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 	return nil
 }
 
-func (r *replayer) finishOpen(options Options, files *Files, isNew bool) error {
+func (r *replayer) finishOpen(options Options, files *Files) error {
 	// A sole voter syncs each entry before it commits it, so its checkpoint is never ahead of its log.
 	isSoleVoter := slices.Equal(r.newestVoters, []uint64{options.NodeID}) && len(r.metadata.RepairPeers) == 0 &&
 		slices.Equal(r.log.GetConfiguration(r.log.State.Commit).Voters, r.newestVoters)
@@ -183,8 +186,10 @@ func (r *replayer) finishOpen(options Options, files *Files, isNew bool) error {
 		r.noteDamage(fmt.Errorf("the log ends at index %d, but the checkpoint is at index %d", r.log.lastIndex, options.CheckpointIndex))
 	}
 	if r.damage == nil {
-		if isNew {
-			return files.writeMetadata()
+		if !r.isMetadataCurrent {
+			if err := files.writeMetadata(); err != nil {
+				return err
+			}
 		}
 		return files.wal.RemoveSegmentsBefore(r.metadata.StartSegment)
 	}
