@@ -66,7 +66,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	if t.session.gateway == nil {
 		t.session.gateway = t.session.client.gateways.pickForTransaction(nil)
 	}
-	request.Id, request.TurnTicket, t.request = t.ID(), t.turnTicket, request
+	request.Id, request.TurnTicket, t.request = t.ID(), t.session.turn.ticket, request
 	return nil
 }
 

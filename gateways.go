@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/api"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/turn"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -75,6 +76,8 @@ type gatewayList struct {
 	all []*gateway
 	// preferred holds the gateways of rankCommitGateway.
 	preferred []*gateway
+	// homes has the same indexes as preferred.
+	homes turn.Homes
 	// forTransactions is the gateway at which transactions start, or nil to spread them too.
 	forTransactions *gateway
 }
@@ -118,6 +121,7 @@ func (s *gatewaySet) setEndpoints(endpoints []*quirev1.Endpoint) {
 		list.all = append(list.all, target)
 		if rank == rankCommitGateway {
 			list.preferred = append(list.preferred, target)
+			list.homes.AddGateway(address)
 		}
 	}
 	for _, endpoint := range endpoints {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -28,6 +27,7 @@ type session struct {
 	isTooOld bool
 	// gateway answered the last call and receives the next one.
 	gateway *gateway
+	turn    sessionTurn
 	// pin is set for the sessions of a Snapshot.
 	pin *pin
 	// reads is set for a transaction, and overlay once it has read after a write.
@@ -42,7 +42,7 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 		s.gateway = s.client.gateways.pickForTransaction(request)
 	}
 	options, requestTime := callOptions{gateway: s.gateway}, time.Now()
-	response, err := invoke(ctx, s.client, &options, api.Read.Call, request)
+	response, err := s.sendReadInTurn(ctx, &options, request)
 	if err != nil {
 		return nil, s.noteReadError(err)
 	}

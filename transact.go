@@ -54,10 +54,11 @@ type transaction struct {
 	gateway      *gateway
 	nextSnapshot Version
 	turnTicket   uint64
-	hasTakenTurn bool
 	// contention and attemptDuration describe the previous attempt.
 	contention      *quirev1.Contention
 	attemptDuration time.Duration
+	// hasLostReadTurn reports a conflict on the folder for which the attempt's first read had a turn.
+	hasLostReadTurn bool
 }
 
 func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
@@ -67,7 +68,10 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 		if !isRetryable {
 			return result, err
 		}
-		if (t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()) && !t.takeTurn(ctx) {
+		if t.hasLostReadTurn {
+			// Only a read that takes a fresh snapshot takes a turn.
+			t.nextSnapshot = 0
+		} else if (t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()) && !t.takeTurn(ctx) {
 			lifetime.Sleep(ctx, rand.N(backoff))
 			t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
 		}
@@ -83,7 +87,7 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryable bool, err error) {
 	t.attemptCount++
 	tx := t.client.Begin()
-	tx.canRetry, tx.bodies, tx.turnTicket = true, t.bodies, t.turnTicket
+	tx.canRetry, tx.bodies, tx.session.turn = true, t.bodies, sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket}
 	startTime := time.Now()
 	tx.session.gateway, tx.session.version, tx.session.isVerified = t.gateway, t.nextSnapshot, t.nextSnapshot != 0
 	if t.ids != nil {
@@ -95,11 +99,16 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		result, err = tx.Commit(ctx)
 	}
 	tx.isSealed = true
-	if t.turnTicket != 0 && tx.request == nil {
-		t.endUnusedTurn()
+	if tx.session.turn.ticket != 0 && tx.request == nil {
+		tx.session.endUnusedTurn()
+	}
+	listedFolder := tx.session.turn.listedFolder
+	if listedFolder != nil {
+		startTime = tx.session.turn.grantTime
 	}
 	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
 	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)
+	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
 	if functionErr != nil {
 		return Result{}, tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld), functionErr
 	}

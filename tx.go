@@ -27,8 +27,6 @@ type Tx struct {
 	isLogRequired bool
 	// canRetry is set under Transact, where an abort for the age of the snapshot is invisible.
 	canRetry bool
-	// turnTicket is the turn that Transact has taken for this attempt, or 0.
-	turnTicket uint64
 	// err is the first invalid argument, or the reason that the Tx is unusable.
 	err error
 

@@ -30,3 +30,4 @@ the snapshot when the predecessors have committed; backoff remains as the fallba
 Rejected by reasoning: queueing on the first read of every transaction (it serializes everything that reads one shared
 configuration key first), and keeping turns on the leader (a further round trip on the fleet). The cost of gateway-local
 turns showed on separate machines: moves into a hot folder arrive through other gateways and still abort the holder.
+[hot-folders.md](hot-folders.md) has the design that replaced these turns.

@@ -131,8 +131,9 @@ all its fault kinds. `quire-chaos run` had kills, pauses, partitions and the thr
 7. **Found by reading; fixed.** If every assigned replica had failed to copy the journal because its former holder was
    unreachable, they all reported the truncation, and a watch still ended early. See
    [the change journal](range-transfer.md#the-change-journal) and `TestUnreachableFormerHolderTruncatesNothing`.
-8. **Open, availability only, by reading:** while commit gateways are reachable and refuse, a client tries other members
-   at most every 50 ms. If all commit gateways are on the minority side, that limits it to about 20 calls a second.
+8. **Availability only, found by reading; fixed.** While commit gateways were reachable and refused, a client tried other
+   members at most every 50 ms. With all commit gateways on the minority side, that limited it to about 20 calls a second.
+   See [client-failover.md](client-failover.md#commit-gateways-in-a-minority).
 
 Reading gave no counterexample in the gateway read cache, local reads at an equivalent version, summaries and their size
 limit, witness rotation, the fence, the pre-vote tie-break, partition handover, forwarded pushes, the limits on proposals

@@ -39,6 +39,9 @@ type batchItem struct {
 	recipients     []topology.NodeID
 	// deadline is zero for a commit that is not small.
 	deadline time.Time
+	// confirmRecord, if set, is called between storing the bundle and proposing the record, and must not
+	// block. If it returns false the record is replaced by an empty one, which the certifier ignores.
+	confirmRecord func() bool
 }
 
 // commitBatch is the transactions that share one bundle batch and one log entry.
@@ -46,6 +49,8 @@ type commitBatch struct {
 	bundles   blob.Batch
 	records   [][]byte
 	byteCount int
+	// confirmations has the confirmRecord of each record.
+	confirmations []func() bool
 	// deadline is the earliest of its items, or zero.
 	deadline time.Time
 
@@ -99,7 +104,7 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 		}
 	}
 	index := len(batch.records)
-	batch.records = append(batch.records, item.record)
+	batch.records, batch.confirmations = append(batch.records, item.record), append(batch.confirmations, item.confirmRecord)
 	batch.bundles.Bundles = append(batch.bundles.Bundles, item.bundle)
 	batch.bundles.Recipients = append(batch.bundles.Recipients, item.recipients)
 	batch.bundles.NewestSnapshot = max(batch.bundles.NewestSnapshot, item.snapshot)
@@ -136,6 +141,12 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) error {
 	ref, err := b.storeBundles(storeContext, batch)
 	if err != nil {
 		return err
+	}
+	for index, confirmRecord := range batch.confirmations {
+		if confirmRecord != nil && !confirmRecord() {
+			batch.records[index] = nil
+			b.metrics.droppedCount.Inc()
+		}
 	}
 	b.metrics.batchRecords.Observe(float64(len(batch.records)))
 	defer startStage(b.metrics.certifySeconds).stop()

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/turn"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -20,13 +21,17 @@ type commitAttempt struct {
 	nextSnapshot keyspace.Version
 	// deadline is zero for a commit that is not small.
 	deadline time.Time
+	// isTurnWriter reports that the commit holds turnTicket and writes under the name of that turn.
+	turnTicket   turn.Ticket
+	isTurnWriter bool
 }
 
 // Commit decides a transaction.
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	startTime := time.Now()
-	defer g.turns.EndTurn(request.TurnTicket)
-	response, err := g.decideRequest(ctx, request)
+	attempt := &commitAttempt{id: request.Id, turnTicket: request.TurnTicket}
+	response, err := g.decideRequest(ctx, request, attempt)
+	g.turns.EndTurn(attempt.turnTicket, attempt.nextSnapshot, attempt.isTurnWriter)
 	latency := time.Since(startTime)
 	g.metrics.commitSeconds.Observe(latency.Seconds())
 	switch {
@@ -43,7 +48,7 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 	return response, err
 }
 
-func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
+func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequest, attempt *commitAttempt) (*quirev1.CommitResponse, error) {
 	if request.Id != "" {
 		if err := validateID("id", request.Id); err != nil {
 			return nil, err
@@ -57,7 +62,6 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	issued := g.requests.AdmitAtOnce()
 	defer g.requests.Release(issued)
 
-	attempt := &commitAttempt{id: request.Id}
 	prepareContext := ctx
 	if isSmallCommit(request, requestBytes) {
 		startTime := time.Now()
@@ -137,8 +141,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 		return err
 	}
 	item.deadline = attempt.deadline
-	defer g.turns.BeginCommit(request.TurnTicket, record.WriteKeys)()
-	attempt.outcome, attempt.nextSnapshot, err = g.batcher.submit(item)
+	err = g.submitCommit(ctx, attempt, item)
 	if attempt.outcome.Status == certifier.StatusCommitted {
 		noteGarbage(g.config.Garbage, writes, attempt.outcome.Version)
 	} else if errcode.Has(err, errcode.OutcomeUnknown) {

@@ -38,19 +38,23 @@ type Gateway struct {
 	batcher  *batcher
 	memory   memoryBudget
 	requests admission.Queue
-	turns    turn.Table
+	turns    *turn.Table
+	homes    atomic.Pointer[homeList]
 	// watchCount counts the calls of Watch in progress.
 	watchCount atomic.Int32
 }
 
-// New returns a Gateway. It starts no goroutine that outlives a call.
+// New returns a Gateway and registers the calls of other gateways. It starts no goroutine that outlives a call.
 func New(config Config) *Gateway {
 	metrics := newMetrics(config.Metrics)
 	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites, view: config.View, cache: newReadCache()}
-	return &Gateway{
+	g := &Gateway{
 		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, config.Background, metrics),
 		requests: admission.Queue{MaxActiveCount: maxActiveRequests, MaxQueuedCount: maxQueuedReads, MaxDelay: maxQueueDelay},
+		turns:    turn.NewTable(),
 	}
+	g.serveRemoteWrites(config.Server)
+	return g
 }
 
 func getPrincipalName(ctx context.Context) string {

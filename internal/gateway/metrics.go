@@ -8,11 +8,12 @@ import (
 )
 
 type metrics struct {
-	snapshotSeconds, readSeconds                 prometheus.Observer
+	turnSeconds, snapshotSeconds, readSeconds    prometheus.Observer
 	resolveSeconds, chunkSeconds, queueSeconds   prometheus.Observer
 	bundleSeconds, certifySeconds, commitSeconds prometheus.Observer
 	batchRecords                                 prometheus.Observer
 	committedCount, abortedCount, undecidedCount prometheus.Counter
+	droppedCount                                 prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -26,6 +27,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "quire_gateway_commit_requests_total", Help: "Commit requests by result.",
 	}, []string{"result"})
 	return &metrics{
+		turnSeconds:     stages.WithLabelValues("turn"),
 		snapshotSeconds: stages.WithLabelValues("snapshot"),
 		readSeconds:     stages.WithLabelValues("read"),
 		resolveSeconds:  stages.WithLabelValues("resolve"),
@@ -37,6 +39,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		batchRecords: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "quire_gateway_batch_records", Help: "Records in each proposed batch.",
 			Buckets: prometheus.ExponentialBuckets(1, 2, 11),
+		}),
+		droppedCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "quire_gateway_dropped_records_total", Help: "Records that left their batch because a concurrent check had not passed.",
 		}),
 		committedCount: results.WithLabelValues("committed"),
 		abortedCount:   results.WithLabelValues("aborted"),

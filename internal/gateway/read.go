@@ -37,11 +37,19 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 		return nil, err
 	}
 	defer g.memory.releaseRequest(0)
-	issued, err := g.admitRead(ctx, request.Snapshot)
+	issued, err := g.admitRead(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	defer g.requests.Release(issued)
+	defer func() { g.requests.Release(issued) }()
+	if canTakeTurn(ctx, request) {
+		return g.readInTurn(ctx, request, &issued)
+	}
+	return g.serveRead(ctx, request, request.Snapshot)
+}
+
+// serveRead performs request at snapshot, or at a fresh one for 0.
+func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version) (*quirev1.ReadResponse, error) {
 	keys := make([]string, 0, len(request.Lists)+len(request.Gets))
 	for _, list := range request.Lists {
 		keys = append(keys, list.GetPrefix())
@@ -50,18 +58,18 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 		keys = append(keys, get.Key)
 	}
 	isLocal := len(keys) == 0 || g.isLocalKey(keys[0])
-	if recent, isCurrent := g.shards.writes.GetThrough(); request.Snapshot == 0 && isCurrent && !isLocal {
+	if recent, isCurrent := g.shards.writes.GetThrough(); snapshot == 0 && isCurrent && !isLocal {
 		return g.readSpeculatively(ctx, request, recent, keys)
 	}
-	snapshot, err := g.ChooseSnapshot(ctx, request.Snapshot)
+	snapshot, err := g.ChooseSnapshot(ctx, snapshot)
 	if err != nil {
 		return nil, err
 	}
 	return g.readAtSnapshot(ctx, request, snapshot, isLocal)
 }
 
-func (g *Gateway) admitRead(ctx context.Context, snapshot keyspace.Version) (admission.Ticket, error) {
-	if snapshot != 0 {
+func (g *Gateway) admitRead(ctx context.Context, request *quirev1.ReadRequest) (admission.Ticket, error) {
+	if request.Snapshot != 0 || request.TurnTicket != 0 {
 		return g.requests.AdmitAtOnce(), nil
 	}
 	return g.requests.WaitForAdmission(ctx)

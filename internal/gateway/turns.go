@@ -1,12 +1,24 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/admission"
+	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/certifier"
+	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/turn"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	// maxTurnWait bounds a call of TakeTurn.
+	maxTurnWait = 10 * time.Second
+	// turnPollInterval bounds the wait of one read for a turn. It is below the client's hedge delay.
+	turnPollInterval = 100 * time.Millisecond
 )
 
 // TakeTurn waits for a turn and then takes a fresh snapshot.
@@ -14,13 +26,16 @@ func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest
 	if err := keyspace.ValidatePrefix(request.Name); err != nil {
 		return nil, err
 	}
-	ticket, err := g.turns.TakeTurn(ctx, request.Name, time.Duration(request.HoldMs)*time.Millisecond, request.Exclusive)
+	ticket, _, err := g.turns.RequestTurn(request.Name, time.Duration(request.HoldMs)*time.Millisecond, false)
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := g.ChooseSnapshot(ctx, 0)
+	state, snapshot, err := g.waitForTurn(ctx, ticket, maxTurnWait)
+	if err == nil && state == turn.StateWaiting {
+		err = errcode.New(errcode.Overloaded, "no turn on %q within %v: more transactions arrive than can commit one after another", request.Name, maxTurnWait)
+	}
 	if err != nil {
-		g.turns.EndTurn(ticket)
+		g.turns.EndTurn(ticket, 0, false)
 		return nil, err
 	}
 	return &quirev1.TakeTurnResponse{Ticket: ticket, Snapshot: snapshot}, nil
@@ -28,8 +43,62 @@ func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest
 
 // EndTurn ends a turn whose transaction will not commit.
 func (g *Gateway) EndTurn(_ context.Context, request *quirev1.EndTurnRequest) (*quirev1.EndTurnResponse, error) {
-	g.turns.EndTurn(request.Ticket)
+	g.turns.EndTurn(request.Ticket, 0, false)
 	return &quirev1.EndTurnResponse{}, nil
+}
+
+// waitForTurn returns a fresh snapshot, which includes the predecessors of a granted turn. The read
+// round overlaps the wait, since any committed version above a fresh one is fresh too.
+func (g *Gateway) waitForTurn(ctx context.Context, ticket turn.Ticket, timeout time.Duration) (turn.State, keyspace.Version, error) {
+	defer startStage(g.metrics.turnSeconds).stop()
+	round := g.config.Sequencer.BeginReadVersion()
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	state, predecessorVersion := g.turns.WaitForTurn(waitContext, ticket)
+	freshVersion, err := round.WaitForVersion(ctx)
+	return state, max(freshVersion, predecessorVersion, g.config.Sequencer.GetKnownVersion()), err
+}
+
+// canTakeTurn reports whether a read asks for a turn and may have one.
+func canTakeTurn(ctx context.Context, request *quirev1.ReadRequest) bool {
+	if request.TurnHoldMs == 0 || request.Snapshot != 0 || len(request.Lists) == 0 {
+		return false
+	}
+	principal, _ := auth.GetPrincipal(ctx)
+	prefix := request.Lists[0].GetPrefix()
+	return principal.Rights.Has(auth.RightWrite) && keyspace.GetFolder(prefix) == prefix
+}
+
+// readInTurn serves a read in a turn on the folder of its first listing, if that folder gives one.
+// The read holds issued on entry and on return, but not while it waits.
+func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest, issued *admission.Ticket) (response *quirev1.ReadResponse, err error) {
+	ticket, isGranted := request.TurnTicket, false
+	if ticket == 0 {
+		// A full table costs only the turn.
+		ticket, isGranted, _ = g.turns.RequestTurn(request.Lists[0].GetPrefix(), time.Duration(request.TurnHoldMs)*time.Millisecond, true)
+	}
+	snapshot := keyspace.Version(0)
+	if ticket != 0 && !isGranted {
+		g.requests.Release(*issued)
+		var state turn.State
+		state, snapshot, err = g.waitForTurn(ctx, ticket, turnPollInterval)
+		*issued = g.requests.AdmitAtOnce()
+		if err == nil && state == turn.StateWaiting && ctx.Err() == nil {
+			return &quirev1.ReadResponse{TurnTicket: ticket, TurnPending: true}, nil
+		}
+		if state == turn.StateEnded {
+			ticket = 0
+		}
+	}
+	if err == nil {
+		response, err = g.serveRead(ctx, request, snapshot)
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		g.turns.EndTurn(ticket, 0, false)
+		return nil, err
+	}
+	response.TurnTicket = ticket
+	return response, nil
 }
 
 // describeContention names the turn that would have avoided a conflict: the folder if the
@@ -47,6 +116,9 @@ func (g *Gateway) describeContention(record *certifier.Record, outcome *certifie
 	if keyspace.ValidatePrefix(name) != nil {
 		// A range bound need not be UTF-8.
 		return nil
+	}
+	if writesUnder(record.WriteKeys, name) {
+		g.turns.ResetSharing(name)
 	}
 	return &quirev1.Contention{Name: name, HasQueue: g.turns.IsContended(name)}
 }

@@ -143,11 +143,11 @@ func routeMethod[Request, Response any, RequestPointer transport.MessagePointer[
 
 func (b *Backend) getEndpoints(context.Context, *quirev1.GetEndpointsRequest) (*quirev1.GetEndpointsResponse, error) {
 	state := b.View.GetState()
-	response := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId}
+	response, transactionGatewayID := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId}, gateway.FindTransactionGateway(state)
 	for _, node := range state.Map.Nodes {
 		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{
 			NodeId: node.Id, Address: node.Address, IsCommitGateway: node.IsCommitGateway, IsDown: state.IsDown(node.Id),
-			IsTransactionGateway: node.Id == state.LeaderID && node.IsCommitGateway && state.Map.HoldsEveryShard(node.Id),
+			IsTransactionGateway: node.Id == transactionGatewayID,
 		})
 	}
 	return response, nil

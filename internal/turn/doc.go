@@ -1,11 +1,14 @@
-// Package turn queues the transactions that contend for one folder or key.
+// Package turn orders the transactions that contend for one folder or key.
 //
-// Optimistic retries alone let most attempts on a hot folder abort, and starve a slow client. So a
-// transaction that has aborted takes a turn: it gets its snapshot when its predecessors have
-// committed. If it aborts even so, or the queue is long, other commits that write there wait until
-// its own commit is on its way.
+// A transaction aborts if another one writes into the folder that it has listed. So it takes a turn
+// before its snapshot, and the turn begins when the previous holder and the registered writers have
+// been decided. A writer that registers later waits until the holder's record is ahead of its own.
+// Each folder has one home gateway, whose Table holds its turns and its writers.
 //
-// Turns are advisory and local to one gateway. Certification does not know of them, so a lost,
-// expired or ignored turn costs only a retry. Every turn has a timeout, a holder never waits for
-// another turn, and a writer waits for at most one, so there is no deadlock.
+// Turns are advisory. Certification does not know of them, so a lost, expired or ignored turn costs
+// only a retry. Every turn and every write has a timeout.
+//
+// A writer waits only for a holder that calls BeginCommit after the writer has, and a turn waits
+// only for transactions that have called it. So commits that write into one folder besides their own
+// never wait in a cycle. A cycle of other commits ends at a timeout.
 package turn

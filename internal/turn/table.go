@@ -1,9 +1,10 @@
 package turn
 
 import (
-	"container/list"
 	"context"
+	"hash/maphash"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,209 +17,266 @@ import (
 const (
 	// MaxHold bounds the time from the grant of a turn to its commit.
 	MaxHold = 2 * time.Second
-	// MaxWait bounds the wait for a turn.
-	MaxWait        = 10 * time.Second
-	maxWaiterCount = 8192
-	// From minBusyWaiterCount waiters on, every turn of a queue is exclusive.
-	minBusyWaiterCount = 2
+	// maxCommitHold bounds how long a commit without a decision delays the next turn.
+	maxCommitHold = 250 * time.Millisecond
+	// maxEntryCount bounds the turns of a Table, and separately its writes.
+	maxEntryCount = 16384
+
+	// A folder is shared once sharedTurnCount consecutive turns have not written into it. Its readers
+	// do not conflict with each other, so it gets no optional turns until ResetSharing.
+	sharedTurnCount  = 4
+	sharingSlotCount = 4096
 )
 
-// Ticket identifies a granted turn. 0 is no turn.
+// Ticket identifies a turn or a write. 0 is none.
 type Ticket = uint64
 
-// Table holds the queues of one gateway. The zero value is ready for use.
-type Table struct {
-	// queueCount lets commits skip the mutex while nothing is contended.
-	queueCount atomic.Int64
+// NewTicket returns a ticket that cannot be guessed.
+func NewTicket() Ticket { return rand.Uint64() | 1 }
 
-	mutex        sync.Mutex
-	queues       map[string]*queue
-	heldByTicket map[Ticket]*queue
-	waiterCount  int
+// Table holds the queues of one gateway.
+type Table struct {
+	seed maphash.Seed
+	// keyQueueCount counts the queues whose name is a key, so that most commits look up only folders.
+	keyQueueCount atomic.Int64
+
+	mutex  sync.Mutex
+	queues map[string]*queue
+	turns  map[Ticket]*turn
+	writes map[Ticket]*write
+	// sharingSlots is a direct-mapped cache.
+	sharingSlots [sharingSlotCount]sharingSlot
 }
 
-// queue exists while its name has a holder, a waiter or a writer.
+type sharingSlot struct {
+	nameHash          uint64
+	readOnlyTurnCount int
+}
+
+// queue exists while its name has a holder, a waiter or a write.
 type queue struct {
 	name    string
-	waiters list.List
-	// ticket is the current turn, which expiry ends. It is 0 between turns.
-	ticket Ticket
+	holder  *turn
+	waiters []*turn
+	// The blockedWrites become active together. The next turn begins when no write is active.
+	blockedWrites    []*write
+	activeWriteCount int
+	// version is the newest that a turn or a write has ended with.
+	version keyspace.Version
+}
+
+type turn struct {
+	ticket                   Ticket
+	queue                    *queue
+	hold                     time.Duration
+	isOptional, isCommitting bool
+	// expiry is set by the grant.
 	expiry *time.Timer
-	// isExclusive reports that the current turn asked for other writers to wait.
-	isExclusive bool
-	// gate is closed to release the blockedWriterCount writers. They then count as active, and the
-	// next turn begins when they have finished, so that its snapshot includes their writes.
-	gate                                  chan struct{}
-	blockedWriterCount, activeWriterCount int
+	// waitEnded is closed when a waiter is granted or removed. It is nil if the turn never waited.
+	waitEnded chan struct{}
+	// A waiter is removed if it has been outside WaitForTurn for longer than hold when its turn comes.
+	waitCallCount int
+	leftAt        time.Time
 }
 
-type waiter struct {
-	hold        time.Duration
-	isExclusive bool
-	granted     chan Ticket
+// NewTable returns an empty Table.
+func NewTable() *Table {
+	return &Table{seed: maphash.MakeSeed(), queues: map[string]*queue{}, turns: map[Ticket]*turn{}, writes: map[Ticket]*write{}}
 }
 
-// TakeTurn waits for a turn on name, which is a folder or a key. The turn ends with EndTurn, or
-// after hold unless BeginCommit was called. If isExclusive, other writers wait for its commit.
-func (t *Table) TakeTurn(ctx context.Context, name string, hold time.Duration, isExclusive bool) (Ticket, error) {
-	own := &waiter{hold: min(hold, MaxHold), isExclusive: isExclusive, granted: make(chan Ticket, 1)}
-	t.mutex.Lock()
-	if t.waiterCount >= maxWaiterCount {
-		t.mutex.Unlock()
-		return 0, errcode.New(errcode.Overloaded, "%d transactions are waiting for a turn at the gateway", maxWaiterCount)
-	}
-	q := t.openQueue(name)
-	element := q.waiters.PushBack(own)
-	t.waiterCount++
-	t.advanceQueue(q)
-	t.mutex.Unlock()
-
-	ctx, cancel := context.WithTimeout(ctx, MaxWait)
-	defer cancel()
-	select {
-	case ticket := <-own.granted:
-		return ticket, nil
-	case <-ctx.Done():
-	}
+// RequestTurn queues a turn on name, which is a folder or a key. The turn ends with EndTurn, or hold
+// after its grant unless BeginCommit was called. The ticket is 0 if isOptional and name is shared.
+func (t *Table) RequestTurn(name string, hold time.Duration, isOptional bool) (ticket Ticket, isGranted bool, err error) {
+	own := &turn{ticket: NewTicket(), hold: min(hold, MaxHold), isOptional: isOptional}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(own.granted) > 0 {
-		t.endTurnLocked(<-own.granted)
-	} else {
-		q.waiters.Remove(element)
-		t.waiterCount--
-		t.advanceQueue(q)
+	if slot, hash := t.findSharingSlot(name); isOptional && slot.nameHash == hash && slot.readOnlyTurnCount >= sharedTurnCount {
+		return 0, false, nil
 	}
-	return 0, errcode.New(errcode.Overloaded, "no turn on %q within %v: more transactions arrive than can commit one after another", name, MaxWait)
+	if len(t.turns) >= maxEntryCount {
+		return 0, false, errcode.New(errcode.Overloaded, "%d transactions have or wait for a turn at the gateway", maxEntryCount)
+	}
+	q := t.openQueue(name)
+	own.queue, t.turns[own.ticket] = q, own
+	if q.holder == nil && q.activeWriteCount == 0 {
+		t.grantTurn(own)
+		return own.ticket, true, nil
+	}
+	own.waitEnded, own.leftAt = make(chan struct{}), time.Now()
+	q.waiters = append(q.waiters, own)
+	return own.ticket, false, nil
 }
 
-func (t *Table) openQueue(name string) *queue {
-	if t.queues == nil {
-		t.queues, t.heldByTicket = map[string]*queue{}, map[Ticket]*queue{}
+// State is the state of a requested turn.
+type State uint8
+
+// The states of a requested turn.
+const (
+	StateEnded State = iota
+	StateWaiting
+	StateGranted
+)
+
+// WaitForTurn returns when the turn no longer waits, or ctx ends. It may be repeated. The version
+// includes the commits for which a granted turn has waited.
+func (t *Table) WaitForTurn(ctx context.Context, ticket Ticket) (State, keyspace.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	own := t.turns[ticket]
+	if own != nil && own.queue.holder != own {
+		own.waitCallCount++
+		t.mutex.Unlock()
+		select {
+		case <-own.waitEnded:
+		case <-ctx.Done():
+		}
+		t.mutex.Lock()
+		own.waitCallCount, own.leftAt = own.waitCallCount-1, time.Now()
 	}
+	switch {
+	case t.turns[ticket] == nil:
+		return StateEnded, 0
+	case own.queue.holder != own:
+		return StateWaiting, 0
+	}
+	return StateGranted, own.queue.version
+}
+
+// BeginCommit returns the name of the turn, if ticket holds one. Later writers do not wait for it.
+func (t *Table) BeginCommit(ticket Ticket) (name string, isHeld bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	own := t.turns[ticket]
+	if own == nil || own.queue.holder != own {
+		return "", false
+	}
+	if !own.isCommitting {
+		own.isCommitting = true
+		own.expiry.Reset(maxCommitHold)
+	}
+	return own.queue.name, true
+}
+
+// ReleaseWriters reports that the record of the holder is ahead of any commit that is submitted later.
+func (t *Table) ReleaseWriters(ticket Ticket) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if own := t.turns[ticket]; own != nil && own.queue.holder == own {
+		t.releaseWrites(own.queue)
+	}
+}
+
+// EndTurn ends a turn or the wait for it, and ignores an unknown ticket. version is 0 or includes
+// the holder's commit. isWriter reports that the holder has tried to write under the turn's name.
+func (t *Table) EndTurn(ticket Ticket, version keyspace.Version, isWriter bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	own := t.turns[ticket]
+	if own == nil {
+		return
+	}
+	q := own.queue
+	if q.holder != own {
+		t.removeWaiters(q, func(waiter *turn) bool { return waiter == own })
+	} else {
+		delete(t.turns, ticket)
+		own.expiry.Stop()
+		q.holder, q.version = nil, max(q.version, version)
+		t.releaseWrites(q)
+		t.updateSharing(q, isWriter)
+	}
+	t.advanceQueue(q)
+}
+
+// ResetSharing reports a transaction that has read name and writes under it.
+func (t *Table) ResetSharing(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.resetSharingLocked(name)
+}
+
+// IsContended reports whether a transaction waits for a turn on name, or has one that is not optional.
+func (t *Table) IsContended(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	q := t.queues[name]
+	return q != nil && (len(q.waiters) > 0 || q.holder != nil && !q.holder.isOptional)
+}
+
+func (t *Table) findSharingSlot(name string) (slot *sharingSlot, nameHash uint64) {
+	nameHash = maphash.String(t.seed, name)
+	return &t.sharingSlots[nameHash%sharingSlotCount], nameHash
+}
+
+func (t *Table) resetSharingLocked(name string) {
+	if slot, hash := t.findSharingSlot(name); slot.nameHash == hash {
+		*slot = sharingSlot{}
+	}
+}
+
+func (t *Table) updateSharing(q *queue, isWriter bool) {
+	if isWriter {
+		t.resetSharingLocked(q.name)
+		return
+	}
+	slot, hash := t.findSharingSlot(q.name)
+	if slot.nameHash != hash {
+		*slot = sharingSlot{nameHash: hash}
+	}
+	if slot.readOnlyTurnCount++; slot.readOnlyTurnCount >= sharedTurnCount {
+		t.removeWaiters(q, func(waiter *turn) bool { return waiter.isOptional })
+	}
+}
+
+func isKeyName(name string) bool { return name != "" && name[len(name)-1] != keyspace.Delimiter }
+
+func (t *Table) openQueue(name string) *queue {
 	q := t.queues[name]
 	if q == nil {
-		q = &queue{name: strings.Clone(name), gate: make(chan struct{})}
+		q = &queue{name: strings.Clone(name)}
 		t.queues[q.name] = q
-		t.queueCount.Add(1)
+		if isKeyName(name) {
+			t.keyQueueCount.Add(1)
+		}
 	}
 	return q
 }
 
-// advanceQueue grants the next turn, or removes the queue, once the previous turn is over.
+func (t *Table) grantTurn(next *turn) {
+	next.queue.holder = next
+	next.expiry = time.AfterFunc(next.hold, func() { t.EndTurn(next.ticket, 0, false) })
+}
+
+func (t *Table) removeWaiters(q *queue, isRemoved func(*turn) bool) {
+	q.waiters = slices.DeleteFunc(q.waiters, func(waiter *turn) bool {
+		if !isRemoved(waiter) {
+			return false
+		}
+		delete(t.turns, waiter.ticket)
+		close(waiter.waitEnded)
+		return true
+	})
+}
+
+// advanceQueue grants the next turn if it can, and removes a queue that has become empty.
 func (t *Table) advanceQueue(q *queue) {
-	if q.ticket != 0 || q.activeWriterCount > 0 {
+	for q.holder == nil && q.activeWriteCount == 0 && len(q.waiters) > 0 {
+		next := q.waiters[0]
+		q.waiters[0], q.waiters = nil, q.waiters[1:]
+		if next.waitCallCount > 0 || time.Since(next.leftAt) <= next.hold {
+			t.grantTurn(next)
+		} else {
+			delete(t.turns, next.ticket)
+		}
+		close(next.waitEnded)
+	}
+	if q.holder != nil || len(q.waiters) > 0 {
 		return
 	}
-	if first := q.waiters.Front(); first != nil {
-		next, ticket := q.waiters.Remove(first).(*waiter), rand.Uint64()|1
-		t.waiterCount--
-		q.ticket, q.isExclusive, t.heldByTicket[ticket] = ticket, next.isExclusive, q
-		q.expiry = time.AfterFunc(next.hold, func() { t.EndTurn(ticket) })
-		next.granted <- ticket
-		return
-	}
-	if q.releaseWriters(); q.activeWriterCount == 0 {
+	if t.releaseWrites(q); q.activeWriteCount == 0 {
 		delete(t.queues, q.name)
-		t.queueCount.Add(-1)
-	}
-}
-
-func (q *queue) releaseWriters() {
-	if q.blockedWriterCount > 0 {
-		close(q.gate)
-		q.gate = make(chan struct{})
-		q.activeWriterCount, q.blockedWriterCount = q.activeWriterCount+q.blockedWriterCount, 0
-	}
-}
-
-// EndTurn ends a turn. An unknown or expired ticket is ignored.
-func (t *Table) EndTurn(ticket Ticket) {
-	if ticket == 0 {
-		return
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.endTurnLocked(ticket)
-}
-
-func (t *Table) endTurnLocked(ticket Ticket) {
-	q := t.heldByTicket[ticket]
-	if q == nil {
-		return
-	}
-	delete(t.heldByTicket, ticket)
-	// The writers of a turn that reached its commit were released then.
-	if q.expiry != nil {
-		q.expiry.Stop()
-		q.releaseWriters()
-	}
-	q.ticket, q.expiry, q.isExclusive = 0, nil, false
-	t.advanceQueue(q)
-}
-
-// isBlocking reports whether writers wait. Waiting ages their own snapshots, so if they waited for
-// every turn, a few conflicts would spread from folder to folder.
-func (q *queue) isBlocking() bool { return q.isExclusive || q.waiters.Len() >= minBusyWaiterCount }
-
-// IsContended reports whether a commit without a turn would wait for one on name.
-func (t *Table) IsContended(name string) bool {
-	if t.queueCount.Load() == 0 {
-		return false
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	q := t.queues[name]
-	return q != nil && q.isBlocking()
-}
-
-// BeginCommit returns when a commit of the sorted writeKeys may be proposed. The caller calls
-// endCommit once the commit is decided, and EndTurn too if it has a ticket.
-func (t *Table) BeginCommit(ticket Ticket, writeKeys []string) (endCommit func()) {
-	if t.queueCount.Load() == 0 {
-		return func() {}
-	}
-	t.mutex.Lock()
-	if q := t.heldByTicket[ticket]; q != nil {
-		defer t.mutex.Unlock()
-		if q.expiry != nil {
-			q.expiry.Stop()
-			q.expiry = nil
-			q.releaseWriters()
-		}
-		return func() {}
-	}
-	q := t.findQueue(writeKeys)
-	if q == nil {
-		t.mutex.Unlock()
-		return func() {}
-	}
-	gate := q.gate
-	q.blockedWriterCount++
-	if q.expiry == nil && q.waiters.Len() == 0 {
-		// No transaction has a snapshot to protect, or is about to take one.
-		q.releaseWriters()
-	}
-	t.mutex.Unlock()
-	<-gate
-	return func() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		q.activeWriterCount--
-		t.advanceQueue(q)
-	}
-}
-
-func (t *Table) findQueue(writeKeys []string) *queue {
-	for index, key := range writeKeys {
-		if q := t.queues[key]; q != nil && q.isBlocking() {
-			return q
-		}
-		if folder := keyspace.GetFolder(key); index == 0 || folder != keyspace.GetFolder(writeKeys[index-1]) {
-			if q := t.queues[folder]; q != nil && q.isBlocking() {
-				return q
-			}
+		if isKeyName(q.name) {
+			t.keyQueueCount.Add(-1)
 		}
 	}
-	return nil
 }

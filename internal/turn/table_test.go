@@ -2,112 +2,173 @@ package turn
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/palisade-docs/quire/internal/errcode"
 )
 
-func TestWriterRunsBetweenTurns(t *testing.T) {
+func requestTurn(t *testing.T, table *Table, name string, hold time.Duration) Ticket {
+	t.Helper()
+	ticket, _, err := table.RequestTurn(name, hold, true)
+	if err != nil {
+		t.Error(err)
+	}
+	return ticket
+}
+
+func requireState(t *testing.T, table *Table, ticket Ticket, expected State) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if state, _ := table.WaitForTurn(ctx, ticket); state != expected {
+		t.Fatalf("the state of the turn is %d, expected %d", state, expected)
+	}
+}
+
+func requireBlocked(t *testing.T, released <-chan struct{}, expected bool) {
+	t.Helper()
+	isBlocked := released != nil
+	select {
+	case <-released:
+		isBlocked = false
+	default:
+	}
+	if isBlocked != expected {
+		t.Fatalf("the write is blocked: %t, expected %t", isBlocked, expected)
+	}
+}
+
+func TestWritersRunBetweenTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var table Table
-		var group sync.WaitGroup
-		events := make(chan string, 8)
-		first, err := table.TakeTurn(t.Context(), "a/", time.Second, true)
-		if err != nil {
-			t.Fatal(err)
+		table := NewTable()
+		first, second := requestTurn(t, table, "a/", time.Second), requestTurn(t, table, "a/", time.Second)
+		earlyWrite := table.BeginWrite(1, "a/")
+		requireBlocked(t, table.BeginWrite(2, "a/deeper/"), false)
+		table.BeginCommit(first)
+		requireBlocked(t, earlyWrite, true)
+		table.ReleaseWriters(first)
+		requireBlocked(t, earlyWrite, false)
+		requireBlocked(t, table.BeginWrite(3, "a/"), false)
+
+		table.EndTurn(first, 10, true)
+		table.EndWrite(1, 12)
+		requireState(t, table, second, StateWaiting)
+		// A writer that came now and did not wait could postpone the second turn forever.
+		lateWrite := table.BeginWrite(4, "a/")
+		table.EndWrite(3, 11)
+		if state, version := table.WaitForTurn(t.Context(), second); state != StateGranted || version != 12 {
+			t.Fatalf("the second turn has state %d and version %d, expected a grant at version 12", state, version)
 		}
-		group.Go(func() {
-			defer table.BeginCommit(0, []string{"0/x", "a/x"})()
-			events <- "writer began"
-			time.Sleep(10 * time.Millisecond)
-			events <- "writer ended"
-		})
-		group.Go(func() {
-			second, _ := table.TakeTurn(t.Context(), "a/", time.Second, true)
-			events <- "second turn"
-			table.EndTurn(second)
-		})
-		table.BeginCommit(0, []string{"a/deeper/x", "b/x"})()
-		synctest.Wait()
-		events <- "first commit"
-		table.BeginCommit(first, []string{"a/x"})()
-		table.EndTurn(first)
-		group.Wait()
-		actual := []string{<-events, <-events, <-events, <-events}
-		if expected := []string{"first commit", "writer began", "writer ended", "second turn"}; !slices.Equal(actual, expected) {
-			t.Errorf("the order was %q, expected %q", actual, expected)
-		}
+		requireBlocked(t, lateWrite, true)
+		table.EndTurn(second, 0, false)
+		requireBlocked(t, lateWrite, false)
 	})
 }
 
-func TestWriterIgnoresALoneOrdinaryTurn(t *testing.T) {
+func TestHoldersThatWriteIntoEachOthersFoldersDoNotDeadlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var table Table
-		ticket, err := table.TakeTurn(t.Context(), "a/", time.Second, false)
-		startedAt := time.Now()
-		table.BeginCommit(0, []string{"a/x"})()
-		if err != nil || time.Since(startedAt) > 0 || table.IsContended("a/") {
-			t.Errorf("the writer waited %v; the turn returned %v", time.Since(startedAt), err)
-		}
-		table.EndTurn(ticket)
+		table := NewTable()
+		first, second := requestTurn(t, table, "a/", time.Second), requestTurn(t, table, "b/", time.Second)
+		table.BeginCommit(first)
+		requireBlocked(t, table.BeginWrite(1, "b/"), true)
+		table.BeginCommit(second)
+		requireBlocked(t, table.BeginWrite(2, "a/"), false)
 	})
 }
 
-func TestAbandonedTurnExpires(t *testing.T) {
+func TestAbandonedTurnsAndWritesExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var table Table
-		startedAt := time.Now()
-		if _, err := table.TakeTurn(t.Context(), "a/x", time.Hour, true); err != nil {
-			t.Fatal(err)
+		table, startTime := NewTable(), time.Now()
+		requestTurn(t, table, "a/", time.Hour)
+		absentWaiter := requestTurn(t, table, "a/", time.Second)
+		table.BeginWrite(1, "a/")
+		state, _ := table.WaitForTurn(t.Context(), requestTurn(t, table, "a/", time.Second))
+		if waited := time.Since(startTime); state != StateGranted || waited != MaxHold+maxCommitHold {
+			t.Errorf("the last turn has state %d after %v, expected a grant after %v", state, waited, MaxHold+maxCommitHold)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-		defer cancel()
-		if _, err := table.TakeTurn(ctx, "a/x", time.Second, true); !errcode.Has(err, errcode.Overloaded) {
-			t.Errorf("a wait that timed out returned %v", err)
+		requireState(t, table, absentWaiter, StateEnded)
+	})
+}
+
+func TestFolderThatIsOnlyReadGivesNoOptionalTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable()
+		var tickets []Ticket
+		for range 2*sharedTurnCount + 1 {
+			tickets = append(tickets, requestTurn(t, table, "a/", time.Second))
 		}
-		table.BeginCommit(0, []string{"a/x"})()
-		if waited := time.Since(startedAt); waited != MaxHold || table.IsContended("a/x") {
-			t.Errorf("the writer waited %v, expected %v and an empty table", waited, MaxHold)
+		for index, ticket := range tickets[:2*sharedTurnCount] {
+			requireState(t, table, ticket, StateGranted)
+			table.EndTurn(ticket, 0, index == sharedTurnCount-1)
 		}
+		requireState(t, table, tickets[2*sharedTurnCount], StateEnded)
+		if requestTurn(t, table, "a/", time.Second) != 0 {
+			t.Error("a shared folder gave an optional turn")
+		}
+		table.ResetSharing("a/")
+		requireState(t, table, requestTurn(t, table, "a/", time.Second), StateGranted)
 	})
 }
 
 func TestRandomTrafficLeavesNothingBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var table Table
+		table, names := NewTable(), []string{"a/", "b/", "a/key"}
 		var group sync.WaitGroup
 		for seed := range uint64(32) {
 			group.Go(func() {
 				random := rand.New(rand.NewPCG(seed, 0))
 				drawDuration := func() time.Duration { return time.Duration(1+random.IntN(20)) * time.Millisecond }
 				for range 50 {
-					var ticket Ticket
-					if random.IntN(2) == 0 {
-						ctx, cancel := context.WithTimeout(t.Context(), 5*drawDuration())
-						ticket, _ = table.TakeTurn(ctx, []string{"a/", "b/"}[random.IntN(2)], drawDuration(), random.IntN(2) == 0)
-						cancel()
-					}
+					ticket, _, _ := table.RequestTurn(names[random.IntN(len(names))], drawDuration(), random.IntN(2) == 0)
+					ctx, cancel := context.WithTimeout(t.Context(), 20*drawDuration())
+					table.WaitForTurn(ctx, ticket)
 					time.Sleep(drawDuration())
-					if random.IntN(4) > 0 {
-						endCommit := table.BeginCommit(ticket, []string{"a/x", "b/x"}[random.IntN(2):])
-						time.Sleep(drawDuration())
-						endCommit()
-						table.EndTurn(ticket)
+					table.BeginCommit(ticket)
+					writeTicket := NewTicket()
+					if released := table.BeginWrite(writeTicket, names[random.IntN(len(names))]); released != nil {
+						select {
+						case <-released:
+						case <-ctx.Done():
+						}
+					}
+					cancel()
+					table.ReleaseWriters(ticket)
+					time.Sleep(drawDuration())
+					if random.IntN(8) > 0 {
+						table.EndWrite(writeTicket, 0)
+						table.EndTurn(ticket, 0, random.IntN(2) == 0)
 					}
 				}
 			})
 		}
 		group.Wait()
-		time.Sleep(MaxHold)
+		time.Sleep(time.Minute)
 		table.mutex.Lock()
 		defer table.mutex.Unlock()
-		if len(table.queues)+len(table.heldByTicket)+table.waiterCount != 0 || table.queueCount.Load() != 0 {
-			t.Errorf("%d queues, %d tickets and %d waiters remain", len(table.queues), len(table.heldByTicket), table.waiterCount)
+		if len(table.queues)+len(table.turns)+len(table.writes) != 0 || table.keyQueueCount.Load() != 0 {
+			t.Errorf("%d queues, %d turns and %d writes remain", len(table.queues), len(table.turns), len(table.writes))
 		}
 	})
+}
+
+func TestRemovingAGatewayMovesOnlyItsFolders(t *testing.T) {
+	var homes Homes
+	for index := range 5 {
+		homes.AddGateway(fmt.Sprintf("10.0.0.%d:7400", index))
+	}
+	folderCounts := make([]int, len(homes))
+	for number := range 5000 {
+		folder := fmt.Sprintf("tenant/%d/", number)
+		index := homes.FindIndex(folder)
+		if folderCounts[index]++; index < 4 && homes[:4].FindIndex(folder) != index {
+			t.Fatalf("folder %q left gateway %d", folder, index)
+		}
+	}
+	if slices.Min(folderCounts) < 900 {
+		t.Errorf("the gateways have %v folders, expected about 1,000 each", folderCounts)
+	}
 }

@@ -111,6 +111,193 @@ func (x *UploadToken) GetSha256() []byte {
 	return nil
 }
 
+// BeginWriteRequest registers a commit at the home gateway of a folder that it writes into.
+type BeginWriteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Folder        []byte                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginWriteRequest) Reset() {
+	*x = BeginWriteRequest{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginWriteRequest) ProtoMessage() {}
+
+func (x *BeginWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginWriteRequest.ProtoReflect.Descriptor instead.
+func (*BeginWriteRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BeginWriteRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *BeginWriteRequest) GetFolder() []byte {
+	if x != nil {
+		return x.Folder
+	}
+	return nil
+}
+
+type BeginWriteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The holder of the folder's turn is not yet ahead of the commit. The caller repeats the request.
+	IsBlocked     bool `protobuf:"varint,1,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginWriteResponse) Reset() {
+	*x = BeginWriteResponse{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginWriteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginWriteResponse) ProtoMessage() {}
+
+func (x *BeginWriteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginWriteResponse.ProtoReflect.Descriptor instead.
+func (*BeginWriteResponse) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BeginWriteResponse) GetIsBlocked() bool {
+	if x != nil {
+		return x.IsBlocked
+	}
+	return false
+}
+
+type EndWriteRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ticket uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// A version that includes the commit, or 0.
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndWriteRequest) Reset() {
+	*x = EndWriteRequest{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndWriteRequest) ProtoMessage() {}
+
+func (x *EndWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndWriteRequest.ProtoReflect.Descriptor instead.
+func (*EndWriteRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EndWriteRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *EndWriteRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type EndWriteResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndWriteResponse) Reset() {
+	*x = EndWriteResponse{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndWriteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndWriteResponse) ProtoMessage() {}
+
+func (x *EndWriteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndWriteResponse.ProtoReflect.Descriptor instead.
+func (*EndWriteResponse) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{4}
+}
+
 var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
@@ -124,7 +311,17 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\vstart_state\x18\x04 \x01(\fR\n" +
 	"startState\x12\x1b\n" +
 	"\tend_state\x18\x05 \x01(\fR\bendState\x12\x16\n" +
-	"\x06sha256\x18\x06 \x01(\fR\x06sha256B;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
+	"\x06sha256\x18\x06 \x01(\fR\x06sha256\"C\n" +
+	"\x11BeginWriteRequest\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\fR\x06folder\"3\n" +
+	"\x12BeginWriteResponse\x12\x1d\n" +
+	"\n" +
+	"is_blocked\x18\x01 \x01(\bR\tisBlocked\"C\n" +
+	"\x0fEndWriteRequest\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x12\n" +
+	"\x10EndWriteResponseB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
 
 var (
 	file_internal_gateway_gatewaypb_gateway_proto_rawDescOnce sync.Once
@@ -138,9 +335,13 @@ func file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
-	(*UploadToken)(nil), // 0: quire.internal.gateway.UploadToken
+	(*UploadToken)(nil),        // 0: quire.internal.gateway.UploadToken
+	(*BeginWriteRequest)(nil),  // 1: quire.internal.gateway.BeginWriteRequest
+	(*BeginWriteResponse)(nil), // 2: quire.internal.gateway.BeginWriteResponse
+	(*EndWriteRequest)(nil),    // 3: quire.internal.gateway.EndWriteRequest
+	(*EndWriteResponse)(nil),   // 4: quire.internal.gateway.EndWriteResponse
 }
 var file_internal_gateway_gatewaypb_gateway_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -161,7 +362,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_gatewaypb_gateway_proto_rawDesc), len(file_internal_gateway_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -241,8 +241,14 @@ type ReadRequest struct {
 	// 0 takes a fresh snapshot, which includes every commit acknowledged before this request.
 	Snapshot uint64 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// At most 1,000 gets and listings together.
-	Gets          []*Get  `protobuf:"bytes,2,rep,name=gets,proto3" json:"gets,omitempty"`
-	Lists         []*List `protobuf:"bytes,3,rep,name=lists,proto3" json:"lists,omitempty"`
+	Gets  []*Get  `protobuf:"bytes,2,rep,name=gets,proto3" json:"gets,omitempty"`
+	Lists []*List `protobuf:"bytes,3,rep,name=lists,proto3" json:"lists,omitempty"`
+	// If set, the read first waits for a turn on the folder of its first listing, as TakeTurn with this
+	// hold_ms would. It gets none with a snapshot, without the write right, or if recent holders of
+	// that turn wrote nothing into the folder.
+	TurnHoldMs uint32 `protobuf:"varint,4,opt,name=turn_hold_ms,json=turnHoldMs,proto3" json:"turn_hold_ms,omitempty"`
+	// From a response with turn_pending.
+	TurnTicket    uint64 `protobuf:"fixed64,5,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +302,20 @@ func (x *ReadRequest) GetLists() []*List {
 		return x.Lists
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetTurnHoldMs() uint32 {
+	if x != nil {
+		return x.TurnHoldMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetTurnTicket() uint64 {
+	if x != nil {
+		return x.TurnTicket
+	}
+	return 0
 }
 
 type Get struct {
@@ -436,8 +456,13 @@ type ReadResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// In the order of the request.
-	Gets          []*GetResult  `protobuf:"bytes,2,rep,name=gets,proto3" json:"gets,omitempty"`
-	Lists         []*ListResult `protobuf:"bytes,3,rep,name=lists,proto3" json:"lists,omitempty"`
+	Gets  []*GetResult  `protobuf:"bytes,2,rep,name=gets,proto3" json:"gets,omitempty"`
+	Lists []*ListResult `protobuf:"bytes,3,rep,name=lists,proto3" json:"lists,omitempty"`
+	// The turn, if any, for Commit or EndTurn.
+	TurnTicket uint64 `protobuf:"fixed64,4,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
+	// Nothing was read, because the turn has not begun within 100 ms. Repeat the request with
+	// turn_ticket, which keeps its position in the queue.
+	TurnPending   bool `protobuf:"varint,5,opt,name=turn_pending,json=turnPending,proto3" json:"turn_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +516,20 @@ func (x *ReadResponse) GetLists() []*ListResult {
 		return x.Lists
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetTurnTicket() uint64 {
+	if x != nil {
+		return x.TurnTicket
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetTurnPending() bool {
+	if x != nil {
+		return x.TurnPending
+	}
+	return false
 }
 
 type GetResult struct {
@@ -1159,7 +1198,7 @@ type CommitRequest struct {
 	Reads    []*ReadDependency `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
 	// Applied in order: each write sees the earlier ones.
 	Writes []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
-	// From TakeTurn, if the transaction has a turn. The commit ends it.
+	// From TakeTurn or Read, if the transaction has a turn. The commit ends it.
 	TurnTicket    uint64 `protobuf:"fixed64,5,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1973,7 +2012,7 @@ type TakeTurnRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long the turn lasts without a commit, at most 2,000.
 	HoldMs uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	// Make writers without a turn wait too, which they otherwise do only while the queue is long.
+	// Has no effect: writers wait for every turn.
 	Exclusive     bool `protobuf:"varint,3,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3886,11 +3925,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\rwrite_time_ms\x18\a \x01(\x04R\vwriteTimeMs\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x01\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
 	"\x04gets\x18\x02 \x03(\v2\r.quire.v1.GetR\x04gets\x12$\n" +
-	"\x05lists\x18\x03 \x03(\v2\x0e.quire.v1.ListR\x05lists\"4\n" +
+	"\x05lists\x18\x03 \x03(\v2\x0e.quire.v1.ListR\x05lists\x12 \n" +
+	"\fturn_hold_ms\x18\x04 \x01(\rR\n" +
+	"turnHoldMs\x12\x1f\n" +
+	"\vturn_ticket\x18\x05 \x01(\x06R\n" +
+	"turnTicket\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x80\x01\n" +
@@ -3899,11 +3942,14 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06packed\x18\x05 \x01(\bR\x06packed\"\x7f\n" +
+	"\x06packed\x18\x05 \x01(\bR\x06packed\"\xc3\x01\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +
-	"\x05lists\x18\x03 \x03(\v2\x14.quire.v1.ListResultR\x05lists\"M\n" +
+	"\x05lists\x18\x03 \x03(\v2\x14.quire.v1.ListResultR\x05lists\x12\x1f\n" +
+	"\vturn_ticket\x18\x04 \x01(\x06R\n" +
+	"turnTicket\x12!\n" +
+	"\fturn_pending\x18\x05 \x01(\bR\vturnPending\"M\n" +
 	"\tGetResult\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\"\xb5\x01\n" +

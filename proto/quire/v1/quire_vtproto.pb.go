@@ -106,6 +106,8 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	}
 	r := new(ReadRequest)
 	r.Snapshot = m.Snapshot
+	r.TurnHoldMs = m.TurnHoldMs
+	r.TurnTicket = m.TurnTicket
 	if rhs := m.Gets; rhs != nil {
 		tmpContainer := make([]*Get, len(rhs))
 		for k, v := range rhs {
@@ -180,6 +182,8 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	}
 	r := new(ReadResponse)
 	r.Snapshot = m.Snapshot
+	r.TurnTicket = m.TurnTicket
+	r.TurnPending = m.TurnPending
 	if rhs := m.Gets; rhs != nil {
 		tmpContainer := make([]*GetResult, len(rhs))
 		for k, v := range rhs {
@@ -1649,6 +1653,17 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TurnTicket != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TurnTicket))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.TurnHoldMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnHoldMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Lists) > 0 {
 		for iNdEx := len(m.Lists) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Lists[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1832,6 +1847,22 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TurnPending {
+		i--
+		if m.TurnPending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.TurnTicket != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TurnTicket))
+		i--
+		dAtA[i] = 0x21
 	}
 	if len(m.Lists) > 0 {
 		for iNdEx := len(m.Lists) - 1; iNdEx >= 0; iNdEx-- {
@@ -4987,6 +5018,12 @@ func (m *ReadRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.TurnHoldMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnHoldMs))
+	}
+	if m.TurnTicket != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5055,6 +5092,12 @@ func (m *ReadResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TurnTicket != 0 {
+		n += 9
+	}
+	if m.TurnPending {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6960,6 +7003,35 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnHoldMs", wireType)
+			}
+			m.TurnHoldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnHoldMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnTicket", wireType)
+			}
+			m.TurnTicket = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TurnTicket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7377,6 +7449,36 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnTicket", wireType)
+			}
+			m.TurnTicket = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TurnTicket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TurnPending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15371,6 +15473,35 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnHoldMs", wireType)
+			}
+			m.TurnHoldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnHoldMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnTicket", wireType)
+			}
+			m.TurnTicket = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TurnTicket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15793,6 +15924,36 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnTicket", wireType)
+			}
+			m.TurnTicket = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TurnTicket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TurnPending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
