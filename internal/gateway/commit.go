@@ -24,6 +24,8 @@ type commitAttempt struct {
 	// isTurnWriter reports that the commit holds turnTicket and writes under the name of that turn.
 	turnTicket   turn.Ticket
 	isTurnWriter bool
+	// The record may be proposed only if uncheckedKeys are absent at its snapshot.
+	uncheckedKeys []string
 }
 
 // Commit decides a transaction.
@@ -129,7 +131,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 		attempt.outcome, attempt.nextSnapshot, err = g.certifyWithoutBundle(ctx, record)
 		return err
 	}
-	mutations, err := g.planCommit(ctx, record, reads, writes)
+	mutations, err := g.planCommit(ctx, attempt, reads, writes)
 	if err != nil {
 		return err
 	}

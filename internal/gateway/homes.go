@@ -76,21 +76,25 @@ type folderWrite struct {
 	remoteHome *transport.Peer
 }
 
-// beginRemotely returns when the home gateway lets the commit proceed, fails to answer, or ctx ends.
-func (w folderWrite) beginRemotely(ctx context.Context) {
-	request := &gatewaypb.BeginWriteRequest{Ticket: w.ticket, Folder: []byte(w.name)}
-	for isBlocked := true; isBlocked; {
-		callContext, cancel := context.WithTimeout(ctx, writeCallTimeout)
-		response, _ := beginWriteMethod.Call(callContext, w.remoteHome, request)
-		cancel()
-		isBlocked = response.GetIsBlocked()
+func (w folderWrite) isRemote() bool { return w.remoteHome != nil }
+
+// beginRemoteWrites returns when each remote home has let the commit proceed or has failed to answer.
+func beginRemoteWrites(ctx context.Context, writes []folderWrite) {
+	deadline := time.Now().Add(turn.MaxHold)
+	for _, w := range writes {
+		for isBlocked := w.isRemote(); isBlocked && time.Now().Before(deadline); {
+			callContext, cancel := context.WithTimeout(ctx, writeCallTimeout)
+			response, _ := beginWriteMethod.Call(callContext, w.remoteHome, &gatewaypb.BeginWriteRequest{Ticket: w.ticket, Folder: []byte(w.name)})
+			cancel()
+			isBlocked = response.GetIsBlocked()
+		}
 	}
 }
 
 func (g *Gateway) endWrites(writes []folderWrite, version keyspace.Version) {
 	for _, w := range writes {
 		g.turns.EndWrite(w.ticket, version)
-		if w.remoteHome != nil {
+		if w.isRemote() {
 			// A registration whose end is lost expires.
 			_ = endWriteMethod.Send(w.remoteHome, &gatewaypb.EndWriteRequest{Ticket: w.ticket, Version: version})
 		}

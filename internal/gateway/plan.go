@@ -1,15 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 
-	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/shard"
+	"github.com/palisade-docs/quire/internal/turn"
 )
 
 // value is the state of a key inside a transaction. The zero value is an absent key.
@@ -24,7 +25,8 @@ func (v value) exists() bool { return len(v.descriptor) > 0 || v.body != nil }
 type keyState struct {
 	key string
 	value
-	isWritten bool
+	// isLoaded is set once the value at the snapshot is known.
+	isLoaded, isWritten bool
 }
 
 // planner applies a transaction's writes in order on top of its snapshot, and records each
@@ -36,19 +38,26 @@ type planner struct {
 	states     []keyState
 	indexByKey map[string]int
 	writeCount int
+	// listing answers for the keys that it covers.
+	listing turn.Listing
+	// uncheckedKeys are destinations that the plan takes to be absent without having read them.
+	uncheckedKeys []string
 }
 
-// planCommit resolves writes, stores their bodies and fills the keys and ranges of record.
-func (g *Gateway) planCommit(ctx context.Context, record *certifier.Record, reads *readSet, writes []write) ([]object.Mutation, error) {
-	clientReadKeys := sortDistinct(slices.Clone(reads.keys))
+// planCommit resolves writes, stores their bodies, and fills attempt.uncheckedKeys and the keys and
+// ranges of attempt.record.
+func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, reads *readSet, writes []write) ([]object.Mutation, error) {
+	record, clientReadKeys := &attempt.record, sortDistinct(slices.Clone(reads.keys))
 	p := &planner{
-		shards: g.shards, snapshot: record.Snapshot, reads: reads,
+		shards: g.shards, snapshot: record.Snapshot, reads: reads, listing: g.turns.GetListing(attempt.turnTicket),
 		states: make([]keyState, 0, 2*len(writes)), indexByKey: make(map[string]int, 2*len(writes)),
 	}
 	timer := startStage(g.metrics.resolveSeconds)
 	if err := p.applyWrites(ctx, writes); err != nil {
-		return nil, err
+		// An earlier write may have failed.
+		return nil, cmp.Or(checkAbsence(ctx, g.shards, p.snapshot, p.uncheckedKeys), err)
 	}
+	attempt.uncheckedKeys = p.uncheckedKeys
 	if err := reads.expandListings(ctx, p.shards, p.snapshot); err != nil {
 		return nil, err
 	}
@@ -83,19 +92,10 @@ func sortDistinct(keys []string) []string {
 }
 
 func (p *planner) applyWrites(ctx context.Context, writes []write) error {
-	operands := make([]string, 0, 2*len(writes))
-	for _, w := range writes {
-		if w.kind >= writeMove && !w.isRecursive {
-			operands = append(operands, w.key)
-			if !w.isOverwrite {
-				operands = append(operands, w.destination)
-			}
-		}
-	}
-	if err := p.loadKeys(ctx, operands); err != nil {
+	if err := p.loadOperands(ctx, writes); err != nil {
 		return err
 	}
-	p.reads.keys = slices.Grow(p.reads.keys, len(operands))
+	p.reads.keys = slices.Grow(p.reads.keys, 2*len(writes))
 	for _, w := range writes {
 		var err error
 		switch {
@@ -117,6 +117,64 @@ func (p *planner) applyWrites(ctx context.Context, writes []write) error {
 	return nil
 }
 
+// loadOperands loads the sources and destinations of the transfers that are not recursive. If the
+// listing has every source, it leaves the other destinations to a check that overlaps the bundle write.
+func (p *planner) loadOperands(ctx context.Context, writes []write) error {
+	operands := make([]string, 0, 2*len(writes))
+	for _, w := range writes {
+		if w.isSingleTransfer() {
+			if operands = append(operands, w.key); !w.isOverwrite {
+				operands = append(operands, w.destination)
+			}
+		}
+	}
+	if p.listing.Snapshot != p.snapshot {
+		return p.loadKeys(ctx, operands)
+	}
+	if err := p.loadListedKeys(operands); err != nil {
+		return err
+	}
+	isLoaded := func(key string) bool { return p.findState(key).isLoaded }
+	operands = slices.DeleteFunc(operands, isLoaded)
+	lacksSource := slices.ContainsFunc(writes, func(w write) bool { return w.isSingleTransfer() && !isLoaded(w.key) })
+	if lacksSource || len(operands) > maxSmallWriteCount {
+		return p.loadKeys(ctx, operands)
+	}
+	return nil
+}
+
+// loadListedKeys loads those of keys for which the listing has a descriptor or proves that there is none.
+func (p *planner) loadListedKeys(keys []string) error {
+	for _, key := range keys {
+		p.findState(key).isLoaded = keyspace.GetFolder(key) == p.listing.Folder
+	}
+	return object.VisitDescriptors(p.listing.PackedEntries, p.listing.Tails, func(key, header, tail []byte, hasTail bool) {
+		if index, isOperand := p.indexByKey[string(key)]; isOperand {
+			if state := &p.states[index]; hasTail {
+				state.descriptor, state.isLoaded = slices.Concat(header, tail), true
+			} else {
+				state.isLoaded = false
+			}
+		}
+	})
+}
+
+// checkAbsence returns AlreadyExists for the first of keys that exists at snapshot.
+func checkAbsence(ctx context.Context, shards shardReader, snapshot keyspace.Version, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	entries, err := shards.getEntries(ctx, snapshot, keys)
+	if index := slices.IndexFunc(entries, object.Entry.Exists); index >= 0 {
+		return newOccupiedError(keys[index], snapshot)
+	}
+	return err
+}
+
+func newOccupiedError(destination string, snapshot keyspace.Version) error {
+	return errcode.New(errcode.AlreadyExists, "destination key %q exists at version %d", destination, snapshot)
+}
+
 // loadKeys fetches keys from the snapshot, so that readKey can answer for them.
 func (p *planner) loadKeys(ctx context.Context, keys []string) error {
 	for group := range slices.Chunk(keys, maxListLimit) {
@@ -126,7 +184,7 @@ func (p *planner) loadKeys(ctx context.Context, keys []string) error {
 		}
 		for index, entry := range entries {
 			if state := p.findState(group[index]); !state.isWritten {
-				state.descriptor = entry.Descriptor
+				state.descriptor, state.isLoaded = entry.Descriptor, true
 			}
 		}
 	}
@@ -144,11 +202,14 @@ func (p *planner) findState(key string) *keyState {
 	return &p.states[index]
 }
 
-// readKey returns the value of a key that has been loaded or written.
+// readKey returns the value of a key, and takes one that is neither loaded nor written to be absent.
 func (p *planner) readKey(key string) value {
 	state := p.findState(key)
 	if !state.isWritten {
 		p.reads.keys = append(p.reads.keys, key)
+		if !state.isLoaded {
+			p.uncheckedKeys = append(p.uncheckedKeys, key)
+		}
 	}
 	return state.value
 }
@@ -235,7 +296,7 @@ func (p *planner) transferKeys(w write, sources []keyState) error {
 	for _, source := range sources {
 		destination := w.getDestination(source.key)
 		if !w.isOverwrite && p.readKey(destination).exists() {
-			return errcode.New(errcode.AlreadyExists, "destination key %q exists at version %d", destination, p.snapshot)
+			return newOccupiedError(destination, p.snapshot)
 		}
 		if w.attributes != nil {
 			var err error

@@ -45,11 +45,12 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 	if canTakeTurn(ctx, request) {
 		return g.readInTurn(ctx, request, &issued)
 	}
-	return g.serveRead(ctx, request, request.Snapshot)
+	return g.serveRead(ctx, request, request.Snapshot, nil)
 }
 
-// serveRead performs request at snapshot, or at a fresh one for 0.
-func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version) (*quirev1.ReadResponse, error) {
+// serveRead performs request at snapshot, or at a fresh one for 0. firstPage, unless it is nil,
+// receives the first listing with its tails.
+func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version, firstPage *shard.Page) (*quirev1.ReadResponse, error) {
 	keys := make([]string, 0, len(request.Lists)+len(request.Gets))
 	for _, list := range request.Lists {
 		keys = append(keys, list.GetPrefix())
@@ -59,13 +60,13 @@ func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, s
 	}
 	isLocal := len(keys) == 0 || g.isLocalKey(keys[0])
 	if recent, isCurrent := g.shards.writes.GetThrough(); snapshot == 0 && isCurrent && !isLocal {
-		return g.readSpeculatively(ctx, request, recent, keys)
+		return g.readSpeculatively(ctx, request, recent, keys, firstPage)
 	}
 	snapshot, err := g.ChooseSnapshot(ctx, snapshot)
 	if err != nil {
 		return nil, err
 	}
-	return g.readAtSnapshot(ctx, request, snapshot, isLocal)
+	return g.readAtSnapshot(ctx, request, snapshot, isLocal, firstPage)
 }
 
 func (g *Gateway) admitRead(ctx context.Context, request *quirev1.ReadRequest) (admission.Ticket, error) {
@@ -77,9 +78,9 @@ func (g *Gateway) admitRead(ctx context.Context, request *quirev1.ReadRequest) (
 
 // readSpeculatively reads at a recent version while the fresh snapshot is on its way, and reads again
 // only if a commit between the two may have written under keys.
-func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRequest, recent keyspace.Version, keys []string) (*quirev1.ReadResponse, error) {
+func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRequest, recent keyspace.Version, keys []string, firstPage *shard.Page) (*quirev1.ReadResponse, error) {
 	round := g.config.Sequencer.BeginReadVersion()
-	response, readErr := g.readAtSnapshot(ctx, request, recent, false)
+	response, readErr := g.readAtSnapshot(ctx, request, recent, false, firstPage)
 	timer := startStage(g.metrics.snapshotSeconds)
 	snapshot, err := round.WaitForVersion(ctx)
 	timer.stop()
@@ -89,13 +90,13 @@ func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRe
 	case errcode.Has(readErr, errcode.Unavailable):
 		return nil, readErr
 	case readErr != nil || g.shards.writes.FindEquivalentVersion(snapshot, keys...) > recent:
-		return g.readAtSnapshot(ctx, request, snapshot, false)
+		return g.readAtSnapshot(ctx, request, snapshot, false, firstPage)
 	}
 	response.Snapshot = snapshot
 	return response, nil
 }
 
-func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal bool) (*quirev1.ReadResponse, error) {
+func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal bool, firstPage *shard.Page) (*quirev1.ReadResponse, error) {
 	defer startStage(g.metrics.readSeconds).stop()
 	response := &quirev1.ReadResponse{Snapshot: snapshot, Lists: make([]*quirev1.ListResult, len(request.Lists))}
 	// Task i is listing i, and the last task is all the gets.
@@ -104,11 +105,19 @@ func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadReque
 		return response, g.checkReadable(snapshot)
 	}
 	return response, runTasks(ctx, taskCount, !isLocal || len(request.Lists) > 1, func(ctx context.Context, index int) (err error) {
-		if index < len(request.Lists) {
-			response.Lists[index], err = g.listPage(ctx, snapshot, request.Lists[index], maxListedBytes/len(request.Lists))
-		} else {
+		if index == len(request.Lists) {
 			response.Gets, err = g.getObjects(ctx, snapshot, request.Gets)
+			return err
 		}
+		isKept := index == 0 && firstPage != nil
+		page, err := g.listPage(ctx, snapshot, request.Lists[index], maxListedBytes/len(request.Lists), isKept)
+		if err != nil {
+			return err
+		}
+		if isKept {
+			*firstPage = page
+		}
+		response.Lists[index], err = encodePage(request.Lists[index], page)
 		return err
 	})
 }
@@ -177,28 +186,28 @@ func runTasks(ctx context.Context, count int, isParallel bool, task func(ctx con
 	return group.Wait()
 }
 
-func (g *Gateway) listPage(ctx context.Context, snapshot keyspace.Version, list *quirev1.List, maxBytes int) (*quirev1.ListResult, error) {
+func (g *Gateway) listPage(ctx context.Context, snapshot keyspace.Version, list *quirev1.List, maxBytes int, includesTails bool) (shard.Page, error) {
 	options := shard.ListOptions{
 		Range: keyspace.NewPrefixRange(list.GetPrefix()), Prefix: list.GetPrefix(), IsDelimited: !list.GetRecursive(),
-		Limit: int(list.GetLimit()), MaxBytes: maxBytes, IsPacked: list.GetPacked(),
+		Limit: int(list.GetLimit()), MaxBytes: maxBytes, IsPacked: list.GetPacked(), IncludesTails: includesTails,
 	}
 	options.Range.Start = max(options.Range.Start, string(list.GetStart()))
 	if options.Range.IsEmpty() {
-		return &quirev1.ListResult{}, nil
+		return shard.Page{}, nil
 	}
 	if options.Limit == 0 {
 		options.Limit = defaultListLimit
 	}
-	page, err := g.shards.listPage(ctx, snapshot, options)
-	if err != nil {
-		return nil, err
-	}
-	result := &quirev1.ListResult{NextStart: []byte(page.NextStart), PackedEntries: page.PackedEntries}
+	return g.shards.listPage(ctx, snapshot, options)
+}
+
+func encodePage(list *quirev1.List, page shard.Page) (result *quirev1.ListResult, err error) {
+	result = &quirev1.ListResult{NextStart: []byte(page.NextStart), PackedEntries: page.PackedEntries}
 	if result.Entries, err = describeEntries(page.Entries); err != nil {
 		return nil, err
 	}
 	for _, witness := range page.Witnesses {
-		childPrefix, _ := keyspace.GetChildPrefix(options.Prefix, witness)
+		childPrefix, _ := keyspace.GetChildPrefix(list.GetPrefix(), witness)
 		result.Prefixes = append(result.Prefixes, &quirev1.ChildPrefix{Prefix: childPrefix, Witness: witness})
 	}
 	return result, nil

@@ -15,7 +15,7 @@ import (
 const maxRegisteredFolderCount = 4
 
 // submitCommit sets the outcome of attempt. It proposes item behind the holders of the turns on the
-// folders that it writes into.
+// folders that it writes into, and only if attempt.uncheckedKeys are absent.
 func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item batchItem) (err error) {
 	var buffer [maxRegisteredFolderCount + 1]folderWrite
 	writes := g.selectWrites(buffer[:0], attempt)
@@ -24,20 +24,16 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 	for _, w := range writes {
 		waitForRelease(ctx, g.turns.BeginWrite(w.ticket, w.name), turn.MaxHold)
 	}
-	if !slices.ContainsFunc(writes, func(w folderWrite) bool { return w.remoteHome != nil }) {
+	if len(attempt.uncheckedKeys) == 0 && !slices.ContainsFunc(writes, folderWrite.isRemote) {
 		attempt.outcome, attempt.nextSnapshot, err = g.submitAtOnce(ctx, attempt.turnTicket, item)
 		return err
 	}
 	checkedWrites := slices.Clone(writes)
 	attempt.outcome, attempt.nextSnapshot, err = g.submitDuringCheck(ctx, attempt.turnTicket, item, func() error {
-		ctx, cancel := context.WithTimeout(ctx, turn.MaxHold)
-		defer cancel()
-		for _, w := range checkedWrites {
-			if w.remoteHome != nil {
-				w.beginRemotely(ctx)
-			}
-		}
-		return nil
+		var registration sync.WaitGroup
+		defer registration.Wait()
+		registration.Go(func() { beginRemoteWrites(ctx, checkedWrites) })
+		return checkAbsence(ctx, g.shards, attempt.record.Snapshot, attempt.uncheckedKeys)
 	})
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/shard"
 	"github.com/palisade-docs/quire/internal/turn"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -90,12 +91,21 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest, 
 			ticket = 0
 		}
 	}
+	// A commit reads from the local replica for less than it would cost to keep the listing.
+	var page *shard.Page
+	list := request.Lists[0]
+	if ticket != 0 && list.GetPacked() && string(list.Start) <= list.Prefix && !g.isLocalKey(list.Prefix) {
+		page = new(shard.Page)
+	}
 	if err == nil {
-		response, err = g.serveRead(ctx, request, snapshot)
+		response, err = g.serveRead(ctx, request, snapshot, page)
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		g.turns.EndTurn(ticket, 0, false)
 		return nil, err
+	}
+	if page != nil && page.NextStart == "" {
+		g.turns.SetListing(ticket, turn.Listing{Folder: list.Prefix, Snapshot: response.Snapshot, PackedEntries: page.PackedEntries, Tails: page.Tails})
 	}
 	response.TurnTicket = ticket
 	return response, nil

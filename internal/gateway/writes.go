@@ -43,6 +43,8 @@ type write struct {
 	attributes *quirev1.Attributes
 }
 
+func (w *write) isSingleTransfer() bool { return w.kind >= writeMove && !w.isRecursive }
+
 // newBody is the object that a put creates.
 type newBody struct {
 	// descriptor has neither Inline nor Chunks until content has been placed.

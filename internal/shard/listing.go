@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// typicalPageEntryCount sizes the first allocation of a listing.
+	// typicalPageEntryCount and typicalTailsBytes size the first allocations of a listing.
 	typicalPageEntryCount = 64
+	typicalTailsBytes     = 2 << 10
 	// The blocks that hold the keys and descriptors of a page double between these sizes.
 	minListingBlockBytes = 4 << 10
 	maxListingBlockBytes = 32 << 10
@@ -31,6 +32,9 @@ func newListingBuilder(options ListOptions, end string) listingBuilder {
 	builder := listingBuilder{options: options, page: Page{NextStart: end}}
 	if options.IsPacked {
 		builder.packer = object.NewListingPacker()
+	}
+	if options.IncludesTails {
+		builder.page.Tails = make([]byte, 0, typicalTailsBytes)
 	}
 	return builder
 }
@@ -62,6 +66,9 @@ func (b *listingBuilder) addEntry(entry object.Entry) (resumeAt string) {
 func (b *listingBuilder) storeEntry(entry object.Entry) {
 	if b.packer != nil {
 		b.packer.AddEntry(entry)
+		if b.options.IncludesTails {
+			b.page.Tails = object.AppendTail(b.page.Tails, entry.Descriptor)
+		}
 		return
 	}
 	if b.page.Entries == nil {

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
@@ -25,6 +26,8 @@ type ListOptions struct {
 	MaxBytes int
 	// IsPacked returns Page.PackedEntries instead of Page.Entries.
 	IsPacked bool
+	// IncludesTails adds Page.Tails to a packed page.
+	IncludesTails bool
 }
 
 // Page is one page of a listing.
@@ -32,6 +35,8 @@ type Page struct {
 	Entries []object.Entry
 	// PackedEntries is the input of object.UnpackListing, or empty if there is no entry.
 	PackedEntries []byte
+	// Tails completes the descriptors of PackedEntries; see object.VisitDescriptors.
+	Tails []byte
 	// Witnesses holds the first existing key under each child prefix.
 	Witnesses []string
 	// NextStart is "" if the page covers all of Range. Otherwise it covers exactly [Range.Start,
@@ -59,7 +64,7 @@ func (r *Router) List(ctx context.Context, version uint64, options ListOptions) 
 		}
 		page = Page{
 			Entries: appendPart(page.Entries, part.Entries), PackedEntries: object.JoinListings(page.PackedEntries, part.PackedEntries),
-			Witnesses: appendPart(page.Witnesses, part.Witnesses), NextStart: part.NextStart,
+			Tails: appendPart(page.Tails, part.Tails), Witnesses: appendPart(page.Witnesses, part.Witnesses), NextStart: part.NextStart,
 		}
 		if part.NextStart == "" {
 			break
@@ -96,7 +101,8 @@ func (r *Router) listFromOneReplica(ctx context.Context, version uint64, options
 	}
 	request := &shardpb.ListRequest{
 		Version: version, Start: []byte(options.Range.Start), End: []byte(options.Range.End), Prefix: []byte(options.Prefix),
-		IsDelimited: options.IsDelimited, Limit: uint64(options.Limit), MaxBytes: uint64(options.MaxBytes), IsPacked: options.IsPacked,
+		IsDelimited: options.IsDelimited, Limit: uint64(options.Limit), MaxBytes: uint64(options.MaxBytes),
+		IsPacked: options.IsPacked, IncludesTails: options.IncludesTails,
 	}
 	err = retryUnavailable(ctx, func(bool) (err error) {
 		shard, _ := r.env.View.GetState().Map.FindShard(options.Range.Start)
@@ -107,7 +113,7 @@ func (r *Router) listFromOneReplica(ctx context.Context, version uint64, options
 			}
 			part := Page{Witnesses: response.Witnesses, NextStart: string(response.NextStart)}
 			if request.IsPacked {
-				part.PackedEntries = response.Entries
+				part.PackedEntries, part.Tails = response.Entries, slices.Clip(response.Tails)
 			} else {
 				part.Entries, err = decodeEntries(response.Entries)
 			}

@@ -64,7 +64,7 @@ func newEntries(keys []string) []object.Entry {
 func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) (*shardpb.ListResponse, error) {
 	options := ListOptions{
 		Range:  keyspace.Range{Start: string(request.Start), End: string(request.End)},
-		Prefix: string(request.Prefix), IsDelimited: request.IsDelimited, IsPacked: request.IsPacked,
+		Prefix: string(request.Prefix), IsDelimited: request.IsDelimited, IsPacked: request.IsPacked, IncludesTails: request.IncludesTails,
 		Limit: int(min(request.Limit, maxResponseBytes)), MaxBytes: int(min(request.MaxBytes, maxResponseBytes)),
 	}
 	if r.findHeldEnd(options.Range.Start) == "" {
@@ -77,7 +77,7 @@ func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) 
 	if err != nil {
 		return nil, err
 	}
-	response := &shardpb.ListResponse{Entries: page.PackedEntries, Witnesses: page.Witnesses, NextStart: []byte(page.NextStart)}
+	response := &shardpb.ListResponse{Entries: page.PackedEntries, Tails: page.Tails, Witnesses: page.Witnesses, NextStart: []byte(page.NextStart)}
 	if !request.IsPacked {
 		response.Entries = encodeEntries(page.Entries)
 	}

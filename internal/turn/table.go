@@ -40,10 +40,11 @@ type Table struct {
 	// keyQueueCount counts the queues whose name is a key, so that most commits look up only folders.
 	keyQueueCount atomic.Int64
 
-	mutex  sync.Mutex
-	queues map[string]*queue
-	turns  map[Ticket]*turn
-	writes map[Ticket]*write
+	mutex        sync.Mutex
+	queues       map[string]*queue
+	turns        map[Ticket]*turn
+	writes       map[Ticket]*write
+	listingBytes int
 	// sharingSlots is a direct-mapped cache.
 	sharingSlots [sharingSlotCount]sharingSlot
 }
@@ -77,6 +78,7 @@ type turn struct {
 	// A waiter is removed if it has been outside WaitForTurn for longer than hold when its turn comes.
 	waitCallCount int
 	leftAt        time.Time
+	listing       Listing
 }
 
 // NewTable returns an empty Table.
@@ -146,8 +148,8 @@ func (t *Table) WaitForTurn(ctx context.Context, ticket Ticket) (State, keyspace
 func (t *Table) BeginCommit(ticket Ticket) (name string, isHeld bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	own := t.turns[ticket]
-	if own == nil || own.queue.holder != own {
+	own := t.findHolder(ticket)
+	if own == nil {
 		return "", false
 	}
 	if !own.isCommitting {
@@ -161,7 +163,7 @@ func (t *Table) BeginCommit(ticket Ticket) (name string, isHeld bool) {
 func (t *Table) ReleaseWriters(ticket Ticket) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if own := t.turns[ticket]; own != nil && own.queue.holder == own {
+	if own := t.findHolder(ticket); own != nil {
 		t.releaseWrites(own.queue)
 	}
 }
@@ -181,6 +183,7 @@ func (t *Table) EndTurn(ticket Ticket, version keyspace.Version, isWriter bool) 
 	} else {
 		delete(t.turns, ticket)
 		own.expiry.Stop()
+		t.listingBytes -= own.listing.getByteCount()
 		q.holder, q.version = nil, max(q.version, version)
 		t.releaseWrites(q)
 		t.updateSharing(q, isWriter)
@@ -201,6 +204,14 @@ func (t *Table) IsContended(name string) bool {
 	defer t.mutex.Unlock()
 	q := t.queues[name]
 	return q != nil && (len(q.waiters) > 0 || q.holder != nil && !q.holder.isOptional)
+}
+
+// findHolder returns the turn of ticket if it is granted, or nil.
+func (t *Table) findHolder(ticket Ticket) *turn {
+	if own := t.turns[ticket]; own != nil && own.queue.holder == own {
+		return own
+	}
+	return nil
 }
 
 func (t *Table) findSharingSlot(name string) (slot *sharingSlot, nameHash uint64) {

@@ -191,6 +191,7 @@ type ListRequest struct {
 	Limit         uint64                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	MaxBytes      uint64                 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	IsPacked      bool                   `protobuf:"varint,8,opt,name=is_packed,json=isPacked,proto3" json:"is_packed,omitempty"`
+	IncludesTails bool                   `protobuf:"varint,9,opt,name=includes_tails,json=includesTails,proto3" json:"includes_tails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +282,13 @@ func (x *ListRequest) GetIsPacked() bool {
 	return false
 }
 
+func (x *ListRequest) GetIncludesTails() bool {
+	if x != nil {
+		return x.IncludesTails
+	}
+	return false
+}
+
 // ListResponse also ends where the replica's held range ends.
 type ListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -288,6 +296,7 @@ type ListResponse struct {
 	Entries       []byte   `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	Witnesses     []string `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	NextStart     []byte   `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	Tails         []byte   `protobuf:"bytes,4,opt,name=tails,proto3" json:"tails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +348,13 @@ func (x *ListResponse) GetWitnesses() []string {
 func (x *ListResponse) GetNextStart() []byte {
 	if x != nil {
 		return x.NextStart
+	}
+	return nil
+}
+
+func (x *ListResponse) GetTails() []byte {
+	if x != nil {
+		return x.Tails
 	}
 	return nil
 }
@@ -778,7 +794,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\"'\n" +
 	"\vGetResponse\x12\x18\n" +
-	"\aentries\x18\x01 \x01(\fR\aentries\"\xda\x01\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\"\x81\x02\n" +
 	"\vListRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -787,12 +803,14 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fis_delimited\x18\x05 \x01(\bR\visDelimited\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\x04R\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytes\x12\x1b\n" +
-	"\tis_packed\x18\b \x01(\bR\bisPacked\"e\n" +
+	"\tis_packed\x18\b \x01(\bR\bisPacked\x12%\n" +
+	"\x0eincludes_tails\x18\t \x01(\bR\rincludesTails\"{\n" +
 	"\fListResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x03 \x01(\fR\tnextStart\"\xc5\x01\n" +
+	"next_start\x18\x03 \x01(\fR\tnextStart\x12\x14\n" +
+	"\x05tails\x18\x04 \x01(\fR\x05tails\"\xc5\x01\n" +
 	"\x0eChangesRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +

@@ -1,0 +1,237 @@
+package gateway_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/placement"
+	"github.com/palisade-docs/quire/internal/testcluster"
+)
+
+const roundTrip = 4 * time.Millisecond
+
+// separatedFixture is a cluster whose voters, gateways and replicas are different nodes.
+type separatedFixture struct {
+	*testing.T
+	cluster *testcluster.Cluster
+	client  *quire.Client
+}
+
+func runWithSeparateRoles(t *testing.T, test func(f *separatedFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{
+			NodeCount: len(separateMachines.roles), Init: quire.InitOptions{FaultTolerance: new(1)},
+			ConfigureNode: func(index int, config *node.Config) { config.Role = separateMachines.roles[index] },
+		})
+		cluster.Network.SetDelay(roundTrip/2, 0)
+		test(&separatedFixture{T: t, cluster: cluster, client: cluster.Connect()})
+	})
+}
+
+// transactInFolder lists folder, waits for thinkTime, and commits the writes of addWrites.
+func (f *separatedFixture) transactInFolder(folder string, thinkTime time.Duration, addWrites func(*quire.Tx)) (quire.Result, error) {
+	return f.client.Transact(f.Context(), func(tx *quire.Tx) error {
+		if _, err := tx.List(f.Context(), folder); err != nil {
+			return err
+		}
+		time.Sleep(thinkTime)
+		addWrites(tx)
+		return nil
+	})
+}
+
+func (f *separatedFixture) requireOneAttempt(result quire.Result, err error) {
+	f.Helper()
+	if err != nil || result.Attempts != 1 {
+		f.Errorf("the transaction took %d attempts and returned %v, expected one attempt", result.Attempts, err)
+	}
+}
+
+func TestWritersFromOtherGatewaysAbortNoTransaction(t *testing.T) {
+	runWithSeparateRoles(t, func(f *separatedFixture) {
+		var clients sync.WaitGroup
+		for index := range 12 {
+			clients.Go(func() {
+				// Every third client lists the hot folder, and the others write into it from their own.
+				folder := fmt.Sprintf("source%d/", index)
+				if index%3 == 0 {
+					folder = "hot/"
+				}
+				for number := range 10 {
+					time.Sleep(time.Duration(index+number) * roundTrip)
+					f.requireOneAttempt(f.transactInFolder(folder, roundTrip, func(tx *quire.Tx) {
+						tx.Put(folder+"manifest", nil)
+						tx.Put(fmt.Sprintf("hot/%d-%d", index, number), nil)
+					}))
+				}
+			})
+		}
+		clients.Wait()
+	})
+}
+
+func TestLongQueueKeepsItsOrder(t *testing.T) {
+	runWithSeparateRoles(t, func(f *separatedFixture) {
+		var clients sync.WaitGroup
+		var versions [60]quire.Version
+		// This opens the connections.
+		f.requireOneAttempt(f.transactInFolder("hot/", 0, func(tx *quire.Tx) { tx.Put("hot/manifest", nil) }))
+		for index := range versions {
+			clients.Go(func() {
+				result, err := f.transactInFolder("hot/", 0, func(tx *quire.Tx) { tx.Put("hot/manifest", nil) })
+				f.requireOneAttempt(result, err)
+				versions[index] = result.Version
+			})
+			time.Sleep(roundTrip)
+		}
+		clients.Wait()
+		for index := 1; index < len(versions); index++ {
+			if versions[index] != versions[index-1]+1 {
+				f.Fatalf("the versions are %v, expected the order of arrival", versions)
+			}
+		}
+	})
+}
+
+func TestTransactionsThatOnlyReadAFolderRunConcurrently(t *testing.T) {
+	runWithSeparateRoles(t, func(f *separatedFixture) {
+		const clientCount, thinkTime = 100, 50 * time.Millisecond
+		var clients sync.WaitGroup
+		startTime := time.Now()
+		for index := range clientCount {
+			clients.Go(func() {
+				f.requireOneAttempt(f.transactInFolder("configuration/", thinkTime, func(tx *quire.Tx) { tx.Put(fmt.Sprint("output/", index), nil) }))
+			})
+		}
+		clients.Wait()
+		if elapsed := time.Since(startTime); elapsed > 20*thinkTime {
+			f.Errorf("%d transactions of %v took %v of simulated time", clientCount, thinkTime, elapsed)
+		}
+	})
+}
+
+func TestSilentHomeGatewayDoesNotStopWriters(t *testing.T) {
+	runWithSeparateRoles(t, func(f *separatedFixture) {
+		// The leader still hears the silent gateway, so it stays the home of its folders.
+		const writerIndex, silentIndex = 3, 4
+		f.cluster.Partition([]int{writerIndex}, []int{silentIndex})
+		client := f.cluster.Connect(writerIndex)
+		for number := range 40 {
+			startTime := time.Now()
+			if _, err := client.Put(f.Context(), fmt.Sprintf("folder%d/key", number), nil); err != nil || time.Since(startTime) > time.Second {
+				f.Fatalf("put %d returned %v after %v of simulated time", number, err, time.Since(startTime))
+			}
+		}
+	})
+}
+
+func (f *separatedFixture) putObjects(bodies map[string]string) {
+	f.Helper()
+	_, err := f.client.Transact(f.Context(), func(tx *quire.Tx) error {
+		for key, body := range bodies {
+			// A body whose key was read is stored inline.
+			if strings.HasSuffix(key, "inline") {
+				tx.DependOnKey(key)
+			}
+			tx.Put(key, []byte(body))
+		}
+		return nil
+	})
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *separatedFixture) requireBodies(expected map[string]string) {
+	f.Helper()
+	listing, err := f.client.List(f.Context(), "", quire.Recursive())
+	if err != nil || len(listing.Entries) != len(expected) {
+		f.Fatalf("the listing is %v with error %v, expected %d keys", listing, err, len(expected))
+	}
+	for key, body := range expected {
+		if object, err := f.client.Get(f.Context(), key); err != nil || string(object.Body) != body {
+			f.Errorf("key %q has %v and error %v, expected body %.20q", key, object, err, body)
+		}
+	}
+}
+
+func TestMovesAreResolvedFromTheListing(t *testing.T) {
+	runWithSeparateRoles(t, func(f *separatedFixture) {
+		long := strings.Repeat("x", 500)
+		bodies := map[string]string{"a/tiny": "1", "a/chunked": long, "a/inline": long + "i", "a/sub/nested": "2", "b/occupied": "3"}
+		f.putObjects(bodies)
+		for _, testCase := range []struct {
+			moves    string
+			expected error
+		}{
+			{"a/tiny>b/occupied", quire.ErrAlreadyExists},
+			{"a/tiny>a/chunked", quire.ErrAlreadyExists},
+			{"a/tiny>a/sub/nested", quire.ErrAlreadyExists},
+			{"a/tiny>b/free a/chunked>b/free", quire.ErrAlreadyExists},
+			{"a/tiny>b/occupied a/absent>b/free", quire.ErrAlreadyExists},
+			{"a/absent>b/free a/tiny>b/occupied", quire.ErrNotFound},
+			{"a/tiny>b/tiny a/chunked>a/tiny", nil},
+			{"a/inline>b/inline a/sub/nested>b/nested", nil},
+			{"a/tiny>b/first b/first>b/second", nil},
+		} {
+			_, err := f.transactInFolder("a/", 0, func(tx *quire.Tx) {
+				for move := range strings.FieldsSeq(testCase.moves) {
+					from, to, _ := strings.Cut(move, ">")
+					if tx.Move(from, to); testCase.expected == nil {
+						bodies[to] = bodies[from]
+						delete(bodies, from)
+					}
+				}
+			})
+			if !errors.Is(err, testCase.expected) {
+				f.Errorf("moves %q returned %v, expected %v", testCase.moves, err, testCase.expected)
+			}
+			f.requireBodies(bodies)
+		}
+	})
+}
+
+func TestUncheckedDestinationHoldsBackOnlyItsOwnRecord(t *testing.T) {
+	runWithSeparateRoles(t, func(f *separatedFixture) {
+		const gatewayIndex = 3
+		var storageIndexes []int
+		for index, role := range separateMachines.roles {
+			if role == placement.RoleStorage {
+				storageIndexes = append(storageIndexes, index)
+			}
+		}
+		f.client = f.cluster.Connect(gatewayIndex)
+		bodies := map[string]string{"a/1": "1", "c/2": "2", "b/occupied": "3"}
+		f.putObjects(bodies)
+		var clients sync.WaitGroup
+		clients.Go(func() {
+			f.requireOneAttempt(f.transactInFolder("a/", 50*time.Millisecond, func(tx *quire.Tx) { tx.Move("a/1", "b/free") }))
+		})
+		clients.Go(func() {
+			_, err := f.transactInFolder("c/", 50*time.Millisecond, func(tx *quire.Tx) { tx.Move("c/2", "b/occupied") })
+			if !errors.Is(err, quire.ErrAlreadyExists) {
+				f.Errorf("the move to an occupied key returned %v", err)
+			}
+		})
+		time.Sleep(45 * time.Millisecond)
+		f.cluster.Partition([]int{gatewayIndex}, storageIndexes)
+		var previous quire.Version
+		for range 10 {
+			result, err := f.client.Put(f.Context(), "d/other", []byte("4"))
+			if err != nil || previous != 0 && result.Version != previous+1 {
+				f.Fatalf("a put after version %d got version %d and error %v", previous, result.Version, err)
+			}
+			previous = result.Version
+		}
+		f.cluster.Heal()
+		clients.Wait()
+		f.requireBodies(map[string]string{"b/free": "1", "c/2": "2", "b/occupied": "3", "d/other": "4"})
+	})
+}
