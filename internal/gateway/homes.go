@@ -103,7 +103,7 @@ func (g *Gateway) endWrites(writes []folderWrite, version keyspace.Version) {
 
 func (g *Gateway) serveRemoteWrites(server *transport.Server) {
 	beginWriteMethod.Handle(server, func(ctx context.Context, request *gatewaypb.BeginWriteRequest) (*gatewaypb.BeginWriteResponse, error) {
-		released := g.turns.BeginWrite(request.Ticket, string(request.Folder))
+		released := g.turns.BeginWrite(request.Ticket, string(request.Folder), true)
 		return &gatewaypb.BeginWriteResponse{IsBlocked: !waitForRelease(ctx, released, writePollInterval)}, nil
 	})
 	endWriteMethod.HandleInOrder(server, func(request *gatewaypb.EndWriteRequest) { g.turns.EndWrite(request.Ticket, request.Version) })

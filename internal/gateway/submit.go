@@ -22,7 +22,10 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 	defer func() { g.endWrites(writes, attempt.nextSnapshot) }()
 	// Transactions also start at other gateways than their home, so the local table counts in any case.
 	for _, w := range writes {
-		waitForRelease(ctx, g.turns.BeginWrite(w.ticket, w.name), turn.MaxHold)
+		if released := g.turns.BeginWrite(w.ticket, w.name, false); released != nil {
+			g.turns.SetPhase(attempt.turnTicket, turn.PhaseBlocked)
+			waitForRelease(ctx, released, turn.MaxHold)
+		}
 	}
 	if len(attempt.uncheckedKeys) == 0 && !slices.ContainsFunc(writes, folderWrite.isRemote) {
 		attempt.outcome, attempt.nextSnapshot, err = g.submitAtOnce(ctx, attempt.turnTicket, item)
@@ -66,7 +69,13 @@ func (g *Gateway) submitAtOnce(ctx context.Context, ticket turn.Ticket, item bat
 	if err := checkPrepareDeadline(ctx); err != nil {
 		return certifier.Outcome{}, 0, err
 	}
-	g.turns.ReleaseWriters(ticket)
+	if ticket != 0 {
+		item.confirmRecord = func() bool {
+			g.turns.SetPhase(ticket, turn.PhaseProposed)
+			return true
+		}
+		g.turns.SetPhase(ticket, turn.PhaseSubmitted)
+	}
 	return g.batcher.submit(item)
 }
 
@@ -89,9 +98,10 @@ func (g *Gateway) submitDuringCheck(ctx context.Context, ticket turn.Ticket, ite
 	conditional := item
 	conditional.confirmRecord = func() bool {
 		if state.CompareAndSwap(isChecking, isDropped) {
+			g.turns.SetPhase(ticket, turn.PhaseBlocked)
 			return false
 		}
-		g.turns.ReleaseWriters(ticket)
+		g.turns.SetPhase(ticket, turn.PhaseProposed)
 		return true
 	}
 	outcome, version, err := g.batcher.submit(conditional)

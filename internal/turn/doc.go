@@ -8,7 +8,7 @@
 // Turns are advisory. Certification does not know of them, so a lost, expired or ignored turn costs
 // only a retry. Every turn and every write has a timeout.
 //
-// A writer waits only for a holder that calls BeginCommit after the writer has, and a turn waits
-// only for transactions that have called it. So commits that write into one folder besides their own
+// A writer waits for a holder that is itself blocked only if that holder began its commit later, and a
+// turn waits only for transactions that have begun theirs. So commits that write into one folder besides their own
 // never wait in a cycle. A cycle of other commits ends at a timeout.
 package turn

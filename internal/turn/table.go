@@ -59,7 +59,7 @@ type queue struct {
 	name    string
 	holder  *turn
 	waiters []*turn
-	// The blockedWrites become active together. The next turn begins when no write is active.
+	// The next turn begins when no write is active.
 	blockedWrites    []*write
 	activeWriteCount int
 	// version is the newest that a turn or a write has ended with.
@@ -67,10 +67,11 @@ type queue struct {
 }
 
 type turn struct {
-	ticket                   Ticket
-	queue                    *queue
-	hold                     time.Duration
-	isOptional, isCommitting bool
+	ticket     Ticket
+	queue      *queue
+	hold       time.Duration
+	isOptional bool
+	phase      Phase
 	// expiry is set by the grant.
 	expiry *time.Timer
 	// waitEnded is closed when a waiter is granted or removed. It is nil if the turn never waited.
@@ -144,7 +145,8 @@ func (t *Table) WaitForTurn(ctx context.Context, ticket Ticket) (State, keyspace
 	return StateGranted, own.queue.version
 }
 
-// BeginCommit returns the name of the turn, if ticket holds one. Later writers do not wait for it.
+// BeginCommit returns the name of the turn, if ticket holds one. The holder then reports its
+// progress with SetPhase.
 func (t *Table) BeginCommit(ticket Ticket) (name string, isHeld bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -152,20 +154,11 @@ func (t *Table) BeginCommit(ticket Ticket) (name string, isHeld bool) {
 	if own == nil {
 		return "", false
 	}
-	if !own.isCommitting {
-		own.isCommitting = true
+	if own.phase == phaseReading {
+		own.phase = phaseCommitting
 		own.expiry.Reset(maxCommitHold)
 	}
 	return own.queue.name, true
-}
-
-// ReleaseWriters reports that the record of the holder is ahead of any commit that is submitted later.
-func (t *Table) ReleaseWriters(ticket Ticket) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if own := t.findHolder(ticket); own != nil {
-		t.releaseWrites(own.queue)
-	}
 }
 
 // EndTurn ends a turn or the wait for it, and ignores an unknown ticket. version is 0 or includes

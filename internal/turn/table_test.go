@@ -46,19 +46,25 @@ func TestWritersRunBetweenTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := NewTable()
 		first, second := requestTurn(t, table, "a/", time.Second), requestTurn(t, table, "a/", time.Second)
-		earlyWrite := table.BeginWrite(1, "a/")
-		requireBlocked(t, table.BeginWrite(2, "a/deeper/"), false)
+		earlyWrite := table.BeginWrite(1, "a/", true)
+		requireBlocked(t, table.BeginWrite(2, "a/deeper/", true), false)
 		table.BeginCommit(first)
 		requireBlocked(t, earlyWrite, true)
-		table.ReleaseWriters(first)
+		localWrite := table.BeginWrite(5, "a/", false)
+		requireBlocked(t, localWrite, true)
+		table.SetPhase(first, PhaseSubmitted)
+		requireBlocked(t, localWrite, false)
+		table.EndWrite(5, 0)
+		requireBlocked(t, earlyWrite, true)
+		table.SetPhase(first, PhaseProposed)
 		requireBlocked(t, earlyWrite, false)
-		requireBlocked(t, table.BeginWrite(3, "a/"), false)
+		requireBlocked(t, table.BeginWrite(3, "a/", true), false)
 
 		table.EndTurn(first, 10, true)
 		table.EndWrite(1, 12)
 		requireState(t, table, second, StateWaiting)
 		// A writer that came now and did not wait could postpone the second turn forever.
-		lateWrite := table.BeginWrite(4, "a/")
+		lateWrite := table.BeginWrite(4, "a/", true)
 		table.EndWrite(3, 11)
 		if state, version := table.WaitForTurn(t.Context(), second); state != StateGranted || version != 12 {
 			t.Fatalf("the second turn has state %d and version %d, expected a grant at version 12", state, version)
@@ -74,9 +80,14 @@ func TestHoldersThatWriteIntoEachOthersFoldersDoNotDeadlock(t *testing.T) {
 		table := NewTable()
 		first, second := requestTurn(t, table, "a/", time.Second), requestTurn(t, table, "b/", time.Second)
 		table.BeginCommit(first)
-		requireBlocked(t, table.BeginWrite(1, "b/"), true)
+		earlyWrite := table.BeginWrite(1, "b/", true)
 		table.BeginCommit(second)
-		requireBlocked(t, table.BeginWrite(2, "a/"), false)
+		lateWrite := table.BeginWrite(2, "a/", true)
+		requireBlocked(t, lateWrite, true)
+		table.SetPhase(first, PhaseBlocked)
+		table.SetPhase(second, PhaseBlocked)
+		requireBlocked(t, earlyWrite, true)
+		requireBlocked(t, lateWrite, false)
 	})
 }
 
@@ -85,7 +96,7 @@ func TestAbandonedTurnsAndWritesExpire(t *testing.T) {
 		table, startTime := NewTable(), time.Now()
 		requestTurn(t, table, "a/", time.Hour)
 		absentWaiter := requestTurn(t, table, "a/", time.Second)
-		table.BeginWrite(1, "a/")
+		table.BeginWrite(1, "a/", true)
 		state, _ := table.WaitForTurn(t.Context(), requestTurn(t, table, "a/", time.Second))
 		if waited := time.Since(startTime); state != StateGranted || waited != MaxHold+maxCommitHold {
 			t.Errorf("the last turn has state %d after %v, expected a grant after %v", state, waited, MaxHold+maxCommitHold)
@@ -129,14 +140,14 @@ func TestRandomTrafficLeavesNothingBehind(t *testing.T) {
 					time.Sleep(drawDuration())
 					table.BeginCommit(ticket)
 					writeTicket := NewTicket()
-					if released := table.BeginWrite(writeTicket, names[random.IntN(len(names))]); released != nil {
+					if released := table.BeginWrite(writeTicket, names[random.IntN(len(names))], random.IntN(2) == 0); released != nil {
 						select {
 						case <-released:
 						case <-ctx.Done():
 						}
 					}
 					cancel()
-					table.ReleaseWriters(ticket)
+					table.SetPhase(ticket, PhaseBlocked+Phase(random.IntN(3)))
 					time.Sleep(drawDuration())
 					if random.IntN(8) > 0 {
 						table.EndWrite(writeTicket, 0)
