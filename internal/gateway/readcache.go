@@ -102,7 +102,7 @@ func measurePage(page shard.Page) (byteCount int) {
 	for _, witness := range page.Witnesses {
 		byteCount += len(witness) + cachedEntryOverheadBytes
 	}
-	return byteCount + len(page.PackedEntries)
+	return byteCount + len(page.PackedEntries) + len(page.Tails)
 }
 
 // readWholeBody returns a body that must not be modified. One with a single chunk may come from the cache.
