@@ -18,6 +18,7 @@ Every move is in the map (joining nodes, leaving nodes, start epoch), so a new l
 | Writes during a zone outage with f+1 = copies | Spare groups that avoid each zone exist beforehand, and writers use them last | Adding groups on demand stalls writes for the 2 s of detection plus a pass. Those groups are spread evenly afterward, so each outage would add more |
 | Bundle batches from 20 nodes on | Own groups on the commit gateways, with storage groups as the fallback | Random storage groups put a loaded one-core node on every commit's path. **Not measured**: the cost is a second sync stream on the voters' disks |
 | Bound on blob groups | Every rule that adds groups has a cap by node count. In a small cluster a duplicate group moves to a missing combination | Deleting groups: references name them, so only empty ones could go, and a group that took writes is never empty |
+| Surplus blob groups | Seal them under a new epoch, and remove each once all members report it empty. See below | Removing only groups that are empty already: writers choose groups at random, so an open one never is. Copying the chunks to another group: every descriptor, in every retained version, would need a rewrite |
 | Split limits | Relative to a node's share, within fixed bounds | A fixed 64 MiB gives 60 million descriptors of 200 bytes about 190 shards, for 300 nodes |
 | Load split key | The median of earlier samples, only if it also divides the newest | The plain median would split an append-only range in every interval and never spread its load |
 
@@ -74,3 +75,15 @@ how a release marshals. Every node still stores and indexes the whole map, so th
 - A forced recovery elected nobody in 3 of 20 runs. The forced voter was 1,000 terms ahead and ignored pre-votes for
   closed terms, and the other voter, with the longer log, never learned that term. It now rejects them with its term.
   Without either of these two fixes, its test fails in 3 of 3 runs.
+
+## Retiring blob groups
+
+The map was suspected to grow with every replacement. It does not: in the model, 30 rounds of outages and replacements
+stay within twice the target count. But a cluster kept the groups of its largest size and of its outages for good, and
+each group costs its members a comparison every two minutes. In the model, shrinking from 5 to 3 nodes now leaves 2 of
+10 groups, and from 7 to 5 nodes 11 of 35, once their items are collected.
+
+Which groups are sealed follows from their ids alone, so no pass undoes another. Sealed groups count toward the bound,
+and an outage reopens them before it adds any, so sealing cannot make the map grow. No wait for upload leases is needed:
+an acknowledged chunk stays in its holders' inventories until a sweep, which the lease floor already orders against
+commits. A sealed group with one live object stays, since nothing moves chunks between groups.

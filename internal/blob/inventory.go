@@ -26,6 +26,19 @@ type inventory interface {
 	dropGroup(groupID uint64) error
 }
 
+// containsItems lists the buckets, because their digests also count batches below the bundle floor.
+func containsItems(store inventory, groupID uint64) (bool, error) {
+	digests, err := store.getDigests(groupID)
+	for index := 0; index < len(digests) && err == nil; index++ {
+		var ids []itemID
+		start, _ := getBucketBounds(digests[index].Bucket)
+		if ids, err = store.listItems(groupID, start); len(ids) > 0 {
+			return true, err
+		}
+	}
+	return false, err
+}
+
 // digest summarizes a set of ids, independently of their order.
 type digest struct {
 	itemCount uint64

@@ -37,24 +37,29 @@ type groupState struct {
 	// comparedEpoch is the epoch of the last comparison with enough members, if isCompared.
 	comparedEpoch uint64
 	isCompared    bool
+	// emptyEpoch is the last epoch at which the group was sealed and had no item on this node, or 0.
+	emptyEpoch uint64
 	// isCopying is set from the discovery of a missing item to the end of a successful comparison.
 	isCopying bool
 	// A dropped copy raises damageCount; a successful comparison raises repairedCount to match.
 	damageCount, repairedCount uint64
 }
 
-// FillReport sets the copied and incomplete groups. A member's group counts as incomplete from the
-// holder's start, and from a change of the group's epoch, until a comparison has succeeded.
+// FillReport sets the copied, empty and incomplete groups. A member's group counts as incomplete from
+// the holder's start, and from a change of the group's epoch, until a comparison has succeeded.
 func (h *Holder) FillReport(report *topologypb.NodeReport) {
 	clusterMap := h.env.View.GetState().Map
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	report.CopiedGroups, report.IncompleteGroups = nil, nil
+	report.CopiedGroups, report.EmptyGroups, report.IncompleteGroups = nil, nil, nil
 	for _, group := range clusterMap.BlobGroups {
 		state := h.groups[group.Id]
 		isComplete := state != nil && state.isCompared && state.comparedEpoch == group.Epoch && !state.isCopying && state.damageCount == state.repairedCount
 		if isComplete && slices.Contains(group.Joining, h.env.NodeID) {
 			report.CopiedGroups = append(report.CopiedGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
+		}
+		if isComplete && group.IsSealed && state.emptyEpoch == group.Epoch {
+			report.EmptyGroups = append(report.EmptyGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
 		}
 		if !isComplete && slices.Contains(group.Members, h.env.NodeID) {
 			report.IncompleteGroups = append(report.IncompleteGroups, group.Id)
@@ -151,7 +156,9 @@ func (h *Holder) maintainGroup(ctx context.Context, groupID uint64, state *group
 		var unreachable []topology.NodeID
 		var err error
 		if h.isAssigned(group) {
-			unreachable, err = h.compareGroup(ctx, group, state)
+			if unreachable, err = h.compareGroup(ctx, group, state); err == nil && group.IsSealed {
+				err = h.checkSealedGroup(group, state)
+			}
 		} else if group != nil || groupID < clusterMap.NextBlobGroupId { // A higher id is newer than the map.
 			if err = h.dropGroup(groupID); err == nil && h.forgetGroup(groupID) {
 				return
@@ -170,6 +177,25 @@ func (h *Holder) maintainGroup(ctx context.Context, groupID uint64, state *group
 			return
 		}
 	}
+}
+
+// checkSealedGroup sets state.emptyEpoch if the node has no item of group. A write that the node stores
+// afterward is not acknowledged, because the seal has raised the epoch.
+func (h *Holder) checkSealedGroup(group *topologypb.BlobGroup, state *groupState) error {
+	for _, kind := range itemKinds {
+		var hasItems bool
+		err := h.useInventory(kind, func(store inventory) (err error) {
+			hasItems, err = containsItems(store, group.Id)
+			return err
+		})
+		if err != nil || hasItems {
+			return err
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	state.emptyEpoch = group.Epoch
+	return nil
 }
 
 // waitForNextComparison returns after delay, on request, or when an unreachable member has returned.

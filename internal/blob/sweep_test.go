@@ -144,3 +144,30 @@ func TestReadsAndWritesDuringCompactionSucceed(t *testing.T) {
 		f.requireChunks(1, written)
 	})
 }
+
+func TestSealedGroupIsEmptyOnlyWithoutChunksAndBatches(t *testing.T) {
+	for _, isChunkFirst := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, 3, newGroup(1, 3, 1, 2, 3))
+			chunks, batch := f.putChunks(1, 1, 1, 100), f.putSmallBatch(1, 5)
+			sealed := f.changeGroup([]uint64{1, 2, 3}, nil)
+			sealed.BlobGroups[0].IsSealed = true
+			f.SetMap(sealed)
+			_, err := f.clients[1].PutChunks(t.Context(), 1, [][]byte{{1}})
+			requireCode(t, err, errcode.Unavailable)
+			f.requireChunks(2, chunks)
+			f.requireBatches(2, batch)
+			removals := []func(){func() { f.setBundleFloor(6) }, func() { requireNoError(t, f.clients[1].Sweep(t.Context(), 1, 2, nil)) }}
+			if isChunkFirst {
+				slices.Reverse(removals)
+			}
+			for index, removeItem := range removals {
+				removeItem()
+				time.Sleep(2 * comparisonInterval)
+				if empty := f.getReport(2).EmptyGroups; len(empty) != index {
+					t.Fatalf("after %d of 2 removals the empty groups are %v", index+1, empty)
+				}
+			}
+		})
+	}
+}

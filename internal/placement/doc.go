@@ -14,6 +14,7 @@
 //   - Each acknowledged write of a blob group is on write_quorum of its members.
 //   - The map's fault tolerance rises only after every shard, blob group and voter provides it.
 //   - No move starts on the last writable blob group.
+//   - A blob group leaves the map only if it is sealed, and all members report it empty at its epoch.
 //   - A node that is down for less than the repair delay loses no data and no vote.
 //   - The planner changes nothing unless a majority of all members is up, and never removes a member.
 package placement

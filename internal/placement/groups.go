@@ -7,12 +7,12 @@ import (
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
 
-// Stored references name their blob group, so a group is never deleted or merged. Each rule that adds
-// groups therefore has a bound that depends only on the nodes.
+// A group with data cannot be removed or merged. Each rule that adds groups therefore has a bound that
+// depends only on the nodes, and counts the sealed groups too.
 const (
 	blobGroupsPerNode = 3
-	// spareGroupWeight is low because a spare receives writes only during an outage.
-	spareGroupWeight = 0.25
+	// idleGroupWeight is low because spare and sealed groups receive writes only during an outage.
+	idleGroupWeight = 0.25
 	// minZoneCount is the least number of zones in which the loss of one leaves a majority.
 	minZoneCount = 3
 )
@@ -33,6 +33,11 @@ func (pl *pool) getTargetGroupCount() int {
 		count = count * max(0, len(pl.candidates)-index) / (index + 1)
 	}
 	return count
+}
+
+// getBundleGroupTarget returns the number of groups for bundles, which only dedicated gateways have.
+func (p *planner) getBundleGroupTarget() int {
+	return p.bundlePool.getTargetGroupCount() * convertBool(isEvery(p.bundlePool.candidates, func(m *member) bool { return !m.IsStorage }))
 }
 
 func (p *planner) countRegularGroups() int {
@@ -62,11 +67,12 @@ func (p *planner) addGroup(group *topologypb.BlobGroup, members []*member) (isAd
 	return true
 }
 
-// addWritableGroups adds empty groups on the nodes that are up, if too few accept writes. It does not
-// wait for the repair delay.
+// addWritableGroups reopens sealed groups or adds empty ones on the nodes that are up, if too few
+// accept writes. It does not wait for the repair delay.
 func (p *planner) addWritableGroups() {
-	for p.writableCount == 0 || p.writableCount < p.getMinWritableCount() && p.hasRoomForGroups() {
-		if !p.addGroup(&topologypb.BlobGroup{}, nil) {
+	for p.writableCount < p.getMinWritableCount() {
+		mayAdd := p.writableCount == 0 || p.hasRoomForGroups()
+		if !p.reopenGroup() && (!mayAdd || !p.addGroup(&topologypb.BlobGroup{}, nil)) {
 			return
 		}
 	}
@@ -81,7 +87,7 @@ func (p *planner) reserveWritableGroup() (isReserved bool) {
 	case p.movingGroupCount > 0:
 		return false
 	}
-	return p.writableCount > 1 || p.addGroup(&topologypb.BlobGroup{}, nil)
+	return p.writableCount > 1 || p.reopenGroup() || p.addGroup(&topologypb.BlobGroup{}, nil)
 }
 
 // addMissingGroups adds the groups that a cluster of this size has. It runs only after the existing
@@ -96,10 +102,8 @@ func (p *planner) addMissingGroups() {
 			count--
 		}
 	}
-	if gateways := p.bundlePool; isEvery(gateways.candidates, func(m *member) bool { return !m.IsStorage }) {
-		existingCount := countIf(p.groups, func(set *replicaSet) bool { return set.group.IsForBundles })
-		addGroups(gateways.getTargetGroupCount()-existingCount, &topologypb.BlobGroup{IsForBundles: true})
-	}
+	bundleGroupCount := countIf(p.groups, func(set *replicaSet) bool { return set.group.IsForBundles })
+	addGroups(p.getBundleGroupTarget()-bundleGroupCount, &topologypb.BlobGroup{IsForBundles: true})
 	if pl.combinationCounts != nil {
 		p.addMissingCombinations()
 		return

@@ -72,6 +72,11 @@ func (m *model) checkShards() {
 
 func (m *model) checkGroups(before *topology.Map) {
 	next, moveCounts := m.input.Map, map[bool]map[topology.NodeID]int{false: {}, true: {}}
+	for _, group := range before.BlobGroups {
+		if len(m.items[group.Id]) > 0 && topology.NewMap(next).FindBlobGroup(group.Id) == nil {
+			m.t.Fatalf("group %v was removed with items %v", group, m.items[group.Id])
+		}
+	}
 	hasWritableGroup := false
 	for _, group := range next.BlobGroups {
 		m.checkMembers(group.Members, group.Joining, group.Leaving, moveCounts[group.IsForBundles], maxGroupMovesPerNode)

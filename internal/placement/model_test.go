@@ -156,6 +156,14 @@ func (m *model) writeItem() {
 	}
 }
 
+// collectItems deletes every item.
+func (m *model) collectItems() {
+	clear(m.items)
+	for _, node := range m.nodes {
+		clear(node.items)
+	}
+}
+
 func (n *modelNode) getItems(groupID uint64) map[int]bool {
 	if n.items[groupID] == nil {
 		n.items[groupID] = map[int]bool{}
@@ -214,6 +222,8 @@ func (m *model) advanceGroup(id topology.NodeID, group *topologypb.BlobGroup, re
 		report.IncompleteGroups = append(report.IncompleteGroups, group.Id)
 	} else if !isMember && isComplete {
 		report.CopiedGroups = append(report.CopiedGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
+	} else if isComplete && group.IsSealed && len(node.items[group.Id]) == 0 {
+		report.EmptyGroups = append(report.EmptyGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
 	}
 }
 

@@ -89,6 +89,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	if p.movingGroupCount == 0 && p.isEveryMemberUpOrFailed() {
 		p.addMissingGroups()
 	}
+	p.retireGroups()
 	p.planIndexPartitions()
 	if p.isTargetProvided() {
 		p.next.FaultTolerance = p.targetTolerance

@@ -30,7 +30,7 @@ func (m *model) applyRandomEvent(t *rapid.T) {
 	node := m.nodes[member.Id]
 	// An operator's command needs a leader, and sees the failures that the leader sees.
 	hasLeader := 2*len(m.filterRunning(m.input.RaftVoters)) > len(m.input.RaftVoters)
-	switch event := rapid.SampledFrom([]string{"stop", "start", "destroy", "data", "replace", "add", "drain", "remove", "configure"}).Draw(t, "event"); {
+	switch event := rapid.SampledFrom([]string{"stop", "start", "destroy", "data", "collect", "replace", "add", "drain", "remove", "configure"}).Draw(t, "event"); {
 	case event == "stop" || event == "start":
 		node.isRunning = event == "start" && !node.isDestroyed
 	case event == "destroy" && m.canDestroyNode():
@@ -38,6 +38,8 @@ func (m *model) applyRandomEvent(t *rapid.T) {
 	case event == "data":
 		m.setFolders(rapid.SampledFrom([]string{"a", "m", "tenant"}).Draw(t, "prefix"), rapid.IntRange(0, 200).Draw(t, "folder_count"), 1<<19)
 		m.input.Watermarks.LogTimeMs += uint64(minMergeAge.Milliseconds())
+	case event == "collect":
+		m.collectItems()
 	case !hasLeader:
 	case event == "replace" && node.isDestroyed:
 		m.replaceNode(member)
@@ -116,6 +118,31 @@ func TestRepeatedFailuresAddBoundedGroups(t *testing.T) {
 		}
 		if count := len(m.input.Map.BlobGroups); count > test.maxGroupCount {
 			t.Errorf("%d nodes have %d groups, expected at most %d", test.nodeCount, count, test.maxGroupCount)
+		}
+	}
+}
+
+func TestShrunkClusterRetiresItsEmptyGroups(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, remainingCount, groupCount int
+		faultTolerance                        *uint32
+	}{{5, 3, 2, nil}, {7, 5, 11, nil}, {30, 12, 19, new(uint32(2))}} {
+		m := newModel(t, 9, test.nodeCount, 3, test.faultTolerance)
+		m.runSteps(200)
+		for _, node := range m.input.Map.Nodes[test.remainingCount:] {
+			m.setMap(SetDraining(m.input.Map, node.Id, true))
+			m.settle()
+			m.setMap(RemoveNode(m.input, node.Id, false))
+		}
+		m.settle()
+		openCount := countIf(m.input.Map.BlobGroups, func(group *topologypb.BlobGroup) bool { return !group.IsSealed })
+		if count := len(m.input.Map.BlobGroups); openCount != test.groupCount || count == openCount {
+			t.Errorf("%+v: %d of %d groups with data are open", test, openCount, count)
+		}
+		m.collectItems()
+		m.settle()
+		if m.checkSettled(); len(m.input.Map.BlobGroups) != test.groupCount {
+			t.Errorf("%+v: %d groups remain after a collection", test, len(m.input.Map.BlobGroups))
 		}
 	}
 }

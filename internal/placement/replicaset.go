@@ -35,7 +35,7 @@ func (p *planner) newShardSet(shard *topologypb.Shard) *replicaSet {
 
 func (p *planner) newGroupSet(group *topologypb.BlobGroup) *replicaSet {
 	set := &replicaSet{
-		group: group, id: group.Id, pool: p.chunkPool, weight: 1,
+		group: group, id: group.Id, pool: p.chunkPool,
 		members: p.getMembers(group.Members), joining: p.getMembers(group.Joining), leaving: p.getMembers(group.Leaving),
 	}
 	if group.IsForBundles {
@@ -45,9 +45,18 @@ func (p *planner) newGroupSet(group *topologypb.BlobGroup) *replicaSet {
 		// The avoided zone is better than a whole write quorum in one zone, and worse than anything else.
 		quorum := GetWriteQuorum(p.targetTolerance, set.pool.copyCount)
 		set.avoidedZone, set.avoidedZoneCost = p.zoneIndexes[group.AvoidedZone], sharedZoneCost*(quorum-1)-1
-		set.weight = spareGroupWeight
 	}
+	set.weight = set.getGroupWeight()
 	return set
+}
+
+// getGroupWeight ignores the seal in a pool of all combinations, where a move would change which
+// groups are sealed.
+func (set *replicaSet) getGroupWeight() float64 {
+	if set.group.AvoidedZone != "" || set.group.IsSealed && set.pool.combinationCounts == nil {
+		return idleGroupWeight
+	}
+	return 1
 }
 
 // collectSets creates the sets of all shards and groups, and accounts for them in their pools.
@@ -97,7 +106,10 @@ func (set *replicaSet) getFinalMembers() []*member {
 	return append(subtractItems(set.members, set.leaving...), set.joining...)
 }
 
-func (set *replicaSet) acceptsChunks() bool {
+func (set *replicaSet) acceptsChunks() bool { return set.canStoreChunks() && !set.group.IsSealed }
+
+// canStoreChunks is acceptsChunks without regard to a seal.
+func (set *replicaSet) canStoreChunks() bool {
 	return set.group != nil && !set.group.IsForBundles && !set.isMoving() &&
 		countIf(set.members, func(m *member) bool { return m.IsUp && !m.isFull || m.isStarting }) >= int(set.group.WriteQuorum)
 }
@@ -134,9 +146,7 @@ func (set *replicaSet) hasCopy(m *member) bool {
 	case set.shard != nil:
 		return !isJoining || m.Report.DurableVersion >= set.shard.MoveVersion
 	case isJoining:
-		return slices.ContainsFunc(m.Report.CopiedGroups, func(copied *topologypb.GroupEpoch) bool {
-			return copied.GroupId == set.id && copied.Epoch == set.group.Epoch
-		})
+		return set.isListedIn(m.Report.CopiedGroups)
 	}
 	return !slices.Contains(m.Report.IncompleteGroups, set.id)
 }

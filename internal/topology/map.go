@@ -127,7 +127,7 @@ func DecodeRangeSet(messages []*topologypb.KeyRange) keyspace.RangeSet {
 	return keyspace.NewRangeSet(ranges...)
 }
 
-// IsGroupFenced reports whether group is in a move, and therefore accepts no writes.
+// IsGroupFenced reports whether group is in a move or sealed, and therefore accepts no writes.
 func IsGroupFenced(group *topologypb.BlobGroup) bool {
-	return len(group.Joining) > 0 || group.MoveEpoch != 0
+	return len(group.Joining) > 0 || group.MoveEpoch != 0 || group.IsSealed
 }

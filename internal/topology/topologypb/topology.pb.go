@@ -768,7 +768,7 @@ func (x *Shard) GetInheritedLoad() uint64 {
 type BlobGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Rises with each change of members or joining. Holders refuse writes at an older epoch.
+	// Rises with each change of members, joining or is_sealed. Holders refuse writes at an older epoch.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// May name nodes that have left the cluster.
 	Members []uint64 `protobuf:"varint,3,rep,packed,name=members,proto3" json:"members,omitempty"`
@@ -785,7 +785,9 @@ type BlobGroup struct {
 	IsForBundles bool `protobuf:"varint,8,opt,name=is_for_bundles,json=isForBundles,proto3" json:"is_for_bundles,omitempty"`
 	// If set, the group is a spare that stays writable while this zone is down. Writers use it only
 	// when no other group is healthy.
-	AvoidedZone   string `protobuf:"bytes,9,opt,name=avoided_zone,json=avoidedZone,proto3" json:"avoided_zone,omitempty"`
+	AvoidedZone string `protobuf:"bytes,9,opt,name=avoided_zone,json=avoidedZone,proto3" json:"avoided_zone,omitempty"`
+	// The cluster does not need the group. It accepts no writes, and leaves the map once it is empty.
+	IsSealed      bool `protobuf:"varint,10,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +883,13 @@ func (x *BlobGroup) GetAvoidedZone() string {
 		return x.AvoidedZone
 	}
 	return ""
+}
+
+func (x *BlobGroup) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
 }
 
 type IndexPartition struct {
@@ -1260,6 +1269,8 @@ type NodeReport struct {
 	CopiedGroups []*GroupEpoch `protobuf:"bytes,6,rep,name=copied_groups,json=copiedGroups,proto3" json:"copied_groups,omitempty"`
 	// Groups in which the node is a member and knows that it lacks a chunk or batch.
 	IncompleteGroups []uint64 `protobuf:"varint,7,rep,packed,name=incomplete_groups,json=incompleteGroups,proto3" json:"incomplete_groups,omitempty"`
+	// Sealed groups in which the node is a member and has no chunk or batch, with the group's epoch.
+	EmptyGroups []*GroupEpoch `protobuf:"bytes,15,rep,name=empty_groups,json=emptyGroups,proto3" json:"empty_groups,omitempty"`
 	// Counters since the process started.
 	CpuSeconds     float64 `protobuf:"fixed64,8,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	DiskWriteBytes uint64  `protobuf:"varint,9,opt,name=disk_write_bytes,json=diskWriteBytes,proto3" json:"disk_write_bytes,omitempty"`
@@ -1350,6 +1361,13 @@ func (x *NodeReport) GetCopiedGroups() []*GroupEpoch {
 func (x *NodeReport) GetIncompleteGroups() []uint64 {
 	if x != nil {
 		return x.IncompleteGroups
+	}
+	return nil
+}
+
+func (x *NodeReport) GetEmptyGroups() []*GroupEpoch {
+	if x != nil {
+		return x.EmptyGroups
 	}
 	return nil
 }
@@ -1747,7 +1765,7 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rcreated_at_ms\x18\b \x01(\x04R\vcreatedAtMs\x12'\n" +
 	"\x0finherited_bytes\x18\t \x01(\x04R\x0einheritedBytes\x12%\n" +
 	"\x0einherited_load\x18\n" +
-	" \x01(\x04R\rinheritedLoad\"\x8a\x02\n" +
+	" \x01(\x04R\rinheritedLoad\"\xa7\x02\n" +
 	"\tBlobGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1758,7 +1776,9 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\n" +
 	"move_epoch\x18\a \x01(\x04R\tmoveEpoch\x12$\n" +
 	"\x0eis_for_bundles\x18\b \x01(\bR\fisForBundles\x12!\n" +
-	"\favoided_zone\x18\t \x01(\tR\vavoidedZone\"\x90\x02\n" +
+	"\favoided_zone\x18\t \x01(\tR\vavoidedZone\x12\x1b\n" +
+	"\tis_sealed\x18\n" +
+	" \x01(\bR\bisSealed\"\x90\x02\n" +
 	"\x0eIndexPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
@@ -1792,7 +1812,7 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xc9\x05\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x91\x06\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -1802,7 +1822,8 @@ const file_internal_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vheld_ranges\x18\x05 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
 	"heldRanges\x12H\n" +
 	"\rcopied_groups\x18\x06 \x03(\v2#.quire.internal.topology.GroupEpochR\fcopiedGroups\x12+\n" +
-	"\x11incomplete_groups\x18\a \x03(\x04R\x10incompleteGroups\x12\x1f\n" +
+	"\x11incomplete_groups\x18\a \x03(\x04R\x10incompleteGroups\x12F\n" +
+	"\fempty_groups\x18\x0f \x03(\v2#.quire.internal.topology.GroupEpochR\vemptyGroups\x12\x1f\n" +
 	"\vcpu_seconds\x18\b \x01(\x01R\n" +
 	"cpuSeconds\x12(\n" +
 	"\x10disk_write_bytes\x18\t \x01(\x04R\x0ediskWriteBytes\x12\x1b\n" +
@@ -1880,14 +1901,15 @@ var file_internal_topology_topologypb_topology_proto_depIdxs = []int32{
 	9,  // 10: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
 	0,  // 11: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
 	14, // 12: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	15, // 13: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	13, // 14: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	16, // 15: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 13: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	15, // 14: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	13, // 15: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	16, // 16: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topologypb_topology_proto_init() }

@@ -271,6 +271,7 @@ func (m *BlobGroup) CloneVT() *BlobGroup {
 	r.MoveEpoch = m.MoveEpoch
 	r.IsForBundles = m.IsForBundles
 	r.AvoidedZone = m.AvoidedZone
+	r.IsSealed = m.IsSealed
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -432,6 +433,13 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.IncompleteGroups = tmpContainer
+	}
+	if rhs := m.EmptyGroups; rhs != nil {
+		tmpContainer := make([]*GroupEpoch, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EmptyGroups = tmpContainer
 	}
 	if rhs := m.IndexPartitions; rhs != nil {
 		tmpContainer := make([]*IndexPartitionReport, len(rhs))
@@ -1297,6 +1305,16 @@ func (m *BlobGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSealed {
+		i--
+		if m.IsSealed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.AvoidedZone) > 0 {
 		i -= len(m.AvoidedZone)
 		copy(dAtA[i:], m.AvoidedZone)
@@ -1722,6 +1740,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1
 			i--
 			dAtA[i] = 0xa2
+		}
+	}
+	if len(m.EmptyGroups) > 0 {
+		for iNdEx := len(m.EmptyGroups) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EmptyGroups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7a
 		}
 	}
 	if m.Shards != nil {
@@ -2391,6 +2421,9 @@ func (m *BlobGroup) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsSealed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2577,6 +2610,12 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.Shards != nil {
 		l = m.Shards.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.EmptyGroups) > 0 {
+		for _, e := range m.EmptyGroups {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.IndexPartitions) > 0 {
 		for _, e := range m.IndexPartitions {
@@ -5172,6 +5211,26 @@ func (m *BlobGroup) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AvoidedZone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSealed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSealed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6338,6 +6397,40 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				m.Shards = &ShardReports{}
 			}
 			if err := m.Shards.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EmptyGroups = append(m.EmptyGroups, &GroupEpoch{})
+			if err := m.EmptyGroups[len(m.EmptyGroups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9446,6 +9539,26 @@ func (m *BlobGroup) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AvoidedZone = stringValue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSealed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSealed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10616,6 +10729,40 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Shards = &ShardReports{}
 			}
 			if err := m.Shards.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EmptyGroups = append(m.EmptyGroups, &GroupEpoch{})
+			if err := m.EmptyGroups[len(m.EmptyGroups)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
