@@ -23,7 +23,16 @@ Segments and packs are at most 1/256 of the disk, so that on a small disk one of
 
 Local calls run on the caller's goroutine and cannot be abandoned. A goroutine per local read would put a handoff on
 every read. Instead the wrapper counts running operations in two slots, which needs no clock, and after 0.5 s reads
-bypass the local disk. Reads that entered the disk before that wait for it, and their clients fail over.
+bypass the local disk. In release 0.1.0, reads that had entered the disk before that waited for it.
+
+| Option for those reads | Verdict |
+|---|---|
+| Every local read on its own goroutine | A handoff on the usual path, which reads only memory. Not built |
+| A timeout on each file read | A disk that is merely slow would fail every read on every replica. Not built |
+| Hand off only the reads that reach a file, and release their callers when the stall is detected | Chosen. The routers need no change, since they avoid a stalled disk already |
+
+Pages and history in memory cost nothing more. A chunk read or a page miss pays one handoff, 1.4 to 1.6 µs in a
+microbenchmark on a busy machine.
 
 The stage timeouts of a commit added up to 16 s: snapshot 4, resolve 4, chunks 4, bundle 2, log 2. A small commit now has
 2.5 s to reach its batch and 4.8 s in all. A recursive one is exempt, since its size is unknown in advance.

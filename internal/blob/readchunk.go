@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/object"
@@ -108,10 +109,12 @@ func (c *Client) GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, err
 	c.metrics.chunkReads.Inc()
 	id := convertChunkID(ref.ID)
 	if c.local != nil && !c.env.Disk.IsStalled() && c.local.isAssigned(c.local.findGroup(ref.GroupID)) {
-		var item *blobpb.Item
-		err := c.local.useChunks(func(chunks *chunkStore) (err error) {
-			item, err = chunks.readItem(ref.GroupID, id)
-			return err
+		item, err := disk.RunRead(c.env.Disk, func() (item *blobpb.Item, err error) {
+			err = c.local.useChunks(func(chunks *chunkStore) (err error) {
+				item, err = chunks.readItem(ref.GroupID, id)
+				return err
+			})
+			return item, err
 		})
 		if err == nil && isChunkIntact(item, ref) {
 			return item.Data, nil

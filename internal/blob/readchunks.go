@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire/internal/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/transport"
 )
@@ -49,7 +50,7 @@ func (c *Client) fetchChunks(ctx context.Context, groupID uint64, refs []object.
 		return
 	}
 	if c.env.Disk.IsStalled() {
-		// A local call cannot be abandoned.
+		// A local call that begins now would not be abandoned.
 		holders = slices.DeleteFunc(holders, func(id uint64) bool { return id == c.env.NodeID })
 	}
 	request := &blobpb.FetchRequest{GroupId: groupID, Kind: blobpb.Kind_KIND_CHUNK}
@@ -59,7 +60,13 @@ func (c *Client) fetchChunks(ctx context.Context, groupID uint64, refs []object.
 	ctx, cancel := context.WithTimeout(ctx, readRetryWindow)
 	defer cancel()
 	response, err := transport.Hedge(ctx, len(holders), bulkHedgeDelay, func(ctx context.Context, index int) (*blobpb.FetchResponse, error) {
-		return fetchMethod.Call(ctx, c.env.Peers.GetPeer(holders[index]), request)
+		fetch := func() (*blobpb.FetchResponse, error) {
+			return fetchMethod.Call(ctx, c.env.Peers.GetPeer(holders[index]), request)
+		}
+		if holders[index] == c.env.NodeID {
+			return disk.RunRead(c.env.Disk, fetch)
+		}
+		return fetch()
 	})
 	if err != nil {
 		return

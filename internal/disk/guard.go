@@ -47,12 +47,15 @@ type Guard struct {
 	runningCounts [2]atomic.Int64
 	currentSlot   atomic.Uint32
 	isStalled     atomic.Bool
+	// nextStall is closed and replaced after isStalled is set.
+	nextStall atomic.Pointer[chan struct{}]
 }
 
 // NewGuard wraps config.FS. The caller must call Stop.
 func NewGuard(config Config) *Guard {
 	g := &Guard{FS: config.FS, config: config, tasks: lifetime.NewGroup()}
 	g.usage.Store(&vfs.DiskUsage{})
+	g.nextStall.Store(new(make(chan struct{})))
 	return g
 }
 
@@ -68,6 +71,7 @@ func (g *Guard) StartMonitoring() {
 			blockedPollCount = 0
 		}
 		if isStalled := blockedPollCount >= stallPollCount; g.isStalled.Swap(isStalled) != isStalled && isStalled {
+			close(*g.nextStall.Swap(new(make(chan struct{}))))
 			g.config.Logger.Warn("the disk is stalled; reads go to other nodes until it answers")
 		}
 	})

@@ -1,14 +1,19 @@
 package disktest
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/chaos"
 	"github.com/palisade-docs/quire/internal/scenario"
+	"github.com/palisade-docs/quire/internal/testcluster"
 )
 
 const stallDuration = 30 * time.Second
@@ -46,6 +51,30 @@ func TestStalledDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A read that enters the disk at the start of a stall is answered by another holder, although its
+// client knows only the stalled node.
+func TestReadThatBeginsWithAStallUsesAnotherNode(t *testing.T) {
+	runScenario(t, scenario.Options{NodeCount: 3, Seed: 18}, func(t *testing.T, f *fixture) {
+		victim := f.ListNodesExcept(f.Cluster.FindLeader())[0]
+		object := f.putObjects(f.ConnectClient(victim), 1, noteBytes)[0]
+		time.Sleep(time.Second)
+		f.Cluster.GetDisk(victim).Stall(stallDuration)
+		stallEnd := time.Now().Add(stallDuration)
+		// Unlike the Go client, HTTP neither hedges nor retries.
+		dial := f.Cluster.Network.NewDialer(testcluster.ClientAddress)
+		client := http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+		}}
+		defer client.CloseIdleConnections()
+		if response, err := client.Get("http://" + f.Cluster.GetAddress(victim) + "/v1/objects/" + object.put.Key); err != nil {
+			t.Error(err)
+		} else if body, err := io.ReadAll(response.Body); errors.Join(err, response.Body.Close()) != nil || len(body) != noteBytes {
+			t.Errorf("got status %d and %d bytes with error %v, expected %d bytes", response.StatusCode, len(body), err, noteBytes)
+		}
+		time.Sleep(time.Until(stallEnd))
+	})
 }
 
 // A node stops at a failed sync and never syncs again. The data of that sync is then lost, so an

@@ -67,7 +67,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 // openStore returns the metadata of the last checkpoint, which is all zero for a new store.
 func (r *Replica) openStore() (*shardpb.Checkpoint, error) {
 	opened, err := r.options.OpenStore(store.Config{
-		FS: r.env.FS, Directory: r.getPath(storeDirectory), Logger: r.env.Logger,
+		FS: r.env.FS, Disk: r.env.Disk, Directory: r.getPath(storeDirectory), Logger: r.env.Logger,
 		OnCorruption: r.reportCorruption, OnFatal: r.env.OnFatal,
 	})
 	if err != nil {

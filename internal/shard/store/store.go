@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/shard/versionmap"
@@ -19,7 +20,9 @@ var ErrCorrupt = errors.New("shard store is corrupt")
 type Config struct {
 	FS        vfs.FS
 	Directory string
-	Logger    *slog.Logger
+	// Disk, if set, lets Get, Scan and Export fail with disk.ErrStalled instead of waiting for it.
+	Disk   *disk.Guard
+	Logger *slog.Logger
 	// OnCorruption reports damage that background work found. It must not block.
 	OnCorruption func(error)
 	// OnFatal reports a background write or sync that failed.

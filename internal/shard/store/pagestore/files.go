@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/durable"
 	"github.com/palisade-docs/quire/internal/shard/store"
 )
@@ -70,6 +71,7 @@ type dataFile struct {
 // and detachFiles hold the store's ioLock.
 type fileSet struct {
 	fs        vfs.FS
+	disk      *disk.Guard
 	directory string
 	fileBytes int
 
@@ -147,6 +149,15 @@ func (f *fileSet) read(source location, buffer []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d bytes at offset %d of %s fail their checksum", store.ErrCorrupt, source.length, source.offset, f.getPath(source.file))
 	}
 	return buffer, nil
+}
+
+// readUnlessStalled is read that, if isAbandonable, fails when the disk stalls. The caller must not
+// use buffer after an error.
+func (f *fileSet) readUnlessStalled(source location, buffer []byte, isAbandonable bool) ([]byte, error) {
+	if !isAbandonable {
+		return f.read(source, buffer)
+	}
+	return disk.RunRead(f.disk, func() ([]byte, error) { return f.read(source, buffer) })
 }
 
 // write appends data to a stream without a sync. The result has no checksum; see locatePart.

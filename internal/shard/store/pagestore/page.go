@@ -83,11 +83,11 @@ func (s *Store) replaceImage(p *page, image pageImage, isRetired bool) (old []by
 
 // getContent returns the content of p, which it reads into buffer if p is evicted. The caller holds
 // p.mutex while it uses the result. getContent releases it during a read.
-func (s *Store) getContent(p *page, buffer *[]byte) ([]byte, error) {
+func (s *Store) getContent(p *page, buffer *[]byte, isAbandonable bool) ([]byte, error) {
 	for p.isEvicted() {
 		source, revision := p.location, p.revision
 		p.mutex.Unlock()
-		data, err := s.files.read(source, *buffer)
+		data, err := s.files.readUnlessStalled(source, *buffer, isAbandonable)
 		if *buffer = data; err == nil && !isValidPage(data) {
 			err = fmt.Errorf("%w: page %v is malformed", store.ErrCorrupt, p.keyRange)
 		}
@@ -103,7 +103,7 @@ func (s *Store) getContent(p *page, buffer *[]byte) ([]byte, error) {
 func (w *worker) useContent(p *page, use func(data []byte)) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	data, err := w.getContent(p, &w.loadBuffer)
+	data, err := w.getContent(p, &w.loadBuffer, false)
 	if err == nil {
 		use(data)
 	}
@@ -117,20 +117,21 @@ type pageCopy struct {
 	head link
 }
 
-// copyPage sets target to the page that contains key, reusing its buffer.
-func (s *Store) copyPage(target *pageCopy, key string, shouldCache bool) error {
+// copyPage sets target to the page that contains key, reusing its buffer. A foreground read caches
+// the page, and is abandoned if the disk stalls.
+func (s *Store) copyPage(target *pageCopy, key string, isForeground bool) error {
 	for {
 		p := s.directory.findPage(key)
 		p.mutex.Lock()
-		data, err := s.getContent(p, &target.data)
+		data, err := s.getContent(p, &target.data, isForeground)
 		isRetired := p.isRetired
 		if !isRetired && err == nil {
-			if shouldCache && p.isEvicted() && !s.checkCacheOverflow() {
+			if isForeground && p.isEvicted() && !s.checkCacheOverflow() {
 				s.setData(p, append(s.buffers.acquireBuffer(len(data)), data...))
 			}
 			prefetchSlice(data[:min(len(data), maxPrefetchBytes)])
 			target.page, target.data, target.head = p, append(target.data[:0], data...), p.head
-			p.isReferenced = p.isReferenced || shouldCache
+			p.isReferenced = p.isReferenced || isForeground
 		}
 		p.mutex.Unlock()
 		if !isRetired {

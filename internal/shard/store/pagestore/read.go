@@ -61,7 +61,7 @@ type reader struct {
 	generation uint64
 }
 
-var readerPool = sync.Pool{New: func() any { return new(reader) }}
+var readerPool = sync.Pool{New: func() any { return &reader{chain: chainReader{blocks: blockReader{isAbandonable: true}}} }}
 
 func acquireReader() *reader { return readerPool.Get().(*reader) }
 

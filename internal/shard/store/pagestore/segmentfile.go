@@ -52,7 +52,8 @@ type blockReader struct {
 	source                   storedSegment
 	table, compressed, block []byte
 	// blockOffset is the offset of block among the records of source.
-	blockOffset int
+	blockOffset   int
+	isAbandonable bool
 }
 
 // readFrom returns the records of source from offset to the end of their block, or nil if offset
@@ -60,7 +61,7 @@ type blockReader struct {
 func (r *blockReader) readFrom(files *fileSet, source storedSegment, offset int) (records []byte, err error) {
 	if source != r.source {
 		r.source, r.block = storedSegment{}, r.block[:0]
-		if r.table, err = files.read(source.table, r.table); err != nil {
+		if r.table, err = files.readUnlessStalled(source.table, r.table, r.isAbandonable); err != nil {
 			return nil, err
 		}
 		r.source = source
@@ -77,7 +78,7 @@ func (r *blockReader) readFrom(files *fileSet, source storedSegment, offset int)
 			r.blockOffset += length
 			continue
 		}
-		if r.compressed, err = files.read(next, r.compressed); err != nil {
+		if r.compressed, err = files.readUnlessStalled(next, r.compressed, r.isAbandonable); err != nil {
 			return nil, err
 		}
 		block, err := s2.Decode(r.block[:cap(r.block)], r.compressed)

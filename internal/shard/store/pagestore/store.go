@@ -75,7 +75,7 @@ func (o Options) Open(config store.Config) (store.Store, error) {
 	o = o.applyDefaults()
 	s := &Store{
 		config: config, options: o, writeLock: make(semaphore, 1), ioLock: make(semaphore, 1),
-		files:       fileSet{fs: config.FS, directory: config.Directory, fileBytes: o.FileBytes},
+		files:       fileSet{fs: config.FS, disk: config.Disk, directory: config.Directory, fileBytes: o.FileBytes},
 		directory:   directory{groupPageCount: o.GroupPageCount},
 		history:     history{segmentBytes: o.SegmentBytes, spareBuffers: make(chan []byte, maxSpareBufferCount)},
 		buffers:     bufferPool{bufferBytes: o.PageBytes},
