@@ -23,14 +23,24 @@ const modulePath = "github.com/palisade-docs/quire"
 
 // allowedWallClockUses maps each file that may use wall-clock time to its purpose.
 var allowedWallClockUses = map[string]string{
-	"decode.go":                      "reports the write time",
-	"options.go":                     "accepts a stated write time",
-	"write.go":                       "sends a stated write time",
-	"internal/auth/clusterkey.go":    "makes certificates valid from 1970 through 9999",
-	"internal/gateway/read.go":       "reports the write time",
-	"internal/gateway/writes.go":     "sets the write time, and keeps the node's clock out of the digest",
-	"internal/object/descriptor.go":  "encodes the write time",
-	"internal/statistics/history.go": "labels samples for display",
+	"decode.go":                           "reports the write time",
+	"options.go":                          "accepts a stated write time",
+	"overlay.go":                          "reports a stated write time",
+	"write.go":                            "sends a stated write time",
+	"internal/auth/clusterkey.go":         "makes certificates valid from 1970 through 9999",
+	"internal/gateway/read.go":            "reports the write time",
+	"internal/gateway/writes.go":          "sets the write time, and keeps the node's clock out of the digest",
+	"internal/object/descriptor.go":       "encodes the write time",
+	"internal/s3gateway/buckets.go":       "reports a constant creation date",
+	"internal/s3gateway/conditions.go":    "compares the write time with a date that the request states",
+	"internal/s3gateway/delete.go":        "compares the write time with a date that the request states",
+	"internal/s3gateway/documents.go":     "formats dates",
+	"internal/s3gateway/listresponse.go":  "reports the write time",
+	"internal/s3gateway/multipart.go":     "orders the ids of one key's uploads for their listing",
+	"internal/s3gateway/multipartlist.go": "reports the write time",
+	"internal/s3gateway/read.go":          "reports the write time, and compares it with If-Range",
+	"internal/s3gateway/write.go":         "reports the write time",
+	"internal/statistics/history.go":      "labels samples for display",
 }
 
 // monotonicMethods are the methods of time.Time that use and keep its monotonic reading.
@@ -40,7 +50,7 @@ var monotonicMethods = []string{"Add", "After", "Before", "Compare", "Equal", "I
 func isWallClockUse(used types.Object) bool {
 	function, isFunction := used.(*types.Func)
 	if !isFunction {
-		return used.Name() == "WriteTimeMs"
+		return used.Name() == "WriteTimeMs" || used.Name() == "WriteTime"
 	}
 	name := function.FullName()
 	if method, isMethod := strings.CutPrefix(strings.Replace(name, "*", "", 1), "(time.Time)."); isMethod {
@@ -53,7 +63,7 @@ func isWallClockUse(used types.Object) bool {
 // A process cannot step its wall clock. Timers and the differences of time.Now values use the
 // monotonic clock, so a step has no effect on code that makes no other use of a time.
 func TestNoDecisionUsesTheWallClock(t *testing.T) {
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-export", "-json=ImportPath,Dir,Export,GoFiles", modulePath, modulePath+"/internal/node").Output()
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-export", "-json=ImportPath,Dir,Export,GoFiles", modulePath, modulePath+"/internal/node", modulePath+"/internal/s3gateway").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
