@@ -93,7 +93,7 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 	}
 	options := wal.Options{
 		FS: s.env.FS, Directory: s.env.FS.PathJoin(s.directory, "packs"), SegmentBytes: packBytes,
-		ReplayFrom: checkpoint, Salvage: true, OnDamage: onDamage,
+		ReplayFrom: checkpoint, Salvage: true, OnDamage: onDamage, ShouldPace: s.env.Background.IsServingCommits,
 	}
 	var entries []chunkEntry
 	s.packs, err = wal.Open(options, func(position wal.Position, record []byte) error {

@@ -56,6 +56,8 @@ type Limiter struct {
 	// admittedBytes counts the background work of the current period, and previousBytes that of the last.
 	admittedBytes, previousBytes int
 	latencies                    [sourceCount]latency
+	// lastCommitTime is that of the last SourceCommit or SourceBundleSync. An idle log syncs too.
+	lastCommitTime time.Time
 }
 
 // NewLimiter returns a Limiter that admits a fixed bytesPerSecond.
@@ -97,7 +99,21 @@ func (l *Limiter) ObserveLatency(source Source, duration time.Duration) {
 	defer l.mutex.Unlock()
 	l.latencies[source].sum += duration
 	l.latencies[source].count++
+	if source == SourceCommit || source == SourceBundleSync {
+		l.lastCommitTime = time.Now()
+	}
 	l.finishPeriodIfDue()
+}
+
+// IsServingCommits reports whether the node has recently taken part in a commit. Bulk writes should
+// then leave room for the syncs of further ones.
+func (l *Limiter) IsServingCommits() bool {
+	if l == nil {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(l.lastCommitTime) < adjustInterval
 }
 
 // finishPeriodIfDue adjusts the rate. The caller holds the mutex.

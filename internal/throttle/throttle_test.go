@@ -72,3 +72,15 @@ func TestRateFollowsForegroundLatency(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyRecentCommitsCountAsServing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := NewLimiter(1)
+		for source, isExpected := range map[Source]bool{SourceCommit: true, SourceBundleSync: true, SourceLogSync: false, SourceChunkSync: false} {
+			time.Sleep(adjustInterval)
+			if limiter.ObserveLatency(source, time.Millisecond); limiter.IsServingCommits() != isExpected {
+				t.Errorf("IsServingCommits is %t after an observation of source %d", !isExpected, source)
+			}
+		}
+	})
+}

@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -20,6 +22,8 @@ const (
 	// writebackBytes of unsynced data start an asynchronous writeback, which bounds the dirty pages
 	// that a later sync has to wait for.
 	writebackBytes = 1 << 20
+	// pacedWriteBytes is the most that a paced append keeps in the device's queue.
+	pacedWriteBytes = 256 << 10
 )
 
 var (
@@ -66,6 +70,9 @@ type Options struct {
 	// Salvage makes replay and ScanSegment continue at the next intact record after damage, which they
 	// still report. It suits logs whose records are independent of each other.
 	Salvage bool
+	// ShouldPace, if set, is called for each append. While it returns true, the append reaches the
+	// device in small writes, one at a time, so that the syncs of other files wait for little of it.
+	ShouldPace func() bool
 }
 
 // Log is a segmented append-only log. It is safe for concurrent use.
@@ -167,11 +174,20 @@ func (l *Log) writeRecords(records [][][]byte, headers []recordHeader, positions
 		return err
 	}
 	offset, buffer := active.length, l.writeBuffer[:0]
+	pieceBytes, writebackStart := math.MaxInt, max(l.writebackOffset, syncedLength)
+	if l.options.ShouldPace != nil && l.options.ShouldPace() {
+		pieceBytes = pacedWriteBytes
+	}
+	var writebackErr error
 	write := func(data []byte) {
-		if err == nil && len(data) > 0 {
-			_, err = active.file.WriteAt(data, int64(offset))
+		for piece := range slices.Chunk(data, pieceBytes) {
+			if err == nil && writebackErr == nil {
+				_, err = active.file.WriteAt(piece, int64(offset))
+			}
+			if offset += uint32(len(piece)); err == nil && writebackErr == nil && int(offset-writebackStart) >= pieceBytes {
+				writebackErr, writebackStart = continueWriteback(active.file, int64(offset)), offset
+			}
 		}
-		offset += uint32(len(data))
 	}
 	for index, parts := range records {
 		recordOffset := offset + uint32(len(buffer))
@@ -193,6 +209,10 @@ func (l *Log) writeRecords(records [][][]byte, headers []recordHeader, positions
 	}
 	write(buffer)
 	l.writeBuffer = buffer
+	if writebackErr != nil {
+		// The next sync would not report this error again.
+		return l.fail(fmt.Errorf("write back segment %d in %s: %w", active.header.number, l.options.Directory, writebackErr))
+	}
 	if err != nil {
 		return l.handleWriteError(fmt.Errorf("append to segment %d in %s: %w", active.header.number, l.options.Directory, err))
 	}
@@ -200,8 +220,8 @@ func (l *Log) writeRecords(records [][][]byte, headers []recordHeader, positions
 	active.length = offset
 	l.writeCount++
 	l.mutex.Unlock()
-	if start := max(l.writebackOffset, syncedLength); offset-start >= writebackBytes {
-		startWriteback(active.file, int64(start), int64(offset-start))
+	if l.writebackOffset = writebackStart; offset-writebackStart >= writebackBytes {
+		startWriteback(active.file, int64(writebackStart), int64(offset-writebackStart))
 		l.writebackOffset = offset
 	}
 	return nil

@@ -303,3 +303,26 @@ func BenchmarkAppendAndSync(b *testing.B) {
 		})
 	}
 }
+
+func TestPacedAppendsAreWrittenInPiecesAndReplayed(t *testing.T) {
+	var writeCount atomic.Int64
+	options := Options{ShouldPace: func() bool { return true }, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt {
+			writeCount.Add(1)
+		}
+		return nil
+	}))}
+	log, _ := mustOpenLog(t, options)
+	expected := []string{"small", strings.Repeat("0123456", 2*pacedWriteBytes), "small"}
+	for _, payload := range expected {
+		mustAppend(t, log, payload)
+	}
+	if count, minCount := writeCount.Load(), len(expected[1])/pacedWriteBytes; count < int64(minCount) {
+		t.Errorf("the log made %d writes, expected at least %d", count, minCount)
+	}
+	requireNoError(t, log.Close())
+	log, replayed := mustOpenLog(t, options)
+	if requireNoError(t, log.Close()); !slices.Equal(replayed, expected) {
+		t.Errorf("the %d replayed records differ from the %d appended ones", len(replayed), len(expected))
+	}
+}
