@@ -40,9 +40,11 @@ func main() {
 			return quirebackend.New(client), client.Close, nil
 		},
 	}
-	heapsize.AddHeadroom()
+	stopTuning := heapsize.StartTuning()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends the process without waiting for the operations in flight.
 	context.AfterFunc(ctx, stop)
-	os.Exit(program.Run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+	exitCode := program.Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
+	stopTuning()
+	os.Exit(exitCode)
 }

@@ -63,7 +63,7 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 	if flags.processorLimit > 0 {
 		runtime.GOMAXPROCS(flags.processorLimit)
 	}
-	heapsize.AddHeadroom()
+	defer heapsize.StartTuning()()
 	server, err := node.Start(config)
 	if err == nil {
 		select {

@@ -24,10 +24,12 @@ const (
 
 // RunProgram runs program with the arguments of this process, and exits.
 func RunProgram(program command.Program) {
-	heapsize.AddHeadroom()
+	stopTuning := heapsize.StartTuning()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	os.Exit(program.Run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+	exitCode := program.Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
+	stopTuning()
+	os.Exit(exitCode)
 }
 
 // SplitKey returns the folder prefix of key, with its final slash, and the rest.

@@ -2,12 +2,9 @@ package pagestore
 
 import (
 	"cmp"
-	"os"
-	"path"
 	"runtime"
-	"strconv"
-	"strings"
-	"sync"
+
+	"github.com/palisade-docs/quire/internal/heapsize"
 )
 
 // Options are the settings of a Store. A zero field selects its default. Memory is allocated on use.
@@ -29,41 +26,12 @@ type Options struct {
 }
 
 func (o Options) applyDefaults() Options {
-	o.CacheBytes = cmp.Or(o.CacheBytes, min(getMemoryLimit()/16, 8<<30))
-	o.HistoryBytes = cmp.Or(o.HistoryBytes, min(getMemoryLimit()/32, 1<<30))
+	o.CacheBytes = cmp.Or(o.CacheBytes, min(heapsize.GetMemoryLimit()/16, 8<<30))
+	o.HistoryBytes = cmp.Or(o.HistoryBytes, min(heapsize.GetMemoryLimit()/32, 1<<30))
 	o.WorkerCount = cmp.Or(o.WorkerCount, min(max(runtime.GOMAXPROCS(0)/2, 1), 4))
 	o.PageBytes = cmp.Or(o.PageBytes, 8<<10)
 	o.GroupPageCount = cmp.Or(o.GroupPageCount, 64)
 	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, 1<<20), 1<<segmentOffsetBits)
 	o.FileBytes = cmp.Or(o.FileBytes, 64<<20)
 	return o
-}
-
-// getMemoryLimit returns the lowest of the machine's memory and the limits of the process's
-// cgroups. It assumes 4 GiB on a system that reports none of them.
-var getMemoryLimit = sync.OnceValue(func() int64 {
-	limit := int64(4 << 30)
-	if kibibytes, err := strconv.ParseInt(readFieldAfter("/proc/meminfo", "MemTotal:"), 10, 64); err == nil {
-		limit = kibibytes << 10
-	}
-	paths := []string{"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"}
-	for group := readFieldAfter("/proc/self/cgroup", "0::"); len(group) > 1; group = path.Dir(group) {
-		paths = append(paths, path.Join("/sys/fs/cgroup", group, "memory.max"))
-	}
-	for _, limitPath := range paths {
-		if byteCount, err := strconv.ParseInt(readFieldAfter(limitPath, ""), 10, 64); err == nil && byteCount > 0 {
-			limit = min(limit, byteCount)
-		}
-	}
-	return limit
-})
-
-// readFieldAfter returns the first word after label in a system file, or "".
-func readFieldAfter(filePath, label string) string {
-	content, _ := os.ReadFile(filePath)
-	_, rest, _ := strings.Cut(string(content), label)
-	for field := range strings.FieldsSeq(rest) {
-		return field
-	}
-	return ""
 }
