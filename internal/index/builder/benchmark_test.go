@@ -65,9 +65,9 @@ func (w *folderWorkload) generateCommit(folder int) object.Commit {
 
 // BenchmarkFollow feeds a partition of 700,000 objects with 10,000 commits per second in real time.
 // It reports the CPU time of the whole process, without that of generating commits.
-// Use -benchtime 1200x, which is one minute and includes sweeps and a persist.
+// Use -benchtime 200x, which is one minute and includes sweeps and a persist.
 func BenchmarkFollow(b *testing.B) {
-	const folderCount, roundCommitCount = 100_000, 500
+	const folderCount, roundCommitCount = 100_000, 3000
 	env := environment.Environment{
 		FS: vfs.Default, Logger: slog.Default(), Server: transport.NewServer(slog.Default()),
 		View: topology.NewView(topology.NewMap(&topologypb.ClusterMap{Settings: topology.NewDefaultSettings()})),
@@ -108,10 +108,10 @@ func BenchmarkFollow(b *testing.B) {
 		if changes, err = l.applyPage(changes[:0], l.getCheckpoint().Bindings, shard.Changes{Commits: commits, Through: workload.version}); err != nil {
 			b.Fatal(err)
 		}
-		time.Sleep(roundInterval - time.Since(startTime))
+		time.Sleep(maxRoundInterval - time.Since(startTime))
 	}
 	for start := 0; start < folderCount; start += roundCommitCount {
-		runRound(func(index int) int { return start + index })
+		runRound(func(index int) int { return (start + index) % folderCount })
 	}
 	generationTime = 0
 	startCPUTime, startBytes := getProcessCPUTime(), getWrittenBytes()
