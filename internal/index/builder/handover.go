@@ -52,7 +52,7 @@ func (l *lineage) prepareHandover(ctx context.Context) error {
 	if !l.hasUnpersistedState() {
 		return nil
 	}
-	return l.persistGeneration(ctx, l.host.config.Background)
+	return l.persistGeneration(ctx, l.host.config.Background, false)
 }
 
 // handleHandover returns the final generation of a predecessor, or none if it is not running.

@@ -71,7 +71,9 @@ type lineage struct {
 	changeCount uint64
 	// documentCount counts the documents that were created since the lineage was loaded.
 	documentCount uint64
-	splitKey      string
+	// lastSweep is the base of the last finished sweep. It keeps its checkpoint only while that is recent.
+	lastSweep sweepBase
+	splitKey  string
 
 	// isServing is false while the lineage is a replacement.
 	isServing bool
@@ -114,7 +116,7 @@ func (l *lineage) close(shouldPersist bool) {
 	if shouldPersist && l.getHandoverState() != handoverReady && l.hasUnpersistedState() {
 		ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 		defer cancel()
-		if err := l.persistGeneration(ctx, nil); err != nil {
+		if err := l.persistGeneration(ctx, nil, false); err != nil {
 			l.partition.logger.Info("stopping without persisting the index", "cause", err)
 		}
 	}

@@ -32,12 +32,12 @@ const (
 
 // maintainMemory merges the segments in memory, sweeps unbound content and updates the split key.
 func (l *lineage) maintainMemory(ctx context.Context) {
-	var sweeps sweepSchedule
+	var nextSweep sweepBase
 	var splits splitKeySchedule
 	for l.mergeSignal.WaitWithTimeout(ctx, growthWindow) {
 		l.host.writers.dropWriters(maxWriterIdleTime)
-		l.sweepIfDue(&sweeps)
-		l.promoteSegments(sweeps.sweptTime.Add(-minSurvivalAge))
+		l.sweepIfDue(&nextSweep)
+		l.promoteSegments()
 		l.updateSplitKeyIfDue(&splits)
 		if l.memoryMergeSlot.acquire(ctx) != nil {
 			return
@@ -56,12 +56,12 @@ func (l *lineage) maintainMemory(ctx context.Context) {
 	}
 }
 
-// promoteSegments ends the wait of the young segments from before cutoffTime, and of all but the newest
-// maxYoungCount.
-func (l *lineage) promoteSegments(cutoffTime time.Time) {
+// promoteSegments ends the wait of the young segments that the last sweep has examined, and of all but
+// the newest maxYoungCount.
+func (l *lineage) promoteSegments() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	youngCount := 0
+	cutoffTime, youngCount := l.lastSweep.captureTime.Add(-minSurvivalAge), 0
 	for _, entry := range slices.Backward(l.segments) {
 		if entry.youngSince.After(cutoffTime) && entry.isYoung() && youngCount < maxYoungCount {
 			youngCount++

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/throttle"
 	"github.com/palisade-docs/quire/internal/topology"
@@ -21,6 +22,8 @@ const (
 	persistChangeDivisor = 16
 	// persistsPerRetention keeps a persisted generation, and the standby's copy, within a short journal.
 	persistsPerRetention = 4
+	// A periodic persist may write a past checkpoint whose age is this fraction of the longest interval.
+	persistedAgeDivisor = 8
 )
 
 // maintainDisk is the only writer of the lineage's directory while the lineage runs.
@@ -37,11 +40,11 @@ func (l *lineage) maintainDisk(ctx context.Context) {
 		case handover == handoverRequested:
 			err = l.prepareHandover(ctx)
 		case handover == handoverNone && l.isPersistDue(time.Since(persistedAt)):
-			if err = l.persistGeneration(ctx, l.host.config.Background); err == nil {
+			if err = l.persistGeneration(ctx, l.host.config.Background, true); err == nil {
 				persistedAt = time.Now()
 			}
 		case l.isFlushDue():
-			err = l.flushSegments(ctx, l.host.config.Background, func() {})
+			err = l.flushSegments(ctx, l.host.config.Background, l.tracker.GetNewestCheckpoint)
 		}
 		if err == nil && l.getHandoverState() == handoverNone {
 			err = l.mergeFiles(ctx)
@@ -60,6 +63,10 @@ func (l *lineage) maintainDisk(ctx context.Context) {
 func (l *lineage) getMaxPersistInterval() time.Duration {
 	retention := time.Duration(l.host.config.View.GetState().Map.Settings.GetJournalRetentionMs()) * time.Millisecond
 	return max(time.Second, retention/persistsPerRetention)
+}
+
+func (l *lineage) getMaxPersistedAge() time.Duration {
+	return min(l.getMaxPersistInterval(), quietPersistInterval) / persistedAgeDivisor
 }
 
 func (l *lineage) isFlushDue() bool {
@@ -90,18 +97,21 @@ func (l *lineage) hasUnpersistedState() bool {
 		len(l.segments) != len(l.manifest.GetSegments()) || slices.ContainsFunc(l.segments, isUnlisted))
 }
 
-// flushSegments merges the segments that have no file into one that has. It calls captureState
-// under the mutex, at the moment when it selects them.
-func (l *lineage) flushSegments(ctx context.Context, limiter *throttle.Limiter, captureState func()) error {
+// flushSegments merges the segments that have no file, and that a checkpoint needs, into one that has.
+// It calls captureCheckpoint under the mutex, at the moment when it selects them.
+func (l *lineage) flushSegments(ctx context.Context, limiter *throttle.Limiter, captureCheckpoint func() coverage.Checkpoint) error {
 	if err := l.memoryMergeSlot.acquire(ctx); err != nil {
 		return err
 	}
 	l.mutex.Lock()
-	inputs := l.selectSegmentsLocked(func(entry *textSegment) bool { return entry.file == nil })
+	checkpoint := captureCheckpoint()
+	isNewest := checkpoint.Round == l.tracker.GetNewestCheckpoint().Round
+	inputs := l.selectSegmentsLocked(func(entry *textSegment) bool {
+		return entry.file == nil && (isNewest || checkpoint.MayBind(entry.GetIDs()[0]))
+	})
 	for _, entry := range inputs {
 		entry.isFlushing = true
 	}
-	captureState()
 	l.mutex.Unlock()
 	l.memoryMergeSlot.release()
 	if len(inputs) == 0 {
@@ -116,22 +126,33 @@ func (l *lineage) flushSegments(ctx context.Context, limiter *throttle.Limiter, 
 	return err
 }
 
-// persistGeneration writes the newest bindings, the content table and the segments that exist.
+// selectCheckpointLocked returns the checkpoint to persist and the lineage's changeCount at it. A
+// periodic persist prefers the base of the last sweep. The dead documents up to there are known, whereas
+// most later ones are dead without being known to be, and would only fill the disk.
+func (l *lineage) selectCheckpointLocked(isPeriodic bool) (checkpoint coverage.Checkpoint, changeCount uint64) {
+	if swept := l.lastSweep; isPeriodic && !l.isPersistUrgent && swept.Through > l.manifest.GetThrough() && l.tracker.HasAllDocuments(swept.Checkpoint) {
+		return swept.Checkpoint, swept.changeCount
+	}
+	return l.tracker.GetNewestCheckpoint(), l.changeCount
+}
+
+// persistGeneration writes the bindings of a checkpoint, the content table and the segments that exist.
 // Documents that are not indexed yet are missing to whoever loads the result. limiter may be nil.
-func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limiter) error {
+func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limiter, isPeriodic bool) error {
 	startTime := time.Now()
 	manifest := &builderpb.Manifest{Range: topology.EncodeRange(l.keyRange), Builder: l.host.config.NodeID, RebuildCount: l.rebuildCount}
 	var changeCount uint64
 	var encodeBindings func(io.Writer) error
 	var encodedTable []byte
-	err := l.flushSegments(ctx, limiter, func() {
-		checkpoint := l.tracker.GetNewestCheckpoint()
+	err := l.flushSegments(ctx, limiter, func() (checkpoint coverage.Checkpoint) {
+		checkpoint, changeCount = l.selectCheckpointLocked(isPeriodic)
 		manifest.Through, manifest.ObjectCount, manifest.IsReplacement = checkpoint.Through, checkpoint.Bindings.GetCount(), !l.isServing
-		if changeCount = l.changeCount; changeCount == l.persistedChangeCount {
+		if changeCount == l.persistedChangeCount {
 			manifest.Bindings, manifest.ContentTable = l.manifest.Bindings, l.manifest.ContentTable
 		} else {
 			encodeBindings, encodedTable = checkpoint.Bindings.Encode, l.tracker.AppendEncoding(nil)
 		}
+		return checkpoint
 	})
 	if err != nil {
 		return err

@@ -62,6 +62,30 @@ func TestPowerLossResumesFromJournal(t *testing.T) {
 	})
 }
 
+// Under constant overwrites a builder persists the base of its last sweep. The result must load, and
+// must have the text of every key.
+func TestPersistedGenerationOmitsShortLivedBodies(t *testing.T) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: disablePlacement, Init: quire.InitOptions{JournalRetention: time.Hour}}, func(f *fixture) {
+		const noteCount = 20
+		f.populate()
+		var versions []quire.Version
+		for len(versions) == 0 || f.getStatus()[0].PersistedVersion < versions[0] {
+			versions = append(versions, f.putNotes("acme/busy/", noteCount))
+			time.Sleep(500 * time.Millisecond)
+		}
+		laterCount := len(versions) - 1 - slices.Index(versions, f.getStatus()[0].PersistedVersion)
+		if laterCount < 5 || laterCount == len(versions) {
+			f.t.Fatalf("%d of %d commits follow the persisted version, expected those of the last seconds", laterCount, len(versions))
+		}
+		f.CutPower(0)
+		f.Restart(0)
+		f.checkIndexes()
+		if status := f.getStatus()[0]; status.LastRecovery != "journal" || status.TokenizedCount > uint64(laterCount*noteCount) {
+			f.t.Errorf("the partition recovered by %q and tokenized %d bodies, expected the journal and at most %d", status.LastRecovery, status.TokenizedCount, laterCount*noteCount)
+		}
+	})
+}
+
 func TestDamagedFilesAtStartComeFromStandby(t *testing.T) {
 	for _, suffix := range []string{"MANIFEST", ".bindings", ".content", ".segment"} {
 		for _, damage := range []string{"delete", "truncate", "flip"} {

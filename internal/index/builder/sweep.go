@@ -21,45 +21,48 @@ const (
 	sweepStepSlotCount = 1 << 16
 )
 
-// sweepSchedule holds the checkpoint on which the next sweep relies.
-type sweepSchedule struct {
-	base coverage.Checkpoint
-	// sweptTime is the baseTime of the last sweep.
-	baseTime, sweptTime time.Time
-	// changeCount and documentCount are the lineage's counters at base.
+// sweepBase is a checkpoint on which a sweep relies, with the time and the lineage's counters at it.
+type sweepBase struct {
+	coverage.Checkpoint
+	captureTime                time.Time
 	changeCount, documentCount uint64
 }
 
-// sweepIfDue removes the documents that no key has bound since the previous call chose a base.
-func (l *lineage) sweepIfDue(schedule *sweepSchedule) {
-	if schedule.base.Bindings != nil && l.isSweepDue(schedule) {
-		bound := schedule.base.Bindings.GetView(schedule.base.Through, keyspace.FullRange).GetDocuments().Documents
+// sweepIfDue removes the documents that no key has bound since the previous call chose base.
+func (l *lineage) sweepIfDue(base *sweepBase) {
+	if base.Bindings != nil && l.isSweepDue(base) {
+		bound := base.Bindings.GetView(base.Through, keyspace.FullRange).GetDocuments().Documents
 		l.mutex.Lock()
-		sweep := l.tracker.BeginSweep(schedule.base, bound)
+		sweep := l.tracker.BeginSweep(base.Checkpoint, bound)
 		l.mutex.Unlock()
 		for hasMore := sweep != nil; hasMore; {
 			l.mutex.Lock()
 			hasMore = l.tracker.ContinueSweep(sweep, sweepStepSlotCount)
 			l.mutex.Unlock()
 		}
-		schedule.base, schedule.sweptTime = coverage.Checkpoint{}, schedule.baseTime
+		l.mutex.Lock()
+		l.lastSweep, base.Checkpoint = *base, coverage.Checkpoint{}
+		l.mutex.Unlock()
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if schedule.base.Bindings == nil && schedule.changeCount != l.changeCount && !l.progress.isScanning {
-		schedule.base, schedule.baseTime = l.tracker.GetNewestCheckpoint(), time.Now()
-		schedule.changeCount, schedule.documentCount = l.changeCount, l.documentCount
+	if time.Since(l.lastSweep.captureTime) > l.getMaxPersistedAge() {
+		// No persist will use it, and it holds an old tree.
+		l.lastSweep.Checkpoint = coverage.Checkpoint{}
+	}
+	if base.Bindings == nil && base.changeCount != l.changeCount && !l.progress.isScanning {
+		*base = sweepBase{Checkpoint: l.tracker.GetNewestCheckpoint(), captureTime: time.Now(), changeCount: l.changeCount, documentCount: l.documentCount}
 	}
 }
 
-func (l *lineage) isSweepDue(schedule *sweepSchedule) bool {
+func (l *lineage) isSweepDue(base *sweepBase) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	delay := quietSweepDelay
-	if l.tracker.IsAwaitingCheckpointBefore(schedule.base) {
+	if l.tracker.IsAwaitingCheckpointBefore(base.Checkpoint) {
 		delay = maxSweepDelay
-	} else if l.documentCount-schedule.documentCount > l.tracker.GetLiveCount()/sweepGrowthDivisor {
+	} else if l.documentCount-base.documentCount > l.tracker.GetLiveCount()/sweepGrowthDivisor {
 		delay = minSweepDelay
 	}
-	return time.Since(schedule.baseTime) >= delay
+	return time.Since(base.captureTime) >= delay
 }

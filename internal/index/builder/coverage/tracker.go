@@ -30,6 +30,9 @@ type Checkpoint struct {
 	nextDocument uint32
 }
 
+// MayBind reports whether document is old enough to be in Bindings.
+func (c Checkpoint) MayBind(document uint32) bool { return document < c.nextDocument }
+
 // Tracker is the text state of one lineage. It is not safe for concurrent use.
 type Tracker struct {
 	table        *contenttable.Table
@@ -160,7 +163,13 @@ func (t *Tracker) MarkLost(documents *roaring.Bitmap) {
 }
 
 func (t *Tracker) isComplete(checkpoint Checkpoint) bool {
-	return t.unindexed.IsEmpty() || t.unindexed.Minimum() >= checkpoint.nextDocument
+	return t.unindexed.IsEmpty() || !checkpoint.MayBind(t.unindexed.Minimum())
+}
+
+// HasAllDocuments reports whether every document that checkpoint binds at its last version is indexed
+// and has not been removed.
+func (t *Tracker) HasAllDocuments(checkpoint Checkpoint) bool {
+	return checkpoint.Through >= t.floor && t.isComplete(checkpoint)
 }
 
 // FindCompleteCheckpoint returns the newest checkpoint whose documents are all indexed, with From
