@@ -39,6 +39,9 @@ type Writer struct {
 	body        []byte
 }
 
+// prefetchedTermCount is the number of terms whose text is loaded together.
+const prefetchedTermCount = 64
+
 type occurrence struct{ ordinal, position uint32 }
 
 // NewWriter returns an empty Writer.
@@ -164,6 +167,16 @@ func (w *Writer) invertTokens(sorted []termSlot) {
 	}
 }
 
+// prefetchTerms loads what encodeBuffer reads by term number. The loads of different terms are
+// independent, so their cache misses overlap.
+func (w *Writer) prefetchTerms(terms []termSlot) {
+	table, loaded := &w.terms, w.terms.loaded
+	for _, term := range terms {
+		loaded ^= w.termEnds[term.number] ^ uint32(table.text[table.offsets[term.number]])
+	}
+	table.loaded = loaded
+}
+
 func (w *Writer) encodeBuffer(output MergeOutput) (*Segment, error) {
 	e, err := newEncoder(context.Background(), output, w.body)
 	if err != nil {
@@ -172,7 +185,10 @@ func (w *Writer) encodeBuffer(output MergeOutput) (*Segment, error) {
 	sorted := w.terms.sortTerms()
 	w.invertTokens(sorted)
 	var start uint32
-	for _, term := range sorted {
+	for index, term := range sorted {
+		if index%prefetchedTermCount == 0 {
+			w.prefetchTerms(sorted[index:min(index+prefetchedTermCount, len(sorted))])
+		}
 		end := w.termEnds[term.number]
 		for occurrences := w.occurrences[start:end]; len(occurrences) > 0; {
 			first := occurrences[0]
