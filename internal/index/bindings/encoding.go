@@ -59,7 +59,9 @@ func (e *editor) applyAndLog(changes []Change) redoLog {
 	buffer, previousKey := slices.Grow((*pooled)[:0], typicalChangeBytes*len(changes)), ""
 	for index := range changes {
 		if index%prefetchedKeyCount == 0 {
-			prefetchKeys(changes[index:min(index+prefetchedKeyCount, len(changes))])
+			group := changes[index:min(index+prefetchedKeyCount, len(changes))]
+			prefetchKeys(group)
+			prefetchPaths(e.root, group)
 		}
 		change := &changes[index]
 		if change.IsDelete {

@@ -42,6 +42,57 @@ func prefetchKeys(changes []Change) (sum byte) {
 	return sum
 }
 
+// maxPrefetchedPathCount is the number of descents that prefetchPaths interleaves.
+const maxPrefetchedPathCount = 24
+
+// prefetchPaths loads the branches and the leaf nodes that changes reach from root. It descends for
+// the first key of each directory, and advances all descents by one load at a time.
+//
+//go:noinline
+func prefetchPaths(root *node, changes []Change) (sum uint32) { //nolint:unparam // The unused result keeps the loads.
+	type descent struct {
+		key       string
+		current   *node
+		low, high int
+	}
+	var buffer [maxPrefetchedPathCount]descent
+	descents, previous := buffer[:0], ""
+	for index := 0; index < len(changes) && len(descents) < len(buffer); index++ {
+		if directory, _ := splitKey(changes[index].Key); directory != previous {
+			descents, previous = append(descents, descent{key: changes[index].Key, current: root}), directory
+		}
+	}
+	for len(descents) > 0 && descents[0].current.branch != nil {
+		for index := range descents {
+			descents[index].low, descents[index].high = 0, len(descents[index].current.branch.separators)
+		}
+		for isSearching := true; isSearching; {
+			isSearching = false
+			for index := range descents {
+				if d := &descents[index]; d.low < d.high {
+					sum += uint32(d.current.branch.separators[(d.low+d.high)/2][0])
+				}
+			}
+			for index := range descents {
+				if d := &descents[index]; d.low < d.high {
+					if middle := (d.low + d.high) / 2; d.current.branch.separators[middle] <= d.key {
+						d.low = middle + 1
+					} else {
+						d.high = middle
+					}
+					isSearching = isSearching || d.low < d.high
+				}
+			}
+		}
+		for index := range descents {
+			d := &descents[index]
+			d.current = d.current.branch.children[d.low]
+			sum += uint32(d.current.totals.Count) + uint32(d.current.slots[0]) + uint32(d.current.slots[maxSlotCount/2]) + uint32(d.current.slots[maxSlotCount-1])
+		}
+	}
+	return sum
+}
+
 //go:noinline
 func prefetchRecords(leaves []*node) (sum uint32) {
 	for _, leaf := range leaves {
