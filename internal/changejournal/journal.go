@@ -209,6 +209,19 @@ func (j *Journal) GetDiskBytes() (byteCount int64) {
 	return byteCount
 }
 
+// GetBytesAbove returns the size of the segments that have a block above version.
+func (j *Journal) GetBytesAbove(version keyspace.Version) (byteCount int64) {
+	segments := j.log.ListSegments()
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for _, segment := range segments {
+		if j.segmentEnds[segment.Number] > version {
+			byteCount += segment.Bytes
+		}
+	}
+	return byteCount
+}
+
 // GetPendingBytes returns the size of the commits that Flush has not written.
 func (j *Journal) GetPendingBytes() int {
 	j.mutex.Lock()

@@ -55,7 +55,7 @@ func (r *Replica) updateBackfills(change func(next *backfillState)) {
 }
 
 func (r *Replica) getMaxBackfillBytes() int64 {
-	return cmp.Or(r.options.JournalMaxBytes, changejournal.DefaultMaxBytes) / 2
+	return r.options.JournalMaxBytes / 2
 }
 
 // getJournalFloor returns the version through which commits have expired or exceeded a byte limit.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/lifetime"
-	"github.com/palisade-docs/quire/internal/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/shard/store"
 	"github.com/palisade-docs/quire/internal/shard/versionmap"
 	"github.com/palisade-docs/quire/internal/topology"
@@ -20,11 +19,6 @@ const (
 	progressSyncDelay = time.Second
 
 	maintenanceInterval = 500 * time.Millisecond
-
-	// A checkpoint is due after checkpointInterval, or when a restart would replay checkpointBytes,
-	// which is about a million folder transactions.
-	checkpointInterval = time.Minute
-	checkpointBytes    = 2560 << 20
 )
 
 // runJournalSyncs makes the journal durable shortly after each append.
@@ -66,14 +60,9 @@ func (r *Replica) syncJournal(ctx context.Context) error {
 	})
 }
 
-// runMaintenance writes the checkpoints that are due and trims the journal.
-func (r *Replica) runMaintenance(ctx context.Context) error {
+// runJournalTrims removes the journal entries that have expired and that the last checkpoint covers.
+func (r *Replica) runJournalTrims(ctx context.Context) error {
 	for lifetime.Sleep(ctx, maintenanceInterval) {
-		if r.isCheckpointDue() {
-			if err := r.writeCheckpoint(ctx); err != nil {
-				return err
-			}
-		}
 		err := r.journalLock.run(ctx, func() error {
 			return r.journal.Trim(r.env.View.GetState().Watermarks.JournalFloor, r.checkpoint.Load().version)
 		})
@@ -82,47 +71,6 @@ func (r *Replica) runMaintenance(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (r *Replica) isCheckpointDue() bool {
-	last := r.checkpoint.Load()
-	maxReplayBytes := int64(checkpointBytes)
-	if r.options.JournalMaxBytes > 0 {
-		maxReplayBytes = min(maxReplayBytes, r.options.JournalMaxBytes/2)
-	}
-	need := r.store.GetCheckpointNeed()
-	hasChanges := r.progress.getApplied() > last.version || need != store.CheckpointUnneeded
-	return hasChanges && (time.Since(last.time) >= checkpointInterval || need == store.CheckpointUrgent ||
-		r.appendedBytes.Load()-last.appendedBytes >= maxReplayBytes ||
-		r.journal.GetDamageCount() > last.journalDamageCount)
-}
-
-// writeCheckpoint makes the store, the applied version and the held ranges durable. Commits are
-// applied meanwhile.
-func (r *Replica) writeCheckpoint(ctx context.Context) error {
-	return r.checkpointLock.run(ctx, func() error {
-		next := &checkpointState{time: time.Now(), appendedBytes: r.appendedBytes.Load(), journalDamageCount: r.journal.GetDamageCount()}
-		var waitUntilDurable func(context.Context) error
-		err := r.writeLock.run(ctx, func() error {
-			next.version, next.held = r.progress.getApplied(), r.ranges.Load().held
-			metadata, err := (&shardpb.Checkpoint{
-				FormatVersion: checkpointFormatVersion, AppliedVersion: next.version, HeldRanges: topology.EncodeRangeSet(next.held),
-			}).MarshalVT()
-			if err == nil {
-				waitUntilDurable, err = r.store.BeginCheckpoint(metadata)
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		// A journal that ended below the checkpoint would lose its history at the next start.
-		if err := errors.Join(r.syncJournal(ctx), waitUntilDurable(ctx)); err != nil {
-			return err
-		}
-		r.checkpoint.Store(next)
-		return nil
-	})
 }
 
 // runReclamation raises the floors and removes the versions below them.

@@ -199,6 +199,7 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 	}
 	c.env.Logger.Info("shard replica copies its ranges from other replicas", "applied_version", c.progress.getApplied(), "feed_floor", minVersion)
 	err = c.checkpointLock.run(ctx, func() error {
+		c.cancelCheckpoints(len(c.openCheckpoints))
 		return c.writeLock.run(ctx, func() error {
 			c.stopHolding(held)
 			c.stopTrackingUnheld()

@@ -26,7 +26,8 @@ const checkpointFormatVersion = 1
 
 func (r *Replica) getPath(name string) string { return r.env.FS.PathJoin(r.directory, name) }
 
-// recoverState loads the last checkpoint, replays the journal and writes a new checkpoint.
+// recoverState loads the last checkpoint, replays the journal and, unless that is deferred, writes a
+// new checkpoint.
 func (r *Replica) recoverState(ctx context.Context) error {
 	if err := durable.MakeDirectory(r.env.FS, r.directory); err != nil {
 		return err
@@ -54,7 +55,12 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	}
 	r.ranges.Store(&rangeState{held: held, tracked: held, floors: r.store.GetFloors()})
 	r.progress.publish(applied)
-	if err := r.writeCheckpoint(ctx); err != nil {
+	// The next start could repeat this replay only from a journal without a gap.
+	start := metadata.AppliedVersion
+	if start > 0 && r.journal.GetThrough() == applied && len(held.Subtract(r.journal.GetStarts().GetRangesBelow(start+1))) == 0 && r.shouldDeferCheckpoint() {
+		r.checkpoint.Store(&checkpointState{version: start, held: held})
+		r.syncedVersion.Store(applied)
+	} else if err := r.writeCheckpoint(ctx); err != nil {
 		return err
 	}
 	if r.journal.GetThrough() != applied {

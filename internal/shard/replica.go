@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,9 @@ type Options struct {
 	JournalMaxBytes int64
 	// TransferPageBytes is the size of the pages that the replica exports. The default is 1 MiB.
 	TransferPageBytes int
+	// MinDeferredBytes is the size of unwritten old versions from which a checkpoint is deferred. The
+	// default is 32 MiB.
+	MinDeferredBytes int64
 }
 
 // rangeState is an immutable description of what the store contains.
@@ -56,16 +60,6 @@ type rangeState struct {
 	floors versionmap.Map
 	// dropCount rises whenever held loses a range.
 	dropCount uint64
-}
-
-// checkpointState describes the last finished checkpoint.
-type checkpointState struct {
-	version keyspace.Version
-	held    keyspace.RangeSet
-	time    time.Time
-	// appendedBytes and journalDamageCount are the values of those counters when it began.
-	appendedBytes      int64
-	journalDamageCount int
 }
 
 // Replica holds the shards of one node.
@@ -89,8 +83,11 @@ type Replica struct {
 	progress progress
 	leases   map[topology.NodeID]lease
 
-	backfills  atomic.Pointer[backfillState]
-	checkpoint atomic.Pointer[checkpointState]
+	backfills atomic.Pointer[backfillState]
+	// checkpoint is the last finished one. openCheckpoints are the later ones in ascending order, and
+	// need checkpointLock.
+	checkpoint      atomic.Pointer[checkpointState]
+	openCheckpoints []*openCheckpoint
 	// syncedVersion is the version through which the journal is durable.
 	syncedVersion atomic.Uint64
 	// appendedBytes counts the commits that this process has applied, by changejournal.GetCommitBytes.
@@ -122,6 +119,8 @@ func OpenReplicaWithOptions(env environment.Environment, directory string, feed 
 	if options.TransferPageBytes == 0 {
 		options.TransferPageBytes = 1 << 20
 	}
+	options.JournalMaxBytes = cmp.Or(options.JournalMaxBytes, changejournal.DefaultMaxBytes)
+	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
 	r := &Replica{
 		env: env, options: options, directory: directory, feed: feed, bundles: bundles, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), writeLock: newLock(),
@@ -137,7 +136,8 @@ func OpenReplicaWithOptions(env environment.Environment, directory string, feed 
 	r.registerHandlers()
 	r.startTask(r.followFeed)
 	r.startTask(r.runJournalSyncs)
-	r.startTask(r.runMaintenance)
+	r.startTask(r.runJournalTrims)
+	r.startTask(r.runCheckpoints)
 	r.startTask(r.runReclamation)
 	r.startTask(r.runReconciliation)
 	r.startTask(r.runBackfills)
@@ -160,9 +160,13 @@ func (r *Replica) startTask(run func(ctx context.Context) error) {
 	})
 }
 
-// Close stops the replica and writes a checkpoint, so that the next start replays nothing.
+// Close stops the replica. It writes a checkpoint, so that the next start replays nothing, unless
+// that would have to write many old versions, which a replay rebuilds faster.
 func (r *Replica) Close() error {
 	r.tasks.Stop()
+	if r.shouldDeferCheckpoint() && !r.hasNewJournalDamage() {
+		return r.closeFiles()
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	return errors.Join(r.writeCheckpoint(ctx), r.closeFiles())

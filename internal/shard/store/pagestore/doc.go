@@ -9,7 +9,9 @@
 // records above V. The cost of a read therefore depends on the writes since V, and not on the floor.
 //
 // Pages and history segments are appended to numbered files. A checkpoint writes the dirty pages,
-// the changed parts of the directory and a manifest, whose format version covers all files.
+// the changed parts of the directory and a manifest, whose format version covers all files. History
+// is written only when it exceeds its memory budget or HistoryDelay, or when a checkpoint that needs
+// it finishes. A checkpoint that stays open until the floors pass it therefore writes none.
 //
 // Invariants:
 //   - A put of an absent key writes no history: without an old value, the key was absent.
@@ -17,7 +19,8 @@
 //     may hold keys of other pages. Pages are merged only when their chains are below their floors.
 //   - A record is removed only if it is at or below every floor in the range of its page. A missing
 //     record ends its chain.
-//   - After a crash the store is exactly as it was when its last finished checkpoint began.
+//   - After a crash the store is exactly as it was when its last finished checkpoint began, except
+//     that its floors may be as high as they were when that checkpoint finished.
 //   - A file is reused only after a durable checkpoint omits it. Each reference to stored bytes
 //     holds their checksum, so a read that races with the reuse fails its check and is repeated.
 //   - A page that missed a write because it was damaged is never readable again.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/keyspace"
 )
@@ -11,7 +12,7 @@ import (
 // batchBytes is the size at which a batch of pages is written.
 const batchBytes = 512 << 10
 
-// runFlusher writes sealed history and evicts what exceeds the memory budgets. After a lack of
+// runFlusher writes old history and evicts what exceeds the memory budgets. After a lack of
 // space, the next signal repeats the attempt.
 func (s *Store) runFlusher(ctx context.Context) {
 	for {
@@ -20,6 +21,7 @@ func (s *Store) runFlusher(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		s.history.buffers.prepareBuffer()
 		var err error
 		for hasMore := true; hasMore && err == nil && ctx.Err() == nil; {
 			hasMore, err = s.flushStep()
@@ -61,9 +63,6 @@ func (s *Store) limitMemory() (err error) {
 func (s *Store) flushStep() (hasMore bool, err error) {
 	s.ioLock.acquire()
 	defer s.ioLock.release()
-	if hasMore, err = s.writeNextSegment(s.history.sealedNumber.Load()); err != nil {
-		return false, err
-	}
 	for _, next := range s.history.listSegments(s.history.evictedNumber, s.history.writtenNumber) {
 		if s.history.memoryBytes.Load() <= s.options.HistoryBytes {
 			break
@@ -71,29 +70,34 @@ func (s *Store) flushStep() (hasMore bool, err error) {
 		s.history.evictSegment(next, next.stored)
 		s.history.evictedNumber = next.number
 	}
+	if next := s.history.findUnwritten(s.history.sealedNumber.Load()); next != nil {
+		if hasMore = s.history.memoryBytes.Load() > s.options.HistoryBytes || s.isOverdue(next); hasMore {
+			if err := s.writeNextSegment(next); err != nil {
+				return false, err
+			}
+		}
+	}
 	if s.cachedBytes.Load() > s.options.CacheBytes {
 		return true, s.evictPages()
 	}
 	return hasMore, nil
 }
 
-// writeNextSegment writes the first unwritten segment at or below through, and reports whether
-// there was one. The caller holds ioLock.
-func (s *Store) writeNextSegment(through uint64) (isFound bool, err error) {
-	unwritten := s.history.listSegments(s.history.writtenNumber, through)
-	if len(unwritten) == 0 {
-		return false, nil
-	}
-	next := unwritten[0]
+func (s *Store) isOverdue(sealed *segment) bool {
+	return time.Since(sealed.sealTime) >= s.options.HistoryDelay
+}
+
+// writeNextSegment writes next, the result of findUnwritten. The caller holds ioLock.
+func (s *Store) writeNextSegment(next *segment) error {
 	stored, err := s.writeSegment(historyStream, next.data[:next.length])
 	if err != nil {
-		return false, err
+		return err
 	}
 	next.mutex.Lock()
 	next.stored = stored
 	next.mutex.Unlock()
 	s.history.writtenNumber = next.number
-	return true, nil
+	return nil
 }
 
 // evictPages advances the eviction scan by at most one group. It evicts the pages that have not

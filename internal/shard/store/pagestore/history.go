@@ -5,22 +5,21 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
-const (
-	segmentOffsetBits = 24
-	// maxSpareBufferCount bounds the segment buffers that wait for their reuse.
-	maxSpareBufferCount = 4
-)
+const segmentOffsetBits = 24
 
-// segment is a run of history records. It is appended to in memory, then sealed and written.
+// segment is a run of history records. It is appended to in memory, then sealed, and written
+// unless it is removed first.
 type segment struct {
 	number uint64
-	// length and maxVersion belong to the writer until the segment is sealed, and are constant afterward.
+	// The next three fields belong to the writer until the segment is sealed, and are constant afterward.
 	length     int
 	maxVersion keyspace.Version
+	sealTime   time.Time
 
 	// mutex is held shared to read data and stored. They change under both mutex and the store's ioLock.
 	mutex sync.RWMutex
@@ -41,16 +40,17 @@ type history struct {
 	// sealedNumber is the last sealed segment. active is its successor or nil, and belongs to the writer.
 	sealedNumber atomic.Uint64
 	active       *segment
+	// maxVersion is at or above that of every sealed segment, and belongs to the writer.
+	maxVersion keyspace.Version
 	// appendMutex serializes the appends of concurrent workers.
 	appendMutex sync.Mutex
 
-	// writtenNumber and evictedNumber are the last segments that were written and evicted. They
+	// All segments through writtenNumber are written, and all through evictedNumber are evicted. Both
 	// need the store's ioLock.
 	writtenNumber, evictedNumber uint64
 	// memoryBytes is the size of the buffers of all segments.
-	memoryBytes  atomic.Int64
-	spareBuffers chan []byte
-	segmentBytes int
+	memoryBytes atomic.Int64
+	buffers     segmentPool
 }
 
 // listSegments returns the segments with numbers in (after, through].
@@ -77,11 +77,23 @@ func (h *history) findSegment(number uint64) *segment {
 	return nil
 }
 
+// findUnwritten returns the first unwritten segment at or below through, which is sealed, or nil.
+// The caller holds the store's ioLock.
+func (h *history) findUnwritten(through uint64) *segment {
+	for _, next := range h.listSegments(h.writtenNumber, through) {
+		if next.stored == (storedSegment{}) {
+			return next
+		}
+		h.writtenNumber = next.number
+	}
+	return nil
+}
+
 // appendRecord returns the link to a copy of record, and reports whether it sealed a segment.
 func (h *history) appendRecord(record []byte, version keyspace.Version) (added link, isSealed bool) {
 	h.appendMutex.Lock()
 	defer h.appendMutex.Unlock()
-	if isSealed = h.active != nil && h.active.length+len(record) > h.segmentBytes; isSealed {
+	if isSealed = h.active != nil && h.active.length+len(record) > h.buffers.segmentBytes; isSealed {
 		h.sealSegment()
 	}
 	if h.active == nil {
@@ -98,16 +110,7 @@ func (h *history) appendRecord(record []byte, version keyspace.Version) (added l
 }
 
 func (h *history) startSegment(minBytes int) {
-	h.active = &segment{number: h.sealedNumber.Load() + 1}
-	if minBytes <= h.segmentBytes {
-		select {
-		case h.active.data = <-h.spareBuffers:
-		default:
-		}
-	}
-	if h.active.data == nil {
-		h.active.data = make([]byte, max(minBytes, h.segmentBytes))
-	}
+	h.active = &segment{number: h.sealedNumber.Load() + 1, data: h.buffers.acquireBuffer(minBytes)}
 	h.memoryBytes.Add(int64(len(h.active.data)))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -117,6 +120,7 @@ func (h *history) startSegment(minBytes int) {
 
 func (h *history) sealSegment() {
 	if h.active != nil {
+		h.active.sealTime, h.maxVersion = time.Now(), max(h.maxVersion, h.active.maxVersion)
 		h.sealedNumber.Store(h.active.number)
 		h.active = nil
 	}
@@ -129,12 +133,15 @@ func (h *history) evictSegment(target *segment, stored storedSegment) {
 	target.data, target.stored = nil, stored
 	target.mutex.Unlock()
 	h.memoryBytes.Add(-int64(len(data)))
-	if len(data) == h.segmentBytes {
-		select {
-		case h.spareBuffers <- data:
-		default:
-		}
+	h.buffers.releaseBuffer(data)
+}
+
+// freeMemory frees all buffers. A read that still follows a chain fails.
+func (h *history) freeMemory() {
+	for _, next := range *h.segments.Load() {
+		h.evictSegment(next, storedSegment{table: damagedLocation})
 	}
+	h.buffers.freeBuffers()
 }
 
 // removeSegments removes sealed segments, which are in ascending order.

@@ -130,7 +130,7 @@ func (s *Store) loadCheckpoint() error {
 	if err != nil {
 		return err
 	}
-	summary := newCheckpointSummary(m.metadata)
+	summary := newCheckpointSummary()
 	groups, start := make([]*group, len(m.groups)), ""
 	for index, source := range m.groups {
 		encoded, err := s.files.read(source, nil)
@@ -157,6 +157,7 @@ func (s *Store) loadCheckpoint() error {
 	for index, next := range m.segments {
 		segments[index] = &segment{number: next.number, maxVersion: next.maxVersion, stored: next.stored}
 		summary.addSegment(next.stored)
+		s.history.maxVersion = max(s.history.maxVersion, next.maxVersion)
 	}
 	s.directory.replaceGroups(0, 0, groups)
 	s.history.segments.Store(&segments)
@@ -167,7 +168,7 @@ func (s *Store) loadCheckpoint() error {
 	for number := range summary.liveBytes {
 		s.files.lastNumber = max(s.files.lastNumber, number)
 	}
-	s.checkpoint = summary
+	s.checkpoint = checkpointState{metadata: m.metadata, groups: summary.groups}
 	s.storedPageBytes.Store(summary.pageBytes)
 	return nil
 }

@@ -74,7 +74,13 @@ func (s *Store) replaceImage(p *page, image pageImage, isRetired bool) (old []by
 	defer p.mutex.Unlock()
 	previous := p.pageImage
 	if old = s.setData(p, image.data); p.epoch < s.epoch {
-		p.captured, p.epoch, old = new(previous), s.epoch, nil
+		// Only dirty content is retained, which bounds the captures by the cache.
+		if previous.isDirty() {
+			old = nil
+		} else {
+			previous.data = nil
+		}
+		p.captured, p.epoch = new(previous), s.epoch
 	}
 	p.pageImage, p.isRetired, p.isReferenced = image, isRetired, true
 	p.revision++

@@ -44,17 +44,17 @@ func (s *Store) reclaimHistory() (hasMore bool, err error) {
 	s.ioLock.acquire()
 	defer s.ioLock.release()
 	// The order matters. Floors apply only to records that precede them, since DropRange resets them,
-	// and a running checkpoint needs the history of the floors at its start.
+	// and a finishing checkpoint needs the history of the floors that it has recorded.
 	segments := s.history.listSegments(0, s.history.sealedNumber.Load())
 	floors := s.GetFloors()
-	if s.isCheckpointRunning.Load() {
+	if s.isCheckpointFinishing.Load() {
 		return false, nil
 	}
 	lowest, highest := floors.GetMin(keyspace.FullRange), floors.GetMax(keyspace.FullRange)
 	var removed []*segment
 	for _, next := range segments {
 		isGarbage := next.maxVersion <= lowest
-		if !isGarbage && !hasMore && next.maxVersion <= highest && next.number <= s.history.writtenNumber && needsFiltering(next, floors) {
+		if !isGarbage && !hasMore && next.maxVersion <= highest && needsFiltering(next, floors) {
 			hasMore = true
 			isGarbage, err = s.filterSegment(next, floors)
 		}
@@ -64,6 +64,10 @@ func (s *Store) reclaimHistory() (hasMore bool, err error) {
 	}
 	if s.history.removeSegments(removed); hasMore || len(removed) > 0 {
 		s.hasGarbage.Store(true)
+	}
+	// Without commits, nothing else would wake the flusher.
+	if next := s.history.findUnwritten(s.history.sealedNumber.Load()); next != nil && s.isOverdue(next) {
+		s.flushSignal.Send()
 	}
 	return hasMore, err
 }

@@ -11,4 +11,5 @@ func allocateSlab(length int) []byte {
 	return slab
 }
 
+// freeSlab ignores memory that allocateSlab did not return.
 func freeSlab(slab []byte) { _ = unix.Munmap(slab) }

@@ -22,7 +22,7 @@ type semaphore chan struct{}
 func (s semaphore) acquire() { s <- struct{}{} }
 func (s semaphore) release() { <-s }
 
-// Store is a store.Store on pages.
+// Store is a store.DeferringStore on pages.
 type Store struct {
 	config    store.Config
 	options   Options
@@ -35,8 +35,8 @@ type Store struct {
 	cachedBytes atomic.Int64
 	// applyCount counts the calls of Apply that had commits.
 	applyCount atomic.Uint64
-	// isCheckpointRunning is set from the start of a checkpoint to its end.
-	isCheckpointRunning atomic.Bool
+	// isCheckpointFinishing is set while a checkpoint lists the history and replaces the manifest.
+	isCheckpointFinishing atomic.Bool
 	// hasGarbage is set if a checkpoint could free space although no commit was applied.
 	hasGarbage atomic.Bool
 	// evictedBytes counts the pages that eviction wrote since the last checkpoint began, and
@@ -52,6 +52,8 @@ type Store struct {
 	lastGeneration uint64
 	workers        []worker
 	runningWorkers sync.WaitGroup
+	// openCheckpoints have begun, and are neither finished nor canceled.
+	openCheckpoints []*checkpointWriter
 	// lastImported is the position of the last entry of Import.
 	lastImported store.Cursor
 
@@ -60,7 +62,7 @@ type Store struct {
 	ioBuffer []byte
 	// evictionKey is where the eviction scan continues.
 	evictionKey string
-	checkpoint  checkpointSummary
+	checkpoint  checkpointState
 	reclaimer   reclaimer
 
 	flushSignal lifetime.Signal
@@ -77,7 +79,7 @@ func (o Options) Open(config store.Config) (store.Store, error) {
 		config: config, options: o, writeLock: make(semaphore, 1), ioLock: make(semaphore, 1),
 		files:       fileSet{fs: config.FS, disk: config.Disk, directory: config.Directory, fileBytes: o.FileBytes},
 		directory:   directory{groupPageCount: o.GroupPageCount},
-		history:     history{segmentBytes: o.SegmentBytes, spareBuffers: make(chan []byte, maxSpareBufferCount)},
+		history:     history{buffers: newSegmentPool(o.SegmentBytes)},
 		buffers:     bufferPool{bufferBytes: o.PageBytes},
 		flushSignal: lifetime.NewSignal(), tasks: lifetime.NewGroup(),
 	}
@@ -133,7 +135,7 @@ func (s *Store) Reset() error {
 	s.replacePages(s.newEmptyPage(keyspace.FullRange))
 	s.history.removeSegments(*s.history.segments.Load())
 	s.floors.Store(&versionmap.Map{})
-	s.appliedVersion, s.lastImported, s.checkpoint, s.reclaimer = 0, store.Cursor{}, checkpointSummary{}, reclaimer{}
+	s.appliedVersion, s.lastImported, s.checkpoint, s.reclaimer = 0, store.Cursor{}, checkpointState{}, reclaimer{}
 	return s.files.removeFiles(s.files.detachFiles(nil))
 }
 
@@ -145,6 +147,7 @@ func (s *Store) Close() error {
 	}
 	if s.directory.root.Load() != nil {
 		s.replacePages(s.newPage(keyspace.FullRange, 0, pageImage{size: 1, location: damagedLocation}))
+		s.history.freeMemory()
 	}
 	for index := range s.workers {
 		s.workers[index].spareBuffer = nil

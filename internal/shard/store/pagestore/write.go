@@ -189,6 +189,9 @@ func (s *Store) DropRange(keyRange keyspace.Range) error {
 		return err
 	}
 	s.replacePages(s.newEmptyPage(keyRange))
+	for _, open := range s.openCheckpoints {
+		open.recordFloors()
+	}
 	floors := s.GetFloors().Set(keyRange, 0)
 	s.floors.Store(&floors)
 	if keyRange.Contains(s.lastImported.Key) {
