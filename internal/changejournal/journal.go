@@ -113,6 +113,8 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 			config.Logger.Error("change journal segment is damaged", "segment", segment, "error", err)
 		},
 	}
+	queue := replayQueue{replay: replay}
+	defer queue.waitForDecoders()
 	var err error
 	j.log, err = wal.Open(options, func(position wal.Position, record []byte) error {
 		block, body, err := decodeHeader(record)
@@ -129,11 +131,13 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 		if block.Through <= replayAfter {
 			return nil
 		}
-		if block.Commits, err = decodeBody(body); err != nil {
-			return err
-		}
-		return replay(block)
+		return queue.addBlock(block, body)
 	})
+	if err == nil {
+		if err = queue.replayRemaining(); err != nil {
+			err = errors.Join(err, j.log.Close())
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open change journal %s: %w", config.Directory, err)
 	}

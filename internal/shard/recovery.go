@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/changejournal"
 	"github.com/palisade-docs/quire/internal/durable"
 	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/shard/store"
 	"github.com/palisade-docs/quire/internal/topology"
@@ -22,7 +24,11 @@ const (
 	damagedDirectory = "store.damaged"
 )
 
-const checkpointFormatVersion = 1
+const (
+	checkpointFormatVersion = 1
+	// replayBatchBytes of commits are applied together, so that the store can use all processors.
+	replayBatchBytes = 16 << 20
+)
 
 func (r *Replica) getPath(name string) string { return r.env.FS.PathJoin(r.directory, name) }
 
@@ -110,18 +116,34 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 		FS: r.env.FS, Directory: r.getPath(journalDirectory), Logger: r.env.Logger, MaxBytes: r.options.JournalMaxBytes,
 		Observed: &r.env.View.Observed,
 	}
+	var batch []object.Commit
+	batchBytes := 0
+	applyBatch := func() error {
+		commits := batch
+		batch, batchBytes = nil, 0
+		return r.store.Apply(commits)
+	}
 	var err error
 	r.journal, err = changejournal.Open(config, applied, func(block changejournal.Block) error {
 		if block.After > applied || block.Through <= applied || len(held.Subtract(block.Ranges)) > 0 {
 			return nil
 		}
 		_, commits := changejournal.SplitCommits(block.Commits, applied)
-		for index := range commits {
-			commits[index].Mutations = filterMutations(commits[index].Mutations, held)
+		isFiltered := !slices.Equal(block.Ranges, held)
+		for _, commit := range commits {
+			if isFiltered {
+				commit.Mutations = filterMutations(commit.Mutations, held)
+			}
+			batch, batchBytes = append(batch, commit), batchBytes+changejournal.GetCommitBytes(commit)
 		}
-		applied = block.Through
-		return r.store.Apply(commits)
+		if applied = block.Through; batchBytes < replayBatchBytes {
+			return nil
+		}
+		return applyBatch()
 	})
+	if err == nil {
+		err = applyBatch()
+	}
 	return applied, err
 }
 

@@ -10,8 +10,14 @@ import (
 	"github.com/palisade-docs/quire/internal/shard/store"
 )
 
-// minWorkerCommitCount is the number of commits that repays the start of a goroutine.
-const minWorkerCommitCount = 24
+const (
+	// minWorkerCommitCount is the number of commits that repays the start of a goroutine.
+	minWorkerCommitCount = 24
+	// Only a replay has batches above minReplayCommitCount. No read needs a processor then, so it uses
+	// all of them, up to maxReplayWorkerCount, instead of WorkerCount.
+	minReplayCommitCount = 1024
+	maxReplayWorkerCount = 16
+)
 
 // worker changes pages on behalf of the writer. Concurrent workers have disjoint key ranges.
 type worker struct {
@@ -39,7 +45,7 @@ func (s *Store) Apply(commits []object.Commit) (err error) {
 	for len(commits) > 0 && commits[0].Version <= s.appliedVersion {
 		commits = commits[1:]
 	}
-	workers := s.workers[:min(max(len(commits)/minWorkerCommitCount, 1), len(s.workers))]
+	workers := s.workers[:s.chooseWorkerCount(len(commits))]
 	assignUpdates(s.directory.root.Load(), commits, workers)
 	for index := range workers[1:] {
 		s.runningWorkers.Go(workers[index+1].applyUpdates)
@@ -55,6 +61,13 @@ func (s *Store) Apply(commits []object.Commit) (err error) {
 		return s.files.fail(err)
 	}
 	return nil
+}
+
+func (s *Store) chooseWorkerCount(commitCount int) int {
+	if commitCount > minReplayCommitCount {
+		return len(s.workers)
+	}
+	return max(min(commitCount/minWorkerCommitCount, s.options.WorkerCount), 1)
 }
 
 // applyUpdates empties groupUpdates and sets err.

@@ -1,0 +1,65 @@
+package changejournal
+
+import (
+	"slices"
+	"sync"
+)
+
+// These bound the blocks that are decoded ahead of the one that is being replayed.
+const (
+	maxReplayQueueLength = 128
+	maxReplayQueueBytes  = 8 << 20
+)
+
+// replayQueue decodes blocks concurrently, and passes them to replay in order on the caller's goroutine.
+type replayQueue struct {
+	replay func(Block) error
+	items  []*replayItem
+	// byteCount is the size of the encoded bodies of items.
+	byteCount int
+}
+
+type replayItem struct {
+	block     Block
+	err       error
+	byteCount int
+	decoder   sync.WaitGroup
+}
+
+// addBlock starts to decode a copy of body, the commits of block.
+func (q *replayQueue) addBlock(block Block, body []byte) error {
+	item := &replayItem{block: block, byteCount: len(body)}
+	body = slices.Clone(body)
+	item.decoder.Go(func() { item.block.Commits, item.err = decodeBody(body) })
+	q.items, q.byteCount = append(q.items, item), q.byteCount+len(body)
+	for len(q.items) > maxReplayQueueLength || q.byteCount > maxReplayQueueBytes {
+		if err := q.replayOldest(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (q *replayQueue) replayOldest() error {
+	item := q.items[0]
+	q.items, q.byteCount = slices.Delete(q.items, 0, 1), q.byteCount-item.byteCount
+	if item.decoder.Wait(); item.err != nil {
+		return item.err
+	}
+	return q.replay(item.block)
+}
+
+// replayRemaining replays the queued blocks until the first error.
+func (q *replayQueue) replayRemaining() (err error) {
+	for len(q.items) > 0 && err == nil {
+		err = q.replayOldest()
+	}
+	return err
+}
+
+// waitForDecoders ends the goroutines of the blocks that were not replayed.
+func (q *replayQueue) waitForDecoders() {
+	for _, item := range q.items {
+		item.decoder.Wait()
+	}
+}
