@@ -116,6 +116,7 @@ type testCluster struct {
 	epoch      uint64
 	watermarks *topologypb.Watermarks
 	background *throttle.Limiter
+	options    Options
 	replicas   map[topology.NodeID]*Replica
 	routers    map[topology.NodeID]*Router
 }
@@ -124,7 +125,7 @@ type testCluster struct {
 func runCluster(t *testing.T, nodeCount int, shards []shardSpec, test func(t *testing.T, c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			t: t, log: &fakeLog{changed: make(chan struct{})}, generator: storetest.NewGenerator(1), nodeCount: nodeCount,
+			t: t, log: &fakeLog{changed: make(chan struct{})}, generator: storetest.NewGenerator(1), nodeCount: nodeCount, options: Options{TransferPageBytes: 64},
 			watermarks: &topologypb.Watermarks{}, replicas: map[topology.NodeID]*Replica{}, routers: map[topology.NodeID]*Router{},
 		}
 		c.Cluster = environmenttest.NewCluster(t, c.newMap(shards))
@@ -176,7 +177,7 @@ func (c *testCluster) truncateFeed(floor keyspace.Version) {
 func (c *testCluster) openReplica(id topology.NodeID) {
 	env := c.Environments[id]
 	env.Background = c.background
-	replica, err := OpenReplicaWithOptions(env, replicaDirectory, c.log, c.log, Options{TransferPageBytes: 64})
+	replica, err := OpenReplicaWithOptions(env, replicaDirectory, c.log, c.log, c.options)
 	if err != nil {
 		c.t.Fatal(err)
 	}

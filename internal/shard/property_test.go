@@ -27,36 +27,41 @@ func TestReadsMatchModelUnderFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runCluster(t, faultNodeCount, []shardSpec{newShard("", 1, 2, 3)}, func(t *testing.T, c *testCluster) {
-				c.generator = storetest.NewGenerator(seed)
-				c.log.bundleDelay.Store(int64(seed%3) * int64(10*time.Millisecond))
-				h := &faultHistory{testCluster: c, disks: map[topology.NodeID]*vfs.MemFS{}}
-				actions := []func(){h.togglePower, h.togglePower, h.wipeDisk, h.reassignShards, h.raiseFloors, h.raiseFeedFloor, h.togglePin}
-				for range 40 {
-					c.commitRandomly(c.generator.IntN(15))
-					actions[c.generator.IntN(len(actions))]()
-					time.Sleep(time.Duration(c.generator.IntN(1<<c.generator.IntN(22))) * time.Microsecond)
-					if id := h.drawNode(); c.routers[id] != nil {
-						for _, err := range c.checkRouter(id) {
-							if !errcode.Has(err, errcode.Unavailable) {
-								t.Fatalf("read through node %d failed: %v", id, err)
-							}
-						}
-					}
-				}
-				for id, disk := range h.disks {
-					c.startNode(id, disk)
-				}
-				c.waitUntilConverged()
-				c.checkAllRouters()
-				for id := range c.replicas {
-					held, _ := c.getReport(id)
-					for _, keyRange := range held {
-						c.checkReplica(id, max(c.watermarks.ReadFloor, keyspace.InitialVersion), keyRange)
-						c.checkReplica(id, c.log.getVersion(), keyRange)
-					}
-				}
+				checkReadsUnderFaults(t, c, seed)
 			})
 		})
+	}
+}
+
+func checkReadsUnderFaults(t *testing.T, c *testCluster, seed uint64, extraActions ...func()) {
+	c.generator = storetest.NewGenerator(seed)
+	c.log.bundleDelay.Store(int64(seed%3) * int64(10*time.Millisecond))
+	h := &faultHistory{testCluster: c, disks: map[topology.NodeID]*vfs.MemFS{}}
+	actions := []func(){h.togglePower, h.togglePower, h.wipeDisk, h.reassignShards, h.raiseFloors, h.raiseFeedFloor, h.togglePin}
+	actions = append(actions, extraActions...)
+	for range 40 {
+		c.commitRandomly(c.generator.IntN(15))
+		actions[c.generator.IntN(len(actions))]()
+		time.Sleep(time.Duration(c.generator.IntN(1<<c.generator.IntN(22))) * time.Microsecond)
+		if id := h.drawNode(); c.routers[id] != nil {
+			for _, err := range c.checkRouter(id) {
+				if !errcode.Has(err, errcode.Unavailable) {
+					t.Fatalf("read through node %d failed: %v", id, err)
+				}
+			}
+		}
+	}
+	for id, disk := range h.disks {
+		c.startNode(id, disk)
+	}
+	c.waitUntilConverged()
+	c.checkAllRouters()
+	for id := range c.replicas {
+		held, _ := c.getReport(id)
+		for _, keyRange := range held {
+			c.checkReplica(id, max(c.watermarks.ReadFloor, keyspace.InitialVersion), keyRange)
+			c.checkReplica(id, c.log.getVersion(), keyRange)
+		}
 	}
 }
 
