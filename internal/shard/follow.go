@@ -243,7 +243,9 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 			r.sampler.addKey(commit.Mutations[rand.IntN(len(commit.Mutations))].Key)
 		}
 	}
-	r.appendedBytes.Add(int64(byteCount))
+	if total := r.appendedBytes.Add(int64(byteCount)); total%journalFlushBytes < int64(byteCount) {
+		r.flushSignal.Send()
+	}
 	r.commitSignal.Send()
 	r.metrics.appliedCommits.Add(float64(len(block.Commits)))
 	r.metrics.applySeconds.Observe(time.Since(startTime).Seconds())

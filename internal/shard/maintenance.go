@@ -17,6 +17,8 @@ const (
 	// without a commit, to the journal sync that makes it durable.
 	commitSyncDelay   = 150 * time.Millisecond
 	progressSyncDelay = time.Second
+	// journalFlushBytes, by changejournal.GetCommitBytes, are about 170 KB of folder transactions on disk.
+	journalFlushBytes = 512 << 10
 
 	maintenanceInterval = 500 * time.Millisecond
 )
@@ -30,8 +32,8 @@ func (r *Replica) runJournalSyncs(ctx context.Context) error {
 			r.commitSignal.WaitWithTimeout(ctx, progressSyncDelay-commitSyncDelay)
 		case <-ctx.Done():
 		}
-		if !lifetime.Sleep(ctx, commitSyncDelay) {
-			return nil
+		if err := r.flushJournalUntil(ctx, time.Now().Add(commitSyncDelay)); err != nil {
+			return err
 		}
 		r.commitSignal.Clear()
 		r.progressSignal.Clear()
@@ -41,6 +43,22 @@ func (r *Replica) runJournalSyncs(ctx context.Context) error {
 		}
 		r.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
 	}
+}
+
+// flushJournalUntil writes each journalFlushBytes of commits as they arrive. Written all at once
+// before the sync, they would occupy the disk for milliseconds, and delay the syncs of commits.
+func (r *Replica) flushJournalUntil(ctx context.Context, deadline time.Time) error {
+	for time.Now().Before(deadline) && r.flushSignal.WaitWithTimeout(ctx, time.Until(deadline)) {
+		err := r.journalLock.run(ctx, func() error {
+			// The next sync repeats a write that failed for lack of space.
+			_ = r.journal.Flush()
+			return r.journal.Err()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // syncJournal returns only errors that the journal cannot recover from. A write that failed for

@@ -103,7 +103,7 @@ type Replica struct {
 	sampler      keySampler
 	shardReports atomic.Pointer[topologypb.ShardReports]
 
-	commitSignal, progressSignal, reconcileSignal, backfillSignal lifetime.Signal
+	commitSignal, progressSignal, flushSignal, reconcileSignal, backfillSignal lifetime.Signal
 }
 
 // OpenReplica recovers the replica in directory, registers its RPCs and starts following the feed.
@@ -125,7 +125,7 @@ func OpenReplicaWithOptions(env environment.Environment, directory string, feed 
 		env: env, options: options, directory: directory, feed: feed, bundles: bundles, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), writeLock: newLock(),
 		commitSignal: lifetime.NewSignal(), progressSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
-		leases: map[topology.NodeID]lease{},
+		flushSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{},
 	}
 	r.backfills.Store(&backfillState{})
 	if err := r.recoverState(r.tasks.GetContext()); err != nil {

@@ -20,8 +20,8 @@ const (
 	// gathered into one write.
 	directWriteBytes = 128 << 10
 	// writebackBytes of unsynced data start an asynchronous writeback, which bounds the dirty pages
-	// that a later sync has to wait for.
-	writebackBytes = 1 << 20
+	// that a later sync has to wait for, also a sync of another file on the same device.
+	writebackBytes = 128 << 10
 	// pacedWriteBytes is the most that a paced append keeps in the device's queue.
 	pacedWriteBytes = 256 << 10
 )
