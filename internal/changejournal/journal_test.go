@@ -270,10 +270,11 @@ func BenchmarkEncodeBlock(b *testing.B) {
 		block.Commits = append(block.Commits, commit)
 	}
 	var encoder blockEncoder
+	var body []byte
 	for b.Loop() {
-		encoder.encode(block)
+		_, body = encoder.encode(block)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*commitCount), "ns/commit")
 	b.ReportMetric(float64(len(encoder.plain))/commitCount, "plain-B/commit")
-	b.ReportMetric(float64(len(encoder.compressed))/commitCount, "compressed-B/commit")
+	b.ReportMetric(float64(len(body))/commitCount, "compressed-B/commit")
 }
