@@ -23,8 +23,8 @@ const (
 	manifestFormatVersion = 1
 	spillDirectoryName    = "spill"
 	bufferBytes           = 256 << 10
-	// syncIntervalBytes bounds the dirty pages of one file, whose write-back would delay the syncs of commits.
-	syncIntervalBytes = 8 << 20
+	// writebackBytes bounds each write-back of a file, during which the syncs of commits wait for the disk.
+	writebackBytes = 256 << 10
 )
 
 // ErrDamaged reports a file that differs from its manifest entry.
@@ -118,21 +118,21 @@ func (w *checksumWriter) Write(data []byte) (int, error) {
 	return w.destination.Write(data)
 }
 
-// syncingWriter syncs after every syncIntervalBytes.
-type syncingWriter struct {
-	file          vfs.File
-	unsyncedBytes int
+// pacedWriter starts a write-back after every writebackBytes, once the previous one has ended.
+type pacedWriter struct {
+	file                    vfs.File
+	length, writebackLength int64
 }
 
-func (w *syncingWriter) Write(data []byte) (byteCount int, err error) {
-	for part := range slices.Chunk(data, syncIntervalBytes) {
+func (w *pacedWriter) Write(data []byte) (byteCount int, err error) {
+	for part := range slices.Chunk(data, writebackBytes) {
 		if _, err := w.file.Write(part); err != nil {
 			return byteCount, err
 		}
 		byteCount += len(part)
-		if w.unsyncedBytes += len(part); w.unsyncedBytes >= syncIntervalBytes {
-			w.unsyncedBytes = 0
-			if err := w.file.SyncData(); err != nil {
+		if w.length += int64(len(part)); w.length-w.writebackLength >= writebackBytes {
+			w.writebackLength = w.length
+			if _, err := w.file.SyncTo(w.length); err != nil {
 				return byteCount, err
 			}
 		}
@@ -147,7 +147,7 @@ func (d *Directory) WriteFile(ctx context.Context, limiter *throttle.Limiter, na
 		return nil, err
 	}
 	file := &builderpb.File{Name: name}
-	buffered := bufio.NewWriterSize(&checksumWriter{ctx: ctx, limiter: limiter, destination: &syncingWriter{file: output}, file: file}, bufferBytes)
+	buffered := bufio.NewWriterSize(&checksumWriter{ctx: ctx, limiter: limiter, destination: &pacedWriter{file: output}, file: file}, bufferBytes)
 	if err = errors.Join(write(buffered), buffered.Flush()); err == nil {
 		err = output.Sync()
 	}

@@ -25,7 +25,7 @@ const (
 	dataSuffix = ".data"
 	// writebackBytes of new data in a file start a writeback and wait for the previous one, so that
 	// no sync of another file queues behind a burst.
-	writebackBytes = 512 << 10
+	writebackBytes = 128 << 10
 )
 
 // location identifies and authenticates stored bytes.
