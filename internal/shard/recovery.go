@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire/internal/changejournal"
 	"github.com/palisade-docs/quire/internal/durable"
@@ -118,10 +121,16 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 	}
 	var batch []object.Commit
 	batchBytes := 0
-	applyBatch := func() error {
+	// One batch is applied while the next is read.
+	var applier errgroup.Group
+	startBatch := func() error {
+		if err := applier.Wait(); err != nil {
+			return err
+		}
 		commits := batch
-		batch, batchBytes = nil, 0
-		return r.store.Apply(commits)
+		batch, batchBytes = make([]object.Commit, 0, len(commits)), 0
+		applier.Go(func() error { return r.store.Apply(commits) })
+		return nil
 	}
 	var err error
 	r.journal, err = changejournal.Open(config, applied, func(block changejournal.Block) error {
@@ -139,12 +148,12 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 		if applied = block.Through; batchBytes < replayBatchBytes {
 			return nil
 		}
-		return applyBatch()
+		return startBatch()
 	})
 	if err == nil {
-		err = applyBatch()
+		err = startBatch()
 	}
-	return applied, err
+	return applied, cmp.Or(err, applier.Wait())
 }
 
 // dropData removes ranges from the store. No checkpoint may list them as held.

@@ -42,8 +42,10 @@ type history struct {
 	active       *segment
 	// maxVersion is at or above that of every sealed segment, and belongs to the writer.
 	maxVersion keyspace.Version
-	// appendMutex serializes the appends of concurrent workers.
-	appendMutex sync.Mutex
+	// appendMutex serializes the reservations of concurrent workers in the active segment, and
+	// runningCopies counts the reservations that are not filled yet.
+	appendMutex   sync.Mutex
+	runningCopies sync.WaitGroup
 
 	// All segments through writtenNumber are written, and all through evictedNumber are evicted. Both
 	// need the store's ioLock.
@@ -92,7 +94,6 @@ func (h *history) findUnwritten(through uint64) *segment {
 // appendRecord returns the link to a copy of record, and reports whether it sealed a segment.
 func (h *history) appendRecord(record []byte, version keyspace.Version) (added link, isSealed bool) {
 	h.appendMutex.Lock()
-	defer h.appendMutex.Unlock()
 	if isSealed = h.active != nil && h.active.length+len(record) > h.buffers.segmentBytes; isSealed {
 		h.sealSegment()
 	}
@@ -101,10 +102,13 @@ func (h *history) appendRecord(record []byte, version keyspace.Version) (added l
 	}
 	active := h.active
 	added = link{address: active.number<<segmentOffsetBits | uint64(active.length), version: version}
-	active.length += copy(active.data[active.length:], record)
-	active.maxVersion = max(active.maxVersion, version)
-	// The next records go to memory that was last used many seconds ago.
 	free := active.data[active.length:]
+	active.length, active.maxVersion = active.length+len(record), max(active.maxVersion, version)
+	h.runningCopies.Add(1)
+	h.appendMutex.Unlock()
+	defer h.runningCopies.Done()
+	// The next records go to memory that was last used minutes ago.
+	free = free[copy(free, record):]
 	prefetchSlice(free[:min(len(free), 2<<10)])
 	return added, isSealed
 }
@@ -120,6 +124,7 @@ func (h *history) startSegment(minBytes int) {
 
 func (h *history) sealSegment() {
 	if h.active != nil {
+		h.runningCopies.Wait()
 		h.active.sealTime, h.maxVersion = time.Now(), max(h.maxVersion, h.active.maxVersion)
 		h.sealedNumber.Store(h.active.number)
 		h.active = nil
