@@ -11,7 +11,6 @@ import (
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/shard/store/pagestore"
 	"github.com/palisade-docs/quire/internal/shard/store/storetest"
-	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
 
@@ -31,10 +30,10 @@ func (c *testCluster) commitAndOpenCheckpoint() keyspace.Version {
 	return version
 }
 
-func (c *testCluster) requireCheckpointVersion(id topology.NodeID, expected keyspace.Version) {
+func (c *testCluster) requireCheckpointVersion(expected keyspace.Version) {
 	c.t.Helper()
-	if version := c.replicas[id].checkpoint.Load().version; version != expected {
-		c.t.Fatalf("node %d has finished the checkpoint of version %d, expected %d", id, version, expected)
+	if version := c.replicas[1].checkpoint.Load().version; version != expected {
+		c.t.Fatalf("node 1 has finished the checkpoint of version %d, expected %d", version, expected)
 	}
 }
 
@@ -52,19 +51,19 @@ func TestReadsMatchModelUnderFaultsWithDeferredCheckpoints(t *testing.T) {
 }
 
 func TestCheckpointIsDeferredUntilTheFloorPassesIt(t *testing.T) {
-	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(_ *testing.T, c *testCluster) {
 		c.deferEveryCheckpoint(time.Hour)
 		first, _ := c.commitAndOpenCheckpoint(), c.commitAndOpenCheckpoint()
-		c.requireCheckpointVersion(1, keyspace.InitialVersion)
+		c.requireCheckpointVersion(keyspace.InitialVersion)
 		c.updateWatermarks(func(watermarks *topologypb.Watermarks) {
 			watermarks.ReadFloor, watermarks.JournalFloor = first, c.log.getVersion()
 		})
 		time.Sleep(3 * maintenanceInterval)
-		c.requireCheckpointVersion(1, first)
+		c.requireCheckpointVersion(first)
 		c.truncateFeed(c.log.getVersion())
 		for _, stop := range []func() vfs.FS{func() vfs.FS { return c.cutPower(1) }, func() vfs.FS { return c.stopNode(1) }} {
 			c.startNode(1, stop())
-			c.requireCheckpointVersion(1, first)
+			c.requireCheckpointVersion(first)
 			for version := first; version <= c.log.getVersion(); version++ {
 				c.checkReplica(1, version, keyspace.FullRange)
 			}
@@ -73,12 +72,12 @@ func TestCheckpointIsDeferredUntilTheFloorPassesIt(t *testing.T) {
 }
 
 func TestDeferralEndsAfterHistoryDelay(t *testing.T) {
-	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(_ *testing.T, c *testCluster) {
 		c.deferEveryCheckpoint(2 * checkpointInterval)
 		version := c.commitAndOpenCheckpoint()
-		c.requireCheckpointVersion(1, keyspace.InitialVersion)
+		c.requireCheckpointVersion(keyspace.InitialVersion)
 		time.Sleep(2 * checkpointInterval)
-		c.requireCheckpointVersion(1, version)
+		c.requireCheckpointVersion(version)
 	})
 }
 
