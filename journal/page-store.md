@@ -74,7 +74,8 @@ for a bulk load. The price is in `Import`, which must find the first later write
 - S2 shrinks history only from 1,233 to 1,108 bytes per commit, for about 2.7 µs of background CPU.
   It stays because disk bytes are over their target, and the zeroed records need it anyway.
 - Writing no history, and rebuilding old versions from checkpoints and the journal, would halve the
-  bytes. It needs the store to own the journal, and was not built.
+  bytes. I thought that it needed the store to own the journal. It does not: see
+  [deferred-checkpoints.md](deferred-checkpoints.md), which also replaces the checkpoint timing below.
 
 ## Checkpoints and files
 

@@ -41,5 +41,6 @@ Rotation is synchronous: three syncs (old segment, new header, directory) while 
 one possibly torn segment. Its effect on tail latency has not been measured; preparing the next segment in the
 background is the next step if it shows.
 
-Each 1 MiB of unsynced data starts writeback with `sync_file_range`. Pebble's `SyncTo` was not used because it waits for
+Each 128 KiB of unsynced data (at first 1 MiB; see [deferred-checkpoints.md](deferred-checkpoints.md#writeback)) starts
+writeback with `sync_file_range`. Pebble's `SyncTo` was not used because it waits for
 earlier writeback, and falls back to a full sync on some file systems.
