@@ -116,7 +116,7 @@ func TestBadCommitIsRefusedAndChangesNothing(t *testing.T) {
 		longKeyWrites := make([]*quirev1.Write, 5000)
 		for index := range tooManyWrites {
 			tooManyWrites[index] = newPut(fmt.Sprint(index), "")
-			longKeyWrites[index%len(longKeyWrites)] = newPut(fmt.Sprint(index, strings.Repeat("x", 1000)), "")
+			longKeyWrites[index%len(longKeyWrites)] = newPut(fmt.Sprint(index, strings.Repeat("x", 1000), index), "")
 		}
 		keyRead := []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: "a"}}}
 		for _, test := range []struct {
