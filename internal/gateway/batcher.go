@@ -34,7 +34,8 @@ const (
 
 // batchItem is one encoded transaction.
 type batchItem struct {
-	snapshot       keyspace.Version
+	snapshot keyspace.Version
+	// bundle is nil for a record that cannot commit.
 	record, bundle []byte
 	recipients     []topology.NodeID
 	// deadline is zero for a commit that is not small.
@@ -46,6 +47,7 @@ type batchItem struct {
 
 // commitBatch is the transactions that share one bundle batch and one log entry.
 type commitBatch struct {
+	queue     *batchQueue
 	bundles   blob.Batch
 	records   [][]byte
 	byteCount int
@@ -61,46 +63,55 @@ type commitBatch struct {
 	err      error
 }
 
-// batcher groups commits. The goroutine that opens a batch also stores and proposes it.
-type batcher struct {
-	blobs                *blob.Client
-	sequencer            *sequencer.Client
-	background           *throttle.Limiter
-	metrics              *metrics
-	batchSlots, bulkSlot chan struct{}
-	// unbatchedSlots bounds the proposals of records without a bundle.
-	unbatchedSlots chan struct{}
-
-	mutex sync.Mutex
+// batchQueue is one sequence of batches. The batcher's mutex guards open and latest.
+type batchQueue struct {
+	slots chan struct{}
 	// open is the batch that still accepts commits, or nil.
 	open *commitBatch
 	// latest is the batch that was closed last.
 	latest pacing.Batch
 }
 
+// batcher groups commits. The goroutine that opens a batch also stores and proposes it.
+type batcher struct {
+	blobs      *blob.Client
+	sequencer  *sequencer.Client
+	background *throttle.Limiter
+	metrics    *metrics
+	bulkSlot   chan struct{}
+
+	mutex sync.Mutex
+	// Records without a bundle have their own batches, which need no blob holder.
+	withBundles, withoutBundles batchQueue
+}
+
 func newBatcher(blobs *blob.Client, sequencerClient *sequencer.Client, background *throttle.Limiter, metrics *metrics) *batcher {
 	return &batcher{
 		blobs: blobs, sequencer: sequencerClient, background: background, metrics: metrics,
-		batchSlots: make(chan struct{}, maxPendingBatches), bulkSlot: make(chan struct{}, 1),
-		unbatchedSlots: make(chan struct{}, maxPendingBatches),
+		bulkSlot:       make(chan struct{}, 1),
+		withBundles:    batchQueue{slots: make(chan struct{}, maxPendingBatches)},
+		withoutBundles: batchQueue{slots: make(chan struct{}, maxPendingBatches)},
 	}
 }
 
 // submit returns the outcome of item and the version after its batch. It takes no context: a batch
 // serves many callers, and every step of it has a timeout.
 func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, error) {
-	byteCount := len(item.record) + len(item.bundle)
+	queue, byteCount := &b.withBundles, len(item.record)+len(item.bundle)
+	if item.bundle == nil {
+		queue = &b.withoutBundles
+	}
 	b.mutex.Lock()
-	batch := b.open
+	batch := queue.open
 	isOwner := batch == nil || batch.byteCount+byteCount > maxBatchBytes
 	var previous pacing.Batch
 	if batch == nil {
-		previous = b.latest
+		previous = queue.latest
 	}
 	if isOwner {
-		batch = &commitBatch{done: make(chan struct{})}
+		batch = &commitBatch{queue: queue, done: make(chan struct{})}
 		if byteCount <= maxBatchBytes {
-			b.open = batch
+			queue.open = batch
 		}
 	}
 	index := len(batch.records)
@@ -130,7 +141,7 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) error {
 	startTime := time.Now()
 	storeContext, cancelStore := context.WithTimeout(context.Background(), storeTimeout+time.Duration(firstItemBytes>>20)*storeTimeoutPerMiB)
 	defer cancelStore()
-	slots := b.batchSlots
+	slots := batch.queue.slots
 	if firstItemBytes > maxBatchBytes {
 		slots = b.bulkSlot
 	}
@@ -157,7 +168,7 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) error {
 		defer cancel()
 	}
 	batch.outcomes, batch.version, err = b.sequencer.Certify(ctx, certifier.EncodeBatch(ref, batch.records))
-	if err == nil && firstItemBytes <= maxBatchBytes {
+	if err == nil && slots == b.withBundles.slots {
 		b.background.ObserveLatency(throttle.SourceCommit, time.Since(startTime))
 	}
 	return err
@@ -174,8 +185,8 @@ func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan
 	}
 	timer.stop()
 	b.mutex.Lock()
-	if b.open == batch {
-		b.open, b.latest = nil, pacing.Batch{StartedAt: time.Now(), Size: len(batch.records), Done: batch.done}
+	if queue := batch.queue; queue.open == batch {
+		queue.open, queue.latest = nil, pacing.Batch{StartedAt: time.Now(), Size: len(batch.records), Done: batch.done}
 	}
 	b.mutex.Unlock()
 	return err
@@ -183,6 +194,9 @@ func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan
 
 // storeBundles syncs the batch's bundles on a write quorum.
 func (b *batcher) storeBundles(ctx context.Context, batch *commitBatch) (object.BatchRef, error) {
+	if batch.queue == &b.withoutBundles {
+		return object.BatchRef{}, nil
+	}
 	defer startStage(b.metrics.bundleSeconds).stop()
 	ref, err := b.blobs.PutBatch(ctx, batch.bundles)
 	if err != nil && !errcode.Has(err, errcode.NoSpace) {

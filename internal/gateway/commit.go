@@ -128,7 +128,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 
 	if record.Snapshot < g.config.View.GetState().Watermarks.ConflictFloor {
 		// The floor never falls, so the certifier cannot commit this record, whatever its keys.
-		attempt.outcome, attempt.nextSnapshot, err = g.certifyWithoutBundle(ctx, record)
+		attempt.outcome, attempt.nextSnapshot, err = g.batcher.submit(batchItem{record: certifier.AppendRecord(nil, record), deadline: attempt.deadline})
 		return err
 	}
 	mutations, err := g.planCommit(ctx, attempt, reads, writes)

@@ -6,7 +6,6 @@ import (
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/object"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -68,29 +67,10 @@ func (g *Gateway) ResolveOutcome(ctx context.Context, request *quirev1.ResolveOu
 		return nil, errcode.New(errcode.InvalidArgument, "snapshot is required to resolve id %q, which does not embed one", request.Id)
 	}
 	record := &certifier.Record{ID: certifier.NewTransactionID(getPrincipalName(ctx), request.Id), Snapshot: snapshot, IsResolve: true}
-	outcome, _, err := g.certifyWithoutBundle(ctx, record)
+	outcome, _, err := g.batcher.submit(batchItem{record: certifier.AppendRecord(nil, record)})
 	if err != nil {
 		return nil, err
 	}
 	message, err := encodeOutcome(request.Id, outcome)
 	return &quirev1.ResolveOutcomeResponse{Outcome: message}, err
-}
-
-// certifyWithoutBundle proposes a record that cannot commit.
-func (g *Gateway) certifyWithoutBundle(ctx context.Context, record *certifier.Record) (certifier.Outcome, keyspace.Version, error) {
-	// These records are not batched, and come in bursts after an outage.
-	waitContext, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	select {
-	case g.batcher.unbatchedSlots <- struct{}{}:
-		defer func() { <-g.batcher.unbatchedSlots }()
-	case <-waitContext.Done():
-		return certifier.Outcome{}, 0, errcode.New(errcode.Unavailable, "%d earlier records are waiting for the leader", maxPendingBatches)
-	}
-	batch := certifier.EncodeBatch(object.BatchRef{}, [][]byte{certifier.AppendRecord(nil, record)})
-	outcomes, version, err := g.config.Sequencer.Certify(ctx, batch)
-	if err != nil {
-		return certifier.Outcome{}, 0, err
-	}
-	return outcomes[0], version, nil
 }
