@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/certifier/certifiertest"
+	"github.com/palisade-docs/quire/internal/heapsize"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
@@ -23,6 +24,7 @@ const benchmarkBatchSize = 50
 // BenchmarkApply times Apply with 16 million keys of history, checkpoints and the outcome store.
 // One iteration is one batch; use -benchtime 20000x.
 func BenchmarkApply(b *testing.B) {
+	defer heapsize.StartTuning()()
 	for _, test := range []struct {
 		name    string
 		options certifiertest.Options

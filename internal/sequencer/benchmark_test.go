@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-docs/quire/internal/environment"
 	"github.com/palisade-docs/quire/internal/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/feed"
+	"github.com/palisade-docs/quire/internal/heapsize"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/object"
@@ -153,6 +154,7 @@ func (c *logCluster) certifyRecords(b *testing.B, recordCount, pipelineDepth int
 // certifier, and snapshot requests with the feed's summaries, with all nodes in this process. One
 // iteration is one record; use -benchtime 2000000x. TMPDIR selects the disk, which needs 4 GB.
 func BenchmarkLog(b *testing.B) {
+	defer heapsize.StartTuning()()
 	for _, objectCount := range []int{2_000_000, 60_000_000} {
 		b.Run(fmt.Sprint("objects=", objectCount), func(b *testing.B) {
 			cluster := startLogCluster(b, objectCount)
