@@ -93,10 +93,10 @@ func beginRemoteWrites(ctx context.Context, writes []folderWrite) {
 
 func (g *Gateway) endWrites(writes []folderWrite, version keyspace.Version) {
 	for _, w := range writes {
-		g.turns.EndWrite(w.ticket, version)
+		g.turns.EndWrite(w.ticket, w.name, version)
 		if w.isRemote() {
 			// A registration whose end is lost expires.
-			_ = endWriteMethod.Send(w.remoteHome, &gatewaypb.EndWriteRequest{Ticket: w.ticket, Version: version})
+			_ = endWriteMethod.Send(w.remoteHome, &gatewaypb.EndWriteRequest{Ticket: w.ticket, Folder: []byte(w.name), Version: version})
 		}
 	}
 }
@@ -106,7 +106,9 @@ func (g *Gateway) serveRemoteWrites(server *transport.Server) {
 		released := g.turns.BeginWrite(request.Ticket, string(request.Folder), true)
 		return &gatewaypb.BeginWriteResponse{IsBlocked: !waitForRelease(ctx, released, writePollInterval)}, nil
 	})
-	endWriteMethod.HandleInOrder(server, func(request *gatewaypb.EndWriteRequest) { g.turns.EndWrite(request.Ticket, request.Version) })
+	endWriteMethod.HandleInOrder(server, func(request *gatewaypb.EndWriteRequest) {
+		g.turns.EndWrite(request.Ticket, string(request.Folder), request.Version)
+	})
 }
 
 // waitForRelease reports whether released is nil, or is closed within timeout.

@@ -54,7 +54,7 @@ func (g *Gateway) selectWrites(writes []folderWrite, attempt *commitAttempt) []f
 			break
 		}
 	}
-	if key, isFound := g.turns.FindQueuedKey(attempt.record.WriteKeys); isFound && key != turnName {
+	if key, isFound := g.turns.FindContendedKey(attempt.record.WriteKeys); isFound && key != turnName {
 		writes = append(writes, folderWrite{name: key, ticket: turn.NewTicket()})
 	}
 	return writes

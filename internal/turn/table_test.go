@@ -54,18 +54,18 @@ func TestWritersRunBetweenTurns(t *testing.T) {
 		requireBlocked(t, localWrite, true)
 		table.SetPhase(first, PhaseSubmitted)
 		requireBlocked(t, localWrite, false)
-		table.EndWrite(5, 0)
+		table.EndWrite(5, "a/", 0)
 		requireBlocked(t, earlyWrite, true)
 		table.SetPhase(first, PhaseProposed)
 		requireBlocked(t, earlyWrite, false)
 		requireBlocked(t, table.BeginWrite(3, "a/", true), false)
 
 		table.EndTurn(first, 10, true)
-		table.EndWrite(1, 12)
+		table.EndWrite(1, "a/", 12)
 		requireState(t, table, second, StateWaiting)
 		// A writer that came now and did not wait could postpone the second turn forever.
 		lateWrite := table.BeginWrite(4, "a/", true)
-		table.EndWrite(3, 11)
+		table.EndWrite(3, "a/", 11)
 		if state, version := table.WaitForTurn(t.Context(), second); state != StateGranted || version != 12 {
 			t.Fatalf("the second turn has state %d and version %d, expected a grant at version 12", state, version)
 		}
@@ -139,8 +139,8 @@ func TestRandomTrafficLeavesNothingBehind(t *testing.T) {
 					table.WaitForTurn(ctx, ticket)
 					time.Sleep(drawDuration())
 					table.BeginCommit(ticket)
-					writeTicket := NewTicket()
-					if released := table.BeginWrite(writeTicket, names[random.IntN(len(names))], random.IntN(2) == 0); released != nil {
+					writeTicket, writeName := NewTicket(), names[random.IntN(len(names))]
+					if released := table.BeginWrite(writeTicket, writeName, random.IntN(2) == 0); released != nil {
 						select {
 						case <-released:
 						case <-ctx.Done():
@@ -150,7 +150,7 @@ func TestRandomTrafficLeavesNothingBehind(t *testing.T) {
 					table.SetPhase(ticket, PhaseBlocked+Phase(random.IntN(3)))
 					time.Sleep(drawDuration())
 					if random.IntN(8) > 0 {
-						table.EndWrite(writeTicket, 0)
+						table.EndWrite(writeTicket, writeName, 0)
 						table.EndTurn(ticket, 0, random.IntN(2) == 0)
 					}
 				}
@@ -158,10 +158,12 @@ func TestRandomTrafficLeavesNothingBehind(t *testing.T) {
 		}
 		group.Wait()
 		time.Sleep(time.Minute)
-		table.mutex.Lock()
-		defer table.mutex.Unlock()
-		if len(table.queues)+len(table.turns)+len(table.writes) != 0 || table.keyQueueCount.Load() != 0 {
-			t.Errorf("%d queues, %d turns and %d writes remain", len(table.queues), len(table.turns), len(table.writes))
+		for index := range uint64(partitionCount) {
+			p := table.lockPartition(index)
+			if len(p.queues)+len(p.turns)+len(p.writes) != 0 || table.keyQueueCount.Load() != 0 {
+				t.Errorf("%d queues, %d turns and %d writes remain in partition %d", len(p.queues), len(p.turns), len(p.writes), index)
+			}
+			p.mutex.Unlock()
 		}
 	})
 }
@@ -182,4 +184,26 @@ func TestRemovingAGatewayMovesOnlyItsFolders(t *testing.T) {
 	if slices.Min(folderCounts) < 900 {
 		t.Errorf("the gateways have %v folders, expected about 1,000 each", folderCounts)
 	}
+}
+
+// BenchmarkUncontendedCommit makes the calls of one folder transaction.
+func BenchmarkUncontendedCommit(b *testing.B) {
+	table, folders := NewTable(), make([]string, 1<<16)
+	for index := range folders {
+		folders[index] = fmt.Sprintf("tenant-0001/projects/reports/%d/", index)
+	}
+	b.ReportAllocs()
+	b.RunParallel(func(loop *testing.PB) {
+		for loop.Next() {
+			ticket, _, _ := table.RequestTurn(folders[rand.IntN(len(folders))], time.Second, true)
+			writeTicket, destination := NewTicket(), folders[rand.IntN(len(folders))]
+			table.GetListing(ticket)
+			table.BeginCommit(ticket)
+			table.BeginWrite(writeTicket, destination, false)
+			table.SetPhase(ticket, PhaseSubmitted)
+			table.SetPhase(ticket, PhaseProposed)
+			table.EndWrite(writeTicket, destination, 1)
+			table.EndTurn(ticket, 1, true)
+		}
+	})
 }

@@ -32,8 +32,8 @@ type write struct {
 	// isLate is set if the write registered after the holder began its commit.
 	isLate   bool
 	isRemote bool
-	// expiry is set while the write is active.
-	expiry *time.Timer
+	// deadline is set when the write becomes active.
+	deadline time.Time
 }
 
 func (w *write) isBlocked() bool {
@@ -52,11 +52,11 @@ func (w *write) isBlocked() bool {
 
 // SetPhase records the progress of a holder that has called BeginCommit, and ignores any other ticket.
 func (t *Table) SetPhase(ticket Ticket, phase Phase) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if own := t.findHolder(ticket); own != nil {
+	p := t.lockPartition(ticket)
+	defer p.mutex.Unlock()
+	if own := p.findHolder(ticket); own != nil {
 		own.phase = phase
-		t.releaseWrites(own.queue)
+		p.releaseWrites(own.queue)
 	}
 }
 
@@ -64,73 +64,72 @@ func (t *Table) SetPhase(ticket Ticket, phase Phase) {
 // The commit may be proposed once released is closed, or at once if it is nil. The caller chooses
 // ticket with NewTicket, may repeat the call, and calls EndWrite when the commit is decided.
 func (t *Table) BeginWrite(ticket Ticket, name string, isRemote bool) (released <-chan struct{}) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if own := t.writes[ticket]; own != nil {
+	nameHash := t.hashName(name)
+	p := t.lockPartition(nameHash)
+	defer p.mutex.Unlock()
+	if own := p.writes[ticket]; own != nil {
 		return own.released
 	}
-	if len(t.writes) >= maxEntryCount {
+	if len(p.writes) >= maxEntryCount {
 		return nil
 	}
-	q := t.openQueue(name)
+	q := p.openQueue(name, nameHash)
 	own := &write{ticket: ticket, queue: q, isRemote: isRemote, isLate: q.holder != nil && q.holder.phase != phaseReading}
-	t.writes[ticket] = own
+	p.writes[ticket] = own
 	if own.isBlocked() {
 		own.released, q.blockedWrites = make(chan struct{}), append(q.blockedWrites, own)
 	} else {
-		t.activateWrite(own)
+		p.activateWrite(own)
 	}
 	return own.released
 }
 
 // EndWrite ends a write, and ignores an unknown ticket. version is 0 or includes its commit.
-func (t *Table) EndWrite(ticket Ticket, version keyspace.Version) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	own := t.writes[ticket]
-	if own == nil {
-		return
+func (t *Table) EndWrite(ticket Ticket, name string, version keyspace.Version) {
+	p := t.lockPartition(t.hashName(name))
+	defer p.mutex.Unlock()
+	if own := p.writes[ticket]; own != nil {
+		p.endWrite(own, version)
 	}
-	delete(t.writes, ticket)
+}
+
+func (p *partition) endWrite(own *write, version keyspace.Version) {
+	delete(p.writes, own.ticket)
 	q := own.queue
 	if own.released != nil {
 		close(own.released)
 		q.blockedWrites = slices.DeleteFunc(q.blockedWrites, func(other *write) bool { return other == own })
 	} else {
-		own.expiry.Stop()
 		q.activeWriteCount--
 	}
 	q.version = max(q.version, version)
-	t.advanceQueue(q)
+	p.advanceQueue(q)
 }
 
-// FindQueuedKey returns one of keys that has a queue of its own.
-func (t *Table) FindQueuedKey(keys []string) (key string, isFound bool) {
-	if t.keyQueueCount.Load() == 0 {
-		return "", false
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if index := slices.IndexFunc(keys, func(key string) bool { return isKeyName(key) && t.queues[key] != nil }); index >= 0 {
-		return keys[index], true
+// FindContendedKey returns one of keys for which IsContended is true.
+func (t *Table) FindContendedKey(keys []string) (key string, isFound bool) {
+	if t.keyQueueCount.Load() > 0 {
+		if index := slices.IndexFunc(keys, func(key string) bool { return isKeyName(key) && t.IsContended(key) }); index >= 0 {
+			return keys[index], true
+		}
 	}
 	return "", false
 }
 
-func (t *Table) activateWrite(own *write) {
+func (p *partition) activateWrite(own *write) {
 	own.queue.activeWriteCount++
-	own.expiry = time.AfterFunc(maxCommitHold, func() { t.EndWrite(own.ticket, 0) })
+	own.deadline = p.scheduleExpiry(maxCommitHold)
 }
 
 // releaseWrites activates the writes that need not wait any longer. The end of a turn releases all.
-func (t *Table) releaseWrites(q *queue) {
+func (p *partition) releaseWrites(q *queue) {
 	q.blockedWrites = slices.DeleteFunc(q.blockedWrites, func(blocked *write) bool {
 		if q.holder != nil && blocked.isBlocked() {
 			return false
 		}
 		close(blocked.released)
 		blocked.released = nil
-		t.activateWrite(blocked)
+		p.activateWrite(blocked)
 		return true
 	})
 }

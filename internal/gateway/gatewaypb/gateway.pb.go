@@ -214,6 +214,7 @@ type EndWriteRequest struct {
 	Ticket uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// A version that includes the commit, or 0.
 	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Folder        []byte `protobuf:"bytes,3,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *EndWriteRequest) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *EndWriteRequest) GetFolder() []byte {
+	if x != nil {
+		return x.Folder
+	}
+	return nil
 }
 
 type EndWriteResponse struct {
@@ -317,10 +325,11 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\x06folder\x18\x02 \x01(\fR\x06folder\"3\n" +
 	"\x12BeginWriteResponse\x12\x1d\n" +
 	"\n" +
-	"is_blocked\x18\x01 \x01(\bR\tisBlocked\"C\n" +
+	"is_blocked\x18\x01 \x01(\bR\tisBlocked\"[\n" +
 	"\x0fEndWriteRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x12\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06folder\x18\x03 \x01(\fR\x06folder\"\x12\n" +
 	"\x10EndWriteResponseB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
 
 var (
