@@ -63,6 +63,15 @@ type commitBatch struct {
 	err      error
 }
 
+// newCommitBatch returns a batch with room for somewhat more commits than the latest one of queue.
+func newCommitBatch(queue *batchQueue) *commitBatch {
+	capacity := queue.latest.Size + queue.latest.Size/4
+	return &commitBatch{
+		queue: queue, bundles: blob.Batch{Bundles: make([][]byte, 0, capacity), Recipients: make([][]topology.NodeID, 0, capacity)},
+		records: make([][]byte, 0, capacity), confirmations: make([]func() bool, 0, capacity), done: make(chan struct{}),
+	}
+}
+
 // batchQueue is one sequence of batches. The batcher's mutex guards open and latest.
 type batchQueue struct {
 	slots chan struct{}
@@ -95,7 +104,7 @@ func newBatcher(blobs *blob.Client, sequencerClient *sequencer.Client, backgroun
 }
 
 // submit returns the outcome of item and the version after its batch. It takes no context: a batch
-// serves many callers, and every step of it has a timeout.
+// serves many callers, and every step of it has a timeout. Nothing reads the slices of item afterwards.
 func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, error) {
 	queue, byteCount := &b.withBundles, len(item.record)+len(item.bundle)
 	if item.bundle == nil {
@@ -109,7 +118,7 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 		previous = queue.latest
 	}
 	if isOwner {
-		batch = &commitBatch{queue: queue, done: make(chan struct{})}
+		batch = newCommitBatch(queue)
 		if byteCount <= maxBatchBytes {
 			queue.open = batch
 		}
@@ -206,9 +215,8 @@ func (b *batcher) storeBundles(ctx context.Context, batch *commitBatch) (object.
 	return ref, err
 }
 
-// findRecipients returns the nodes that will apply mutations.
-func findRecipients(clusterMap *topology.Map, mutations []object.Mutation) []topology.NodeID {
-	var recipients []topology.NodeID
+// appendRecipients adds the nodes that will apply mutations to the set recipients.
+func appendRecipients(recipients []topology.NodeID, clusterMap *topology.Map, mutations []object.Mutation) []topology.NodeID {
 	var coveredEnd string
 	for _, mutation := range mutations {
 		if mutation.Key >= coveredEnd {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/certifier"
 	"github.com/palisade-docs/quire/internal/object"
 )
 
@@ -21,9 +20,10 @@ const (
 	chunkTimeout = 4 * time.Second
 )
 
-// placeBodies puts each new body inline or into a chunk, encodes its descriptor, and makes record
-// depend on the leases of the new chunks.
-func (g *Gateway) placeBodies(ctx context.Context, record *certifier.Record, written []keyState, clientReadKeys []string) error {
+// placeBodies puts each new body inline or into a chunk, encodes its descriptor, and makes the
+// record depend on the leases of the new chunks.
+func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, written []keyState, clientReadKeys []string) error {
+	record := &attempt.record
 	var chunked []*newBody
 	var contents [][]byte
 	inlineBytes, chunkedBytes := 0, 0
@@ -66,7 +66,7 @@ func (g *Gateway) placeBodies(ctx context.Context, record *certifier.Record, wri
 	}
 	for _, state := range written {
 		if body := state.body; body != nil && body.encoded == nil {
-			body.encoded = body.descriptor.Append(make([]byte, 0, len(body.descriptor.Inline)+96))
+			body.encoded = attempt.appendEncoding(len(body.descriptor.Inline)+96, body.descriptor.Append)
 			for _, chunk := range body.descriptor.Chunks {
 				if !record.HasUploads || chunk.ID.LeaseEpoch < record.OldestLeaseEpoch {
 					record.HasUploads, record.OldestLeaseEpoch = true, chunk.ID.LeaseEpoch

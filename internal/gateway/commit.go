@@ -9,29 +9,15 @@ import (
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/object"
-	"github.com/palisade-docs/quire/internal/turn"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
-
-// commitAttempt is the state of one Commit call.
-type commitAttempt struct {
-	id           string
-	record       certifier.Record
-	outcome      certifier.Outcome
-	nextSnapshot keyspace.Version
-	// deadline is zero for a commit that is not small.
-	deadline time.Time
-	// isTurnWriter reports that the commit holds turnTicket and writes under the name of that turn.
-	turnTicket   turn.Ticket
-	isTurnWriter bool
-	// The record may be proposed only if uncheckedKeys are absent at its snapshot.
-	uncheckedKeys []string
-}
 
 // Commit decides a transaction.
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	startTime := time.Now()
-	attempt := &commitAttempt{id: request.Id, turnTicket: request.TurnTicket}
+	attempt := acquireAttempt()
+	defer releaseAttempt(attempt)
+	attempt.id, attempt.turnTicket = request.Id, request.TurnTicket
 	response, err := g.decideRequest(ctx, request, attempt)
 	g.turns.EndTurn(attempt.turnTicket, attempt.nextSnapshot, attempt.isTurnWriter)
 	latency := time.Since(startTime)
@@ -67,10 +53,9 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	prepareContext := ctx
 	if isSmallCommit(request, requestBytes) {
 		startTime := time.Now()
-		var cancel context.CancelFunc
-		prepareContext, cancel = context.WithDeadline(ctx, startTime.Add(prepareTimeout))
-		defer cancel()
-		attempt.deadline = startTime.Add(commitTimeout)
+		bounded := &lazyDeadline{parent: ctx, deadline: startTime.Add(prepareTimeout)}
+		defer bounded.stopTimer()
+		prepareContext, attempt.deadline = bounded, startTime.Add(commitTimeout)
 	}
 	err := g.certifyRequest(prepareContext, request, attempt)
 	if err != nil && request.Id != "" && isRejection(err) {
@@ -102,13 +87,12 @@ func isRejection(err error) bool {
 
 func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitRequest, attempt *commitAttempt) error {
 	record := &attempt.record
-	writes, err := g.parseWrites(ctx, request.Writes)
+	writes, err := g.parseWrites(ctx, attempt.arrays.writes[:0], request.Writes)
 	if err != nil {
 		return err
 	}
 	record.WritesDigest = digestWrites(writes)
-	reads, err := parseReads(request.Reads)
-	if err != nil {
+	if err := attempt.reads.addDependencies(request.Reads); err != nil {
 		return err
 	}
 	snapshot, err := reconcileSnapshot(request.Id, request.Snapshot)
@@ -131,11 +115,11 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 		attempt.outcome, attempt.nextSnapshot, err = g.batcher.submit(batchItem{record: certifier.AppendRecord(nil, record), deadline: attempt.deadline})
 		return err
 	}
-	mutations, err := g.planCommit(ctx, attempt, reads, writes)
+	mutations, err := g.planCommit(ctx, attempt, writes)
 	if err != nil {
 		return err
 	}
-	item, err := g.encodeCommit(record, mutations)
+	item, err := g.encodeCommit(attempt, mutations)
 	if err == nil {
 		err = checkPrepareDeadline(ctx)
 	}
@@ -152,7 +136,8 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	return err
 }
 
-func (g *Gateway) encodeCommit(record *certifier.Record, mutations []object.Mutation) (batchItem, error) {
+func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutation) (batchItem, error) {
+	record := &attempt.record
 	// These sizes are upper bounds for all but the longest keys and descriptors.
 	keyBytes, descriptorBytes := 0, 0
 	for _, mutation := range mutations {
@@ -163,15 +148,17 @@ func (g *Gateway) encodeCommit(record *certifier.Record, mutations []object.Muta
 		return batchItem{}, newBundleLimitError(descriptorBytes)
 	}
 	item := batchItem{
-		snapshot:   record.Snapshot,
-		bundle:     object.AppendBundle(make([]byte, 0, keyBytes/2+descriptorBytes+128), mutations),
-		recipients: findRecipients(g.config.View.GetState().Map, mutations),
+		snapshot: record.Snapshot,
+		bundle: attempt.appendEncoding(keyBytes/2+descriptorBytes+128, func(buffer []byte) []byte {
+			return object.AppendBundle(buffer, mutations)
+		}),
+		recipients: appendRecipients(attempt.arrays.recipients[:0], g.config.View.GetState().Map, mutations),
 	}
 	if len(item.bundle) > keyspace.MaxBundleBytes {
 		return batchItem{}, newBundleLimitError(len(item.bundle))
 	}
 	record.BundleHash = object.HashBundle(item.bundle)
-	item.record = certifier.AppendRecord(make([]byte, 0, keyBytes/2+384), record)
+	item.record = attempt.appendEncoding(keyBytes/2+384, func(buffer []byte) []byte { return certifier.AppendRecord(buffer, record) })
 	if len(item.record) > keyspace.MaxRecordBytes {
 		return batchItem{}, errcode.New(errcode.TooLarge, "the transaction's keys and ranges take %d bytes after prefix compression; the limit is %d",
 			len(item.record), keyspace.MaxRecordBytes)

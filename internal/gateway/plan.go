@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/keyspace"
@@ -32,32 +33,33 @@ type keyState struct {
 // planner applies a transaction's writes in order on top of its snapshot, and records each
 // dependency on that snapshot in reads.
 type planner struct {
-	shards     shardReader
-	snapshot   keyspace.Version
-	reads      *readSet
-	states     []keyState
+	shards   shardReader
+	snapshot keyspace.Version
+	reads    *readSet
+	states   []keyState
+	// indexByKey is nil while a linear search of states is faster.
 	indexByKey map[string]int
 	writeCount int
 	// listing answers for the keys that it covers.
 	listing turn.Listing
-	// uncheckedKeys are destinations that the plan takes to be absent without having read them.
+	// uncheckedKeys are destinations that the plan takes to be absent without having read them. The
+	// record may be proposed only if they are.
 	uncheckedKeys []string
 }
 
-// planCommit resolves writes, stores their bodies, and fills attempt.uncheckedKeys and the keys and
-// ranges of attempt.record.
-func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, reads *readSet, writes []write) ([]object.Mutation, error) {
-	record, clientReadKeys := &attempt.record, sortDistinct(slices.Clone(reads.keys))
-	p := &planner{
+// planCommit resolves writes, stores their bodies, and fills the keys and ranges of attempt.record.
+func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes []write) ([]object.Mutation, error) {
+	record, reads, p, arrays := &attempt.record, &attempt.reads, &attempt.planner, &attempt.arrays
+	clientReadKeys := sortDistinct(append(arrays.clientReadKeys[:0], reads.keys...))
+	*p = planner{
 		shards: g.shards, snapshot: record.Snapshot, reads: reads, listing: g.turns.GetListing(attempt.turnTicket),
-		states: make([]keyState, 0, 2*len(writes)), indexByKey: make(map[string]int, 2*len(writes)),
+		states: slices.Grow(arrays.states[:0], 2*len(writes)),
 	}
 	timer := startStage(g.metrics.resolveSeconds)
-	if err := p.applyWrites(ctx, writes); err != nil {
+	if err := p.applyWrites(ctx, writes, arrays.operands[:0]); err != nil {
 		// An earlier write may have failed.
 		return nil, cmp.Or(checkAbsence(ctx, g.shards, p.snapshot, p.uncheckedKeys), err)
 	}
-	attempt.uncheckedKeys = p.uncheckedKeys
 	if err := reads.expandListings(ctx, p.shards, p.snapshot); err != nil {
 		return nil, err
 	}
@@ -66,17 +68,17 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, reads 
 	written := slices.DeleteFunc(p.states, func(state keyState) bool { return !state.isWritten })
 	slices.SortFunc(written, func(a, b keyState) int { return strings.Compare(a.key, b.key) })
 	record.ReadKeys, record.ReadRanges = sortDistinct(reads.keys), keyspace.NewRangeSet(reads.ranges...)
-	record.WriteKeys = make([]string, len(written))
-	for index, state := range written {
-		record.WriteKeys[index] = state.key
+	record.WriteKeys = slices.Grow(arrays.writeKeys[:0], len(written))
+	for _, state := range written {
+		record.WriteKeys = append(record.WriteKeys, state.key)
 	}
 	if err := checkSpace(g.config.View.GetState(), written); err != nil {
 		return nil, err
 	}
-	if err := g.placeBodies(ctx, record, written, clientReadKeys); err != nil {
+	if err := g.placeBodies(ctx, attempt, written, clientReadKeys); err != nil {
 		return nil, err
 	}
-	mutations := make([]object.Mutation, len(written))
+	mutations := slices.Grow(arrays.mutations[:0], len(written))[:len(written)]
 	for index, state := range written {
 		mutations[index] = object.Mutation{Key: state.key, Descriptor: state.descriptor}
 		if state.body != nil {
@@ -91,8 +93,8 @@ func sortDistinct(keys []string) []string {
 	return slices.Compact(keys)
 }
 
-func (p *planner) applyWrites(ctx context.Context, writes []write) error {
-	if err := p.loadOperands(ctx, writes); err != nil {
+func (p *planner) applyWrites(ctx context.Context, writes []write, keyBuffer []string) error {
+	if err := p.loadOperands(ctx, writes, keyBuffer); err != nil {
 		return err
 	}
 	p.reads.keys = slices.Grow(p.reads.keys, 2*len(writes))
@@ -119,8 +121,8 @@ func (p *planner) applyWrites(ctx context.Context, writes []write) error {
 
 // loadOperands loads the sources and destinations of the transfers that are not recursive. If the
 // listing has every source, it leaves the other destinations to a check that overlaps the bundle write.
-func (p *planner) loadOperands(ctx context.Context, writes []write) error {
-	operands := make([]string, 0, 2*len(writes))
+func (p *planner) loadOperands(ctx context.Context, writes []write, keyBuffer []string) error {
+	operands := keyBuffer[:0]
 	for _, w := range writes {
 		if w.isSingleTransfer() {
 			if operands = append(operands, w.key); !w.isOverwrite {
@@ -149,7 +151,7 @@ func (p *planner) loadListedKeys(keys []string) error {
 		p.findState(key).isLoaded = keyspace.GetFolder(key) == p.listing.Folder
 	}
 	return object.VisitDescriptors(p.listing.PackedEntries, p.listing.Tails, func(key, header, tail []byte, hasTail bool) {
-		if index, isOperand := p.indexByKey[string(key)]; isOperand {
+		if index, isOperand := p.findIndex(unsafe.String(unsafe.SliceData(key), len(key))); isOperand {
 			if state := &p.states[index]; hasTail {
 				state.descriptor, state.isLoaded = slices.Concat(header, tail), true
 			} else {
@@ -193,13 +195,32 @@ func (p *planner) loadKeys(ctx context.Context, keys []string) error {
 
 // findState returns the state of key, which it adds if necessary. The next call may move it.
 func (p *planner) findState(key string) *keyState {
-	index, isKnown := p.indexByKey[key]
+	index, isKnown := p.findIndex(key)
 	if !isKnown {
 		index = len(p.states)
-		p.indexByKey[key] = index
 		p.states = append(p.states, keyState{key: key})
+		if p.indexByKey == nil && index == typicalKeyCount {
+			p.indexByKey = make(map[string]int, cap(p.states))
+		}
+		for next := len(p.indexByKey); p.indexByKey != nil && next <= index; next++ {
+			p.indexByKey[p.states[next].key] = next
+		}
 	}
 	return &p.states[index]
+}
+
+// findIndex returns the index of key in states, and does not retain key.
+func (p *planner) findIndex(key string) (index int, isKnown bool) {
+	if p.indexByKey != nil {
+		index, isKnown = p.indexByKey[key]
+		return index, isKnown
+	}
+	for index := range p.states {
+		if p.states[index].key == key {
+			return index, true
+		}
+	}
+	return 0, false
 }
 
 // readKey returns the value of a key, and takes one that is neither loaded nor written to be absent.
@@ -235,7 +256,7 @@ func (p *planner) scanPrefix(ctx context.Context, prefix string) ([]keyState, er
 	descriptorBytes := 0
 	err := visitPages(ctx, p.shards, p.snapshot, shard.ListOptions{Range: prefixRange, Prefix: prefix}, func(page shard.Page) error {
 		for _, entry := range page.Entries {
-			if index, isKnown := p.indexByKey[entry.Key]; !isKnown || !p.states[index].isWritten {
+			if index, isKnown := p.findIndex(entry.Key); !isKnown || !p.states[index].isWritten {
 				found = append(found, keyState{key: entry.Key, value: value{descriptor: entry.Descriptor}})
 				descriptorBytes += len(entry.Descriptor)
 			}

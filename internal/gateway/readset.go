@@ -18,18 +18,17 @@ type readSet struct {
 	listedPrefixes []string
 }
 
-func parseReads(messages []*quirev1.ReadDependency) (*readSet, error) {
-	reads := &readSet{}
+func (r *readSet) addDependencies(messages []*quirev1.ReadDependency) error {
 	for index, message := range messages {
-		if err := reads.addDependency(message); err != nil {
+		if err := r.addDependency(message); err != nil {
 			cause := errcode.From(err)
-			return nil, errcode.New(cause.Code, "reads[%d]: %s", index, cause.Message)
+			return errcode.New(cause.Code, "reads[%d]: %s", index, cause.Message)
 		}
 	}
-	if len(reads.listedPrefixes) > maxReadOperations {
-		return nil, errcode.New(errcode.TooLarge, "the transaction has %d listing reads; the limit is %d", len(reads.listedPrefixes), maxReadOperations)
+	if len(r.listedPrefixes) > maxReadOperations {
+		return errcode.New(errcode.TooLarge, "the transaction has %d listing reads; the limit is %d", len(r.listedPrefixes), maxReadOperations)
 	}
-	return reads, nil
+	return nil
 }
 
 func (r *readSet) addDependency(message *quirev1.ReadDependency) error {

@@ -15,7 +15,7 @@ import (
 const maxRegisteredFolderCount = 4
 
 // submitCommit sets the outcome of attempt. It proposes item behind the holders of the turns on the
-// folders that it writes into, and only if attempt.uncheckedKeys are absent.
+// folders that it writes into, and only if the unchecked keys of its plan are absent.
 func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item batchItem) (err error) {
 	var buffer [maxRegisteredFolderCount + 1]folderWrite
 	writes := g.selectWrites(buffer[:0], attempt)
@@ -27,7 +27,7 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 			waitForRelease(ctx, released, turn.MaxHold)
 		}
 	}
-	if len(attempt.uncheckedKeys) == 0 && !slices.ContainsFunc(writes, folderWrite.isRemote) {
+	if len(attempt.planner.uncheckedKeys) == 0 && !slices.ContainsFunc(writes, folderWrite.isRemote) {
 		attempt.outcome, attempt.nextSnapshot, err = g.submitAtOnce(ctx, attempt.turnTicket, item)
 		return err
 	}
@@ -36,7 +36,7 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 		var registration sync.WaitGroup
 		defer registration.Wait()
 		registration.Go(func() { beginRemoteWrites(ctx, checkedWrites) })
-		return checkAbsence(ctx, g.shards, attempt.record.Snapshot, attempt.uncheckedKeys)
+		return checkAbsence(ctx, g.shards, attempt.record.Snapshot, attempt.planner.uncheckedKeys)
 	})
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"mime"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -57,11 +58,12 @@ type newBody struct {
 	encoded []byte
 }
 
-func (g *Gateway) parseWrites(ctx context.Context, messages []*quirev1.Write) ([]write, error) {
+// parseWrites returns one write for each message, in the memory of buffer if they fit.
+func (g *Gateway) parseWrites(ctx context.Context, buffer []write, messages []*quirev1.Write) ([]write, error) {
 	if len(messages) > keyspace.MaxWriteCount {
 		return nil, newWriteLimitError()
 	}
-	writes := make([]write, len(messages))
+	writes := slices.Grow(buffer[:0], len(messages))[:len(messages)]
 	recursiveCount := 0
 	for index, message := range messages {
 		var err error
