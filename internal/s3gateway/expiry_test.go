@@ -101,3 +101,14 @@ func TestConnectWaitsForTheCluster(t *testing.T) {
 		server.Close()
 	})
 }
+
+func FuzzParseStateKey(f *testing.F) {
+	f.Add(keyspace.HiddenPrefix + "a/" + recordsDirectory + "1-h")
+	f.Add("a/te" + recordsDirectory + "2")
+	f.Fuzz(func(t *testing.T, key string) {
+		scope, id, isMatch := parseStateKey(key, recordsDirectory)
+		if isMatch && scope+recordsDirectory+id != strings.TrimPrefix(key, keyspace.HiddenPrefix) {
+			t.Fatalf("key %q has scope %q and id %q", key, scope, id)
+		}
+	})
+}
