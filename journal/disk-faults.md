@@ -63,6 +63,9 @@ damaged majority admits nobody.
 - Pebble's `Fatalf` now returns after a failed manifest write, with the store's files frozen. Release 0.1.0 still panicked on a
   broken invariant, and if the directory sync of a manifest rotation failed. Both now fail the chunk index, which is
   Pebble's only use in a node, and stop the node with an error.
+- Returning from `Fatalf` after a failed manifest write was not enough. Pebble keeps the interval indexes of the version
+  that it did not install, and its own checks panic on them under `-race`. Errors of manifests, markers and the
+  directory are now hidden from Pebble, and the chunk index disregards every later result.
 - Failing each file operation of the chunk index in turn found three more defects. `pebble.Open` never returned if its
   flush for the previous, empty write-ahead log kept failing; those logs are now removed first. A failed `Open` leaked a
   goroutine. An I/O error on a table was retried without end instead of causing a rebuild from the packs. Flipping

@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -104,6 +105,25 @@ func TestIndexFileErrorsAreReportedWithoutPanicOrLoss(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFailedManifestSyncIsNeverAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing atomic.Bool
+		run := &indexFaultRun{t: t, fs: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, "MANIFEST") {
+				return syscall.EIO
+			}
+			return nil
+		}))}
+		err := run.useStore(func(store *chunkStore) error {
+			isFailing.Store(true)
+			return run.writeTables(store)
+		})
+		if !errors.Is(err, syscall.EIO) || len(run.acknowledged) != 1 || !run.isReported.Load() {
+			t.Errorf("got %v after %d flushes, expected that the first one fails and stops the node", err, len(run.acknowledged))
+		}
+	})
 }
 
 // One bit flips at a time, throughout each file of the index.

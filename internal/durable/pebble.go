@@ -59,7 +59,7 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf returns, because a panic on one of Pebble's goroutines would end the process before the
+// Fatalf reports a broken invariant. It returns, because a panic on one of Pebble's goroutines would end the process before the
 // node has stopped.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.fs.failStore(fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...)))
@@ -89,10 +89,13 @@ func (f *fencedFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pebbleDirectory{File: opened, name: name, fs: f}, nil
+	return &criticalFile{File: opened, name: name, fs: f}, nil
 }
 
 func (f *fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if base := f.PathBase(name); strings.HasPrefix(base, "MANIFEST") || strings.HasPrefix(base, "marker.") {
+		return f.createCriticalFile(name, category)
+	}
 	if strings.HasSuffix(name, ".sst") && f.hasFailedTable.Swap(false) {
 		time.Sleep(tableRetryDelay)
 	}
@@ -100,6 +103,19 @@ func (f *fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return nil, errFenced
 	}
 	return f.FS.Create(name, category)
+}
+
+// createCriticalFile returns a file in memory if the store has failed.
+func (f *fencedFS) createCriticalFile(name string, category vfs.DiskWriteCategory) (_ vfs.File, err error) {
+	created := &criticalFile{name: name, fs: f}
+	created.runUnlessFenced("create", func() error {
+		created.File, err = f.FS.Create(name, category)
+		return err
+	})
+	if err != nil || created.File == nil {
+		created.File, err = vfs.NewMem().Create(f.PathBase(name), category)
+	}
+	return created, err
 }
 
 func (f *fencedFS) Remove(name string) error {
@@ -118,19 +134,38 @@ func (f *fencedFS) Rename(oldName, newName string) error {
 
 func (f *fencedFS) Unwrap() vfs.FS { return f.FS }
 
-type pebbleDirectory struct {
+// criticalFile is a manifest, a marker or the directory. Its errors fail the store and are hidden from
+// Pebble, which would panic, or else continue with an inconsistent state and panic later.
+type criticalFile struct {
 	vfs.File
 	name string
 	fs   *fencedFS
 }
 
-// Sync fails the store instead of returning an error, on which Pebble panics after a manifest rotation.
-func (d *pebbleDirectory) Sync() error {
-	if d.fs.isFenced.Load() {
-		return nil
+func (f *criticalFile) runUnlessFenced(operationName string, operation func() error) {
+	if f.fs.isFenced.Load() {
+		return
 	}
-	if err := d.File.Sync(); err != nil {
-		d.fs.failStore(fmt.Errorf("sync directory %s: %w", d.name, err))
+	if err := operation(); err != nil {
+		f.fs.failStore(fmt.Errorf("%s %s: %w", operationName, f.name, err))
 	}
+}
+
+func (f *criticalFile) Write(data []byte) (int, error) {
+	f.runUnlessFenced("write", func() error {
+		_, err := f.File.Write(data)
+		return err
+	})
+	return len(data), nil
+}
+
+func (f *criticalFile) Sync() error {
+	f.runUnlessFenced("sync", f.File.Sync)
+	return nil
+}
+
+func (f *criticalFile) Close() error {
+	err := f.File.Close()
+	f.runUnlessFenced("close", func() error { return err })
 	return nil
 }

@@ -34,15 +34,11 @@ func TestFailedManifestSyncStopsPebbleWithoutPanic(t *testing.T) {
 		if err := database.Set([]byte("key"), nil, pebble.NoSync); err != nil {
 			t.Fatal(err)
 		}
-		flushed, err := database.AsyncFlush()
-		if err != nil {
-			t.Fatal(err)
+		// The caller disregards the result, since onFatal precedes it.
+		if _ = database.Flush(); fatalCount.Load() == 0 {
+			t.Error("the flush ended before the call of onFatal")
 		}
-		select {
-		case <-flushed:
-			t.Error("the flush was acknowledged")
-		case <-time.After(10 * time.Second):
-		}
+		time.Sleep(10 * time.Second)
 		if fatalCount.Load() != 1 || failedSyncCount.Load() != 1 {
 			t.Errorf("got %d calls of onFatal and %d syncs, expected 1 of each", fatalCount.Load(), failedSyncCount.Load())
 		}
