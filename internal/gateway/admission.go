@@ -10,8 +10,11 @@ import (
 const (
 	// Reads that take a fresh snapshot queue while maxActiveRequests reads and commits are in progress.
 	maxActiveRequests = 256
-	maxQueuedReads    = 4096
-	maxQueueDelay     = 500 * time.Millisecond
+	// Once admitted, those of other nodes' shards count toward maxActiveRemoteReads instead, unless they
+	// take a turn. They mostly wait for the network: 15,000 a second at 15 ms would fill the first limit.
+	maxActiveRemoteReads = 1024
+	maxQueuedReads       = 4096
+	maxQueueDelay        = 500 * time.Millisecond
 
 	maxAdmittedBytes = 512 << 20
 	// requestOverheadBytes is charged on top of each request's size, which bounds their number.

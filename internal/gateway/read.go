@@ -41,10 +41,19 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 	if err != nil {
 		return nil, err
 	}
-	defer func() { g.requests.Release(issued) }()
 	if canTakeTurn(ctx, request) {
+		defer func() { g.requests.Release(issued) }()
 		return g.readInTurn(ctx, request, &issued)
 	}
+	queue := &g.requests
+	if request.Snapshot == 0 && !g.isLocalRead(request) {
+		queue.Release(issued)
+		queue = &g.remoteReads
+		if issued, err = queue.WaitForAdmission(ctx); err != nil {
+			return nil, err
+		}
+	}
+	defer queue.Release(issued)
 	return g.serveRead(ctx, request, request.Snapshot, nil)
 }
 
@@ -58,7 +67,7 @@ func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, s
 	for _, get := range request.Gets {
 		keys = append(keys, get.Key)
 	}
-	isLocal := len(keys) == 0 || g.isLocalKey(keys[0])
+	isLocal := g.isLocalRead(request)
 	if recent, isCurrent := g.shards.writes.GetThrough(); snapshot == 0 && isCurrent && !isLocal {
 		return g.readSpeculatively(ctx, request, recent, keys, firstPage)
 	}
@@ -161,6 +170,14 @@ func (g *Gateway) checkReadable(snapshot keyspace.Version) error {
 	err := errcode.New(errcode.SnapshotTooOld, "snapshot %d is below the oldest retained version, %d", snapshot, floor)
 	err.OldestVersion = floor
 	return err
+}
+
+// isLocalRead reports whether this node holds the first key of request, or request has none.
+func (g *Gateway) isLocalRead(request *quirev1.ReadRequest) bool {
+	if len(request.Lists) > 0 {
+		return g.isLocalKey(request.Lists[0].GetPrefix())
+	}
+	return len(request.Gets) == 0 || g.isLocalKey(request.Gets[0].Key)
 }
 
 func (g *Gateway) isLocalKey(key string) bool {
