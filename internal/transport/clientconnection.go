@@ -112,7 +112,7 @@ func (c *clientConnection) getServerClusterID() string {
 }
 
 func (c *clientConnection) readReplies(socket net.Conn) error {
-	reader := newFrameReader(socket, c.recordReceive)
+	reader := newFrameReader(newDirectReader(socket), c.recordReceive)
 	for {
 		reply, err := reader.readFrame()
 		if err != nil {

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 )
@@ -15,12 +16,20 @@ const maxUnsentRecordBytes = 4 * maxWriteBytes
 // one system call. A nil recordSocket has no unsent records.
 type recordSocket struct {
 	net.Conn
+	// The tls.Conn serializes the reads.
+	reader io.Reader
 
 	mutex        sync.Mutex
 	isCollecting bool
 	// unsent is nil while no record awaits its write.
 	unsent *buffer
 }
+
+func newRecordSocket(socket net.Conn) *recordSocket {
+	return &recordSocket{Conn: socket, reader: newDirectReader(socket)}
+}
+
+func (s *recordSocket) Read(data []byte) (int, error) { return s.reader.Read(data) }
 
 type recordListener struct{ net.Listener }
 
@@ -33,7 +42,7 @@ func (l recordListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &recordSocket{Conn: socket}, nil
+	return newRecordSocket(socket), nil
 }
 
 // collectRecords returns the recordSocket under socket, or nil if it has none.

@@ -197,15 +197,18 @@ func (q *sendQueue) flushLocked(mode flushMode) {
 	}
 	q.isWriting = true
 	delay := q.pacer.reserveWrite()
-	if delay == 0 && mode == flushDirect && q.direct != nil && len(q.pending) == 1 && len(q.pending[0].data) <= maxWriteBytes {
+	if delay == 0 && mode == flushDirect {
 		q.writeDirectLocked()
 	}
 	q.handOverLocked(mode, delay)
 }
 
-// writeDirectLocked writes as much of the only pending buffer as the socket accepts without
-// blocking, and releases the mutex meanwhile.
-func (q *sendQueue) writeDirectLocked() {
+// writeDirectLocked writes as much as the socket accepts without blocking if there is only one
+// pending buffer, and releases the mutex meanwhile.
+func (q *sendQueue) writeDirectLocked() (isComplete bool) {
+	if q.direct == nil || len(q.pending) != 1 || q.pending[0].writtenBytes > 0 || len(q.pending[0].data) > maxWriteBytes {
+		return false
+	}
 	head := q.pending[0]
 	q.pending[0], q.pending = nil, q.pending[:0]
 	q.mutex.Unlock()
@@ -220,9 +223,12 @@ func (q *sendQueue) writeDirectLocked() {
 	q.releaseBytesLocked(head.writtenBytes)
 	if head.writtenBytes == len(head.data) {
 		releaseBuffer(head)
-	} else if !q.isClosed {
+		return true
+	}
+	if !q.isClosed {
 		q.pending = slices.Insert(q.pending, 0, head)
 	}
+	return false
 }
 
 // handOverLocked passes isWriting to a new writer goroutine, or clears it if nothing is pending.
@@ -244,7 +250,9 @@ func (q *sendQueue) runWriter(mode flushMode, delay time.Duration) {
 	for hasMore := true; hasMore; {
 		time.Sleep(delay)
 		q.mutex.Lock()
-		q.batch, q.pending = q.pending, q.batch[:0]
+		if q.batch = q.batch[:0]; !q.writeDirectLocked() {
+			q.batch, q.pending = q.pending, q.batch
+		}
 		q.mutex.Unlock()
 		if err := q.writeBatch(); err != nil {
 			q.onError(fmt.Errorf("write: %w", err))

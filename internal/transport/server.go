@@ -111,9 +111,9 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		WriteRefusal(writer, fmt.Errorf("upgrade the connection: %w", err))
 		return
 	}
-	var source io.Reader = socket
+	source := newDirectReader(socket)
 	if earlyData, _ := buffered.Peek(buffered.Reader.Buffered()); len(earlyData) > 0 {
-		source = io.MultiReader(bytes.NewReader(bytes.Clone(earlyData)), socket)
+		source = io.MultiReader(bytes.NewReader(bytes.Clone(earlyData)), source)
 	}
 	_ = socket.SetWriteDeadline(time.Now().Add(writeTimeout))
 	_, err = socket.Write(formatUpgradeResponse(s.identity.Load().clusterID))

@@ -134,7 +134,7 @@ func (p *Pool) dialAndUpgrade(ctx context.Context, target Target, lane Lane) (so
 	stopClosing := context.AfterFunc(ctx, func() { _ = rawSocket.Close() })
 	socket = rawSocket
 	if p.config.TLS != nil {
-		socket = tls.Client(&recordSocket{Conn: rawSocket}, newClientTLSConfig(p.config.TLS, target.Address))
+		socket = tls.Client(newRecordSocket(rawSocket), newClientTLSConfig(p.config.TLS, target.Address))
 	}
 	if err = p.newUpgradeRequest(target, lane).Write(socket); err == nil {
 		clusterID, err = readUpgradeResponse(socket)

@@ -2,7 +2,12 @@
 
 package transport
 
-import "net"
+import (
+	"io"
+	"net"
+)
+
+func newDirectReader(socket net.Conn) io.Reader { return socket }
 
 // directWriter is unavailable on this platform, so the writer goroutine writes every frame.
 type directWriter struct{}
