@@ -36,6 +36,12 @@ type Config struct {
 	PinDelay time.Duration
 	// DisableDiscovery restricts the client to Endpoints.
 	DisableDiscovery bool
+	// DirectReads sends the Client's own gets, stats and listings to shard replicas, which takes most
+	// of their packets off the gateways. It is off because the client then connects to every storage
+	// node and sends three times as many packets, and no gateway cache shields the replicas of a
+	// popular key. Set it in a few busy clients of a large cluster whose gateways limit the reads.
+	// It has no effect with DisableDiscovery or a token with a prefix. See journal/direct-reads.md.
+	DirectReads bool
 	// Dial opens connections. The default uses TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -44,11 +50,13 @@ type Config struct {
 // Each of its read methods takes a fresh snapshot, which includes every acknowledged commit.
 type Client struct {
 	reader
-	timeout      time.Duration
-	pinDelay     time.Duration
-	pool         *transport.Pool
-	tasks        *lifetime.Group
-	gateways     *gatewaySet
+	timeout  time.Duration
+	pinDelay time.Duration
+	pool     *transport.Pool
+	tasks    *lifetime.Group
+	gateways *gatewaySet
+	// direct is nil without Config.DirectReads.
+	direct       *directReader
 	versions     versionTracker
 	transactions admission.Queue
 	// readSliceOrigin is random, so that clients do not rotate in step.
@@ -74,6 +82,10 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if !config.DisableDiscovery {
 		client.gateways.setEndpoints(response.Endpoints)
 		client.tasks.Start(client.runDiscovery)
+	}
+	if config.DirectReads && !config.DisableDiscovery {
+		client.direct = &directReader{client: client}
+		client.tasks.StartPeriodic(locateInterval, client.direct.locateShards)
 	}
 	return client, nil
 }

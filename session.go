@@ -42,9 +42,15 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 		s.gateway = s.client.gateways.pickForTransaction(request)
 	}
 	options, requestTime := callOptions{gateway: s.gateway}, time.Now()
-	response, err := s.sendReadInTurn(ctx, &options, request)
-	if err != nil {
-		return nil, s.noteReadError(err)
+	var response *quirev1.ReadResponse
+	if s.client.direct != nil && s.version == 0 && s.reads == nil {
+		response = s.client.direct.tryRead(ctx, request)
+	}
+	if response == nil {
+		var err error
+		if response, err = s.sendReadInTurn(ctx, &options, request); err != nil {
+			return nil, s.noteReadError(err)
+		}
 	}
 	if len(response.Gets) != len(request.Gets) || len(response.Lists) != len(request.Lists) {
 		return nil, newError(CodeInternal, "%s answered %d gets and %d listings, expected %d and %d",

@@ -22,9 +22,13 @@ import (
 
 func main() {
 	var connection *clientflags.Flags
+	var hasDirectReads bool
 	program := command.Program{
-		Name:          "quire-bench",
-		RegisterFlags: func(flags *pflag.FlagSet) { connection = clientflags.Register(flags) },
+		Name: "quire-bench",
+		RegisterFlags: func(flags *pflag.FlagSet) {
+			connection = clientflags.Register(flags)
+			flags.BoolVar(&hasDirectReads, "direct-reads", false, "send reads outside transactions to shard replicas instead of gateways")
+		},
 		Connect: func(ctx context.Context) (workload.Backend, func() error, error) {
 			config, err := connection.BuildConfig()
 			if errors.Is(err, clientflags.ErrInvalidValue) {
@@ -33,6 +37,7 @@ func main() {
 			if err != nil {
 				return nil, nil, err
 			}
+			config.DirectReads = hasDirectReads
 			client, err := quire.Connect(ctx, config)
 			if err != nil {
 				return nil, nil, err

@@ -35,6 +35,11 @@ var rules = map[string]rule{
 	api.Search.GetName():        {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineSearch), mayWait: true},
 	api.Watch.GetName():         {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineWatch), mayWait: true},
 
+	// Shard bounds and folder versions would reveal keys and writes outside a prefix.
+	api.LocateShards.GetName():    {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+	api.ResolveVersions.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+	api.ReadApplied.GetName():     {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+
 	api.UploadPart.GetName():     {rights: auth.RightWrite},
 	api.FinishUpload.GetName():   {rights: auth.RightWrite},
 	api.RenewUpload.GetName():    {rights: auth.RightWrite},
@@ -98,6 +103,10 @@ func (s scope) narrowPrefix(parameter string, prefix *string) error {
 		*prefix = string(s)
 	}
 	return s.checkKey(parameter, *prefix)
+}
+
+func (s scope) refuseRequest(any) error {
+	return errcode.New(errcode.PermissionDenied, "the method needs a token without a prefix, and this one has the prefix %q", s)
 }
 
 func (s scope) confineRead(request *quirev1.ReadRequest) error {

@@ -72,7 +72,8 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part`)
 	content := strings.Fields(`Put.body Put.content_type Put.expected_sha256 UploadPartRequest.data UploadPartRequest.sha256_state
 		FinishUploadRequest.expected_sha256 Attributes.content_type`)
-	reviewed := slices.Concat(confined, boundedByConfinedField, scopedToPrincipal, content)
+	refusedForAPrefix := []string{"ResolveVersionsRequest.keys"}
+	reviewed := slices.Concat(refusedForAPrefix, confined, boundedByConfinedField, scopedToPrincipal, content)
 	for name, method := range listMethods() {
 		if !(auth.RightRead | auth.RightWrite).Has(getRule(name).rights) {
 			continue
@@ -80,6 +81,16 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		for _, field := range appendTextFields(nil, method.Input()) {
 			if !slices.Contains(reviewed, field) {
 				t.Errorf("%s has the new field %s; confine it in rules.go if it names a key, and list it in this test", name, field)
+			}
+		}
+	}
+}
+
+func TestDirectReadsNeedATokenWithoutAPrefix(t *testing.T) {
+	for _, name := range []string{api.LocateShards.GetName(), api.ResolveVersions.GetName(), api.ReadApplied.GetName()} {
+		for prefix, isExpected := range map[string]bool{"": true, "acme/": false} {
+			if err := getRule(name).authorizeRequest(auth.Principal{Name: "reader", Rights: auth.RightRead, Prefix: prefix}, nil); (err == nil) != isExpected {
+				t.Errorf("%s with prefix %q returned error %v", name, prefix, err)
 			}
 		}
 	}

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/palisade-docs/quire/internal/api"
+	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/keyspace"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// LocateShards returns the replicas of every shard.
+func (g *Gateway) LocateShards(context.Context, *quirev1.LocateShardsRequest) (*quirev1.LocateShardsResponse, error) {
+	state := g.config.View.GetState()
+	response := &quirev1.LocateShardsResponse{}
+	for _, shard := range state.Map.Shards {
+		location := &quirev1.ShardLocation{End: shard.Range.GetEnd()}
+		for _, id := range shard.Replicas {
+			if member := state.Map.FindNode(id); member != nil && !state.IsDown(id) {
+				location.Addresses = append(location.Addresses, member.Address)
+			}
+		}
+		response.Shards = append(response.Shards, location)
+	}
+	return response, nil
+}
+
+// ResolveVersions takes a fresh snapshot for many reads, so that no replica needs a read round.
+func (g *Gateway) ResolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (*quirev1.ResolveVersionsResponse, error) {
+	snapshot, err := g.ChooseSnapshot(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	response := &quirev1.ResolveVersionsResponse{Snapshot: snapshot, EquivalentVersions: make([]uint64, len(request.Keys))}
+	for index, key := range request.Keys {
+		response.EquivalentVersions[index] = g.shards.writes.FindEquivalentVersion(snapshot, key)
+	}
+	return response, nil
+}
+
+// ReadApplied answers at the version that the local replica has applied, which may be stale.
+func (g *Gateway) ReadApplied(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	if err := validateRead(request); err != nil {
+		return nil, err
+	}
+	key, isSole := api.GetSoleKey(request)
+	version := g.config.Shards.GetLocalVersion(key)
+	if !isSole || version == 0 {
+		return nil, errcode.New(errcode.Unavailable, "node %d does not hold key %q, or the request has several", g.config.NodeID, key)
+	}
+	// Like any read at a stated version, it is refused on a node that a recovery may have fenced off.
+	if _, err := g.ChooseSnapshot(ctx, keyspace.InitialVersion); err != nil {
+		return nil, err
+	}
+	if err := g.memory.admitRequest(0); err != nil {
+		return nil, err
+	}
+	defer g.memory.releaseRequest(0)
+	return g.readAtSnapshot(ctx, request, version, true, nil)
+}
