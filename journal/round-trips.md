@@ -11,7 +11,7 @@ sequential round trips:
 | 4 | Gateway to replica | In parallel with 2 |
 | 5 | Replica to voter ("complete through V?") | Gone |
 | 6 | Client to gateway (commit) | |
-| 7 | Gateway to replicas (resolve the moves) | |
+| 7 | Gateway to replicas (resolve the moves) | Sources from hop 4; destinations in parallel with 8 |
 | 8 | Gateway to blob group | |
 | 9 | Gateway to leader | |
 | 10 | Leader to followers | |
@@ -46,8 +46,17 @@ together; the stage means say which change did what.
 | Read stage (change 2) | 10.9 ms | 6.8 ms |
 | Reads that waited for the feed on one storage node (change 2) | 1,331 | 20 |
 
-## Not done: hop 7
+## Hop 7
 
-Seven remain, against the aim of six. The sources of the moves could come from a cache of the listing that the gateway
-has just served, and the check that the destinations are absent could overlap the bundle write. But a failed or slow
-check would then hold up or alter a whole batch.
+The gateway keeps the listing that it served with the transaction's [turn](hot-folders.md), for as long as the turn lasts. The
+replica sends it with each descriptor's tail (the chunk references, or an inline body, of up to 128 bytes), which the client
+does not get. A commit at that snapshot takes its sources from there, so no descriptor comes from a client.
+
+The destinations are taken to be absent, and are read while the bundle is stored. The earlier objection was that a failed or
+slow check would hold up a batch. Instead the batch proposes an empty record in that position; a slow commit joins a later
+batch, and a failed one returns `already_exists` and leaves an unused bundle.
+
+In the simulation with a round trip of 4.2 ms, one client's p50 fell from 36.7 to 33.2 ms (one run), and p50 at 1,500/s from
+37.5–37.7 to 33.1–33.4 ms (three seeds). It was not timed on separate machines. Seven round trips remain without a turn
+(`Begin`, a shared folder, an expired turn) and for a source outside the listing or with a longer tail. A gateway that holds
+the shard itself keeps no listing.

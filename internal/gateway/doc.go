@@ -2,12 +2,14 @@
 // can continue what another one began.
 //
 // A commit passes through these files in order: commit.go (identity and snapshot), writes.go
-// (validation), plan.go (moves and copies resolved at the snapshot), readset.go, and batcher.go
+// (validation), plan.go (moves and copies resolved at the snapshot), readset.go, submit.go (order
+// behind the turns of other transactions, which turns.go grants and homes.go locates), and batcher.go
 // (bundles to a blob group, then records to the log).
 //
 // Invariants:
 //   - No record is proposed before its bundle, and every chunk that it references, is synced on a
 //     write quorum. Records hold keys and hashes only.
+//   - No record is proposed before its destinations are known to be absent at its snapshot.
 //   - Descriptors come from the shards or from tokens that a gateway sealed, never from a client.
 //   - A request is rejected for its content or age only after its id was looked up and had no
 //     decision.
