@@ -80,9 +80,12 @@ func runApplyBenchmark(b *testing.B, generator *certifiertest.RecordGenerator, o
 	defer machine.Close()
 	var entryBytes int
 	var durations []time.Duration
+	nextEntry := generateEntry(generator, machine.GetWatermarks(), oldPercent)
 	applyBatch := func() {
-		marks := machine.GetWatermarks()
-		entry := generateEntry(generator, marks, oldPercent)
+		marks, entry := machine.GetWatermarks(), nextEntry
+		// Generating the next entry stands for the time that replication takes.
+		machine.Prepare(marks.LogIndex+1, entry)
+		nextEntry = generateEntry(generator, marks, oldPercent)
 		startTime := time.Now()
 		if _, err := machine.Apply(marks.LogIndex+1, entry); err != nil {
 			b.Fatal(err)

@@ -15,11 +15,21 @@ const (
 )
 
 // applyBatch decides the records in order, and returns their outcomes and the indexes of those that
-// committed.
-func (m *Machine) applyBatch(batch Batch) ([]Outcome, []uint32, error) {
+// committed. entry is the encoding of batch.
+func (m *Machine) applyBatch(batch Batch, entry []byte) ([]Outcome, []uint32, error) {
+	var decoded []decodedRecord
+	if prepared := m.preparer.takeEntry(m.state.Watermarks.LogIndex, entry); prepared != nil {
+		defer prepared.release()
+		decoded = prepared.records
+	}
 	outcomes, committed := make([]Outcome, len(batch.Records)), make([]uint32, 0, len(batch.Records))
 	for index := 0; index < len(outcomes); {
-		records := m.decodeAhead(batch.Records[index:])
+		if len(decoded) == 0 {
+			decoded = decodeRecords(m.decoded[:], batch.Records[index:], decodeAheadBytes)
+		}
+		records := decoded[:min(len(decoded), decodeAheadCount)]
+		decoded = decoded[len(records):]
+		m.prefetchRecords(records)
 		for position := range records {
 			outcome := &outcomes[index]
 			if err := m.applyRecord(&records[position], index, outcome); err != nil {
@@ -35,20 +45,25 @@ func (m *Machine) applyBatch(batch Batch) ([]Outcome, []uint32, error) {
 	return outcomes, committed, nil
 }
 
-// decodeAhead decodes at least one of the leading records.
-func (m *Machine) decodeAhead(encoded []EncodedRecord) []decodedRecord {
-	var outcomeKeys [decodeAheadCount]outcomestore.Key
+// decodeRecords decodes the leading records into buffer, until it is full or their keys reach maxKeyBytes.
+func decodeRecords(buffer []decodedRecord, encoded []EncodedRecord, maxKeyBytes int) []decodedRecord {
 	count := 0
-	for byteCount := 0; count < min(len(encoded), decodeAheadCount) && byteCount < decodeAheadBytes; count++ {
-		record := &m.decoded[count]
-		record.decode(encoded[count])
-		byteCount += len(record.keyBytes)
+	for byteCount := 0; count < min(len(encoded), len(buffer)) && byteCount < maxKeyBytes; count++ {
+		buffer[count].decode(encoded[count])
+		byteCount += len(buffer[count].keyBytes)
+	}
+	return buffer[:count]
+}
+
+func (m *Machine) prefetchRecords(records []decodedRecord) {
+	var outcomeKeys [decodeAheadCount]outcomestore.Key
+	for index := range records {
+		record := &records[index]
 		m.history.QueuePrefetch(&record.writeList)
-		outcomeKeys[count] = outcomestore.NewKey(record.id.Snapshot, record.id.Hash)
+		outcomeKeys[index] = outcomestore.NewKey(record.id.Snapshot, record.id.Hash)
 	}
 	m.history.Prefetch()
-	m.outcomes.Prefetch(outcomeKeys[:count])
-	return m.decoded[:count]
+	m.outcomes.Prefetch(outcomeKeys[:len(records)])
 }
 
 // applyRecord sets outcome for the record at the given index of the current entry.

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/certifier/outcomestore"
 	"github.com/palisade-docs/quire/internal/durable"
 	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/lifetime"
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
 
@@ -44,6 +45,7 @@ type Machine struct {
 	metrics      *metrics
 	outcomes     *outcomestore.Store
 	checkpointer *checkpointer
+	preparer     preparer
 
 	// These fields belong to the caller of Apply.
 	state    state
@@ -73,7 +75,7 @@ func Open(config Config) (*Machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open certifier in %s: %w", config.Directory, err)
 	}
-	m := &Machine{config: config, metrics: newMetrics(config.Metrics), outcomes: outcomes}
+	m := &Machine{config: config, metrics: newMetrics(config.Metrics), outcomes: outcomes, preparer: preparer{tasks: lifetime.NewGroup()}}
 	m.checkpointer = newCheckpointer(config, outcomes, m.metrics, m.fail)
 	m.checkpointer.publish(message.Watermarks.LogIndex, checkpoint)
 	m.resetState(checkpoint, message)
@@ -82,6 +84,7 @@ func Open(config Config) (*Machine, error) {
 
 // Close stops any checkpoint in progress and closes the files.
 func (m *Machine) Close() error {
+	m.preparer.tasks.Stop()
 	m.checkpointer.stop()
 	return m.outcomes.Close()
 }
@@ -150,7 +153,7 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 		result.Err = m.state.applyCommand(payload)
 	} else if batch, err := DecodeEntry(entry); err != nil {
 		result.Err = errcode.New(errcode.InvalidArgument, "entry %d: %v", index, err)
-	} else if result.Outcomes, committed, err = m.applyBatch(batch); err != nil {
+	} else if result.Outcomes, committed, err = m.applyBatch(batch, entry); err != nil {
 		return nil, err
 	}
 	result.Version = marks.Version

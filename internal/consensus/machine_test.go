@@ -48,6 +48,8 @@ func openListMachine(fileSystem vfs.FS) (*listMachine, error) {
 	return m, err
 }
 
+func (m *listMachine) Prepare(uint64, []byte) {}
+
 func (m *listMachine) Apply(index uint64, data []byte) (any, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -75,6 +75,9 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 		if err := n.log.Append(entry); err != nil {
 			return err
 		}
+		if isProposal(entry) {
+			n.config.Machine.Prepare(entry.GetIndex(), entry.Data)
+		}
 		n.appendedBytes.Add(uint64(len(entry.Data)))
 	}
 	if ready.MustSync || write.Base != nil {

@@ -1,0 +1,36 @@
+package certifier
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+)
+
+func generateLargeEntry(random *rand.Rand, version uint64) []byte {
+	records := make([]Record, 300+random.IntN(maxPreparedRecordCount))
+	for index := range records {
+		records[index] = newGeneratedRecord(version-min(random.Uint64N(500), version-1), random.Uint64N(1000))
+		records[index].ReadKeys = []string{fmt.Sprintf("folder-%d/file-%d", random.IntN(100), random.IntN(10))}
+		records[index].WriteKeys = []string{fmt.Sprintf("folder-%d/file-%d", random.IntN(100), random.IntN(10))}
+	}
+	return encodeRecords(1, records...)
+}
+
+func TestPrepareChangesNoResult(t *testing.T) {
+	prepared, control, random := newTestVoter(t, nil), newTestVoter(t, nil), rand.New(rand.NewPCG(1, 2))
+	for range 50 {
+		index, version := control.GetWatermarks().LogIndex+1, control.GetVersion()
+		entry := generateLargeEntry(random, version)
+		// A new leader may replace entries at this index and above it.
+		for range random.IntN(3) {
+			prepared.Prepare(index+random.Uint64N(2), generateLargeEntry(random, version))
+		}
+		if random.IntN(4) > 0 {
+			prepared.Prepare(index, entry)
+		}
+		if !reflect.DeepEqual(prepared.applyAt(index, entry), control.applyAt(index, entry)) {
+			t.Fatalf("entry %d has another result after Prepare", index)
+		}
+	}
+}
