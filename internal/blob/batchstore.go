@@ -42,6 +42,8 @@ type batchStore struct {
 	buckets map[bucketKey]*batchBucket
 	// newestSnapshots has the maximum for each segment with a batch.
 	newestSnapshots map[uint64]uint64
+	// deferred is the write that still accepts batches, or nil.
+	deferred *deferredWrite
 }
 
 func openBatchStore(env environment.Environment, directory string, onDamage func(uint64, itemID, error), onSegmentDamage func(uint64, error)) (*batchStore, error) {

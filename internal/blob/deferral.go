@@ -11,8 +11,9 @@ import (
 	"github.com/palisade-docs/quire/internal/topology/topologypb"
 )
 
-// While batches are frequent, only a write quorum stores each of them. The other members cache it, and
-// store it only if the quorum takes longer than deferralDelay. See journal/blob-write-path.md.
+// While batches are frequent, only a write quorum syncs each of them at once. The other members cache
+// it, and store all batches of one deferralDelay with one write and one sync. Their acknowledgements
+// count like any other, so they are also the hedge against a slow member. See journal/blob-write-path.md.
 const deferralDelay = 5 * time.Millisecond
 
 // chooseDeferredMembers orders the members of group for a batch: the first promptCount sync at once.
@@ -52,16 +53,35 @@ func (l *writeLane) markOvertakenMembers(winner *attempt) {
 	}
 }
 
-// waitForHedge pushes the batch to the cache of a deferred member, and reports whether the write still
-// lacks its quorum after deferralDelay.
-func (w *write) waitForHedge(call *memberCall) bool {
-	_ = pushMethod.Send(w.client.env.Peers.GetPeer(call.nodeID), &blobpb.PushRequest{BatchId: w.items[0].Sequence, Batch: w.items[0].Data})
-	timer := time.NewTimer(deferralDelay)
-	defer timer.Stop()
-	select {
-	case <-w.returned:
-		return false
-	case <-timer.C:
-		return true
+// deferredWrite is the batches that a holder stores together.
+type deferredWrite struct {
+	groupIDs []uint64
+	items    []*blobpb.Item
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
+}
+
+// storeDeferred is storeItems after at most deferralDelay. The first caller writes for all.
+func (s *batchStore) storeDeferred(groupID uint64, items []*blobpb.Item) error {
+	s.mutex.Lock()
+	isOwner := s.deferred == nil
+	if isOwner {
+		s.deferred = &deferredWrite{done: make(chan struct{})}
 	}
+	write := s.deferred
+	for _, item := range items {
+		write.groupIDs, write.items = append(write.groupIDs, groupID), append(write.items, item)
+	}
+	s.mutex.Unlock()
+	if isOwner {
+		time.Sleep(deferralDelay)
+		s.mutex.Lock()
+		s.deferred = nil
+		s.mutex.Unlock()
+		write.err = s.storeItemsOfGroups(func(index int) uint64 { return write.groupIDs[index] }, write.items)
+		close(write.done)
+	}
+	<-write.done
+	return write.err
 }

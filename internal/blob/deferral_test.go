@@ -42,7 +42,14 @@ func TestFrequentBatchesShareTheSyncsBeyondTheQuorum(t *testing.T) {
 		if count := disks[1].syncCount.Load() + disks[2].syncCount.Load() + disks[3].syncCount.Load(); count > 230 {
 			t.Errorf("100 batches took %d syncs, expected at most 230", count)
 		}
-		f.requireBatches(3, batches...)
+		for id, image := range f.cutPower(0, 1, 2, 3) {
+			f.startNode(id, image)
+			for index, batch := range batches {
+				if !f.hasLocalBatch(id, batch) {
+					t.Fatalf("node %d lacks batch %d", id, index)
+				}
+			}
+		}
 	})
 }
 

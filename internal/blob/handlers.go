@@ -89,7 +89,13 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 	if group := waitForGroup(ctx, h.env.View, request.GroupId, request.GroupEpoch); !h.isMemberAt(group, request.GroupEpoch) || topology.IsGroupFenced(group) {
 		return &blobpb.PutResponse{IsFenced: true}, nil
 	}
-	if err := h.storeAtOnce(request, byteCount); err != nil {
+	var err error
+	if isBatch && request.IsDeferred {
+		err = h.batches.storeDeferred(request.GroupId, request.Items)
+	} else {
+		err = h.storeAtOnce(request, byteCount)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if isBatch {

@@ -174,9 +174,9 @@ func (w *write) startAttempt(group *topologypb.BlobGroup) {
 
 func (w *write) runCall(ctx context.Context, call *memberCall) {
 	group := call.attempt.group
-	request := &blobpb.PutRequest{GroupId: group.Id, GroupEpoch: group.Epoch, Kind: w.kind, Items: w.items}
+	request := &blobpb.PutRequest{GroupId: group.Id, GroupEpoch: group.Epoch, Kind: w.kind, Items: w.items, IsDeferred: call.isDeferred}
 	err, isMemberAtFault := call.err, false
-	if err == nil && (!call.isDeferred || w.waitForHedge(call)) {
+	if err == nil {
 		var response *blobpb.PutResponse
 		response, err = w.lane.method.Call(ctx, w.client.env.Peers.GetPeer(call.nodeID), request)
 		if isMemberAtFault = err != nil; err == nil && response.IsFenced {
