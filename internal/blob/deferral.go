@@ -19,13 +19,22 @@ const deferralDelay = 5 * time.Millisecond
 // chooseDeferredMembers orders the members of group for a batch: the first promptCount sync at once.
 func (c *Client) chooseDeferredMembers(group *topologypb.BlobGroup, now time.Time) (members []topology.NodeID, promptCount int) {
 	lane := &c.bundleLane
-	if int(group.WriteQuorum) == len(group.Members) || c.countHealthyMembers(lane, group, disk.SpaceExhausted, now) < len(group.Members) {
+	if int(group.WriteQuorum) == len(group.Members) {
 		return group.Members, len(group.Members)
+	}
+	members = make([]topology.NodeID, 0, len(group.Members))
+	var avoided []topology.NodeID
+	for _, id := range group.Members {
+		if c.isWritable(lane, id, disk.SpaceExhausted, now) {
+			members = append(members, id)
+		} else {
+			avoided = append(avoided, id)
+		}
 	}
 	lane.mutex.Lock()
 	defer lane.mutex.Unlock()
 	isFrequent := now.Sub(lane.latestAttemptTime) < deferralDelay
-	if lane.latestAttemptTime = now; !isFrequent {
+	if lane.latestAttemptTime = now; !isFrequent || len(members) < int(group.WriteQuorum) {
 		return group.Members, len(group.Members)
 	}
 	getHopCount := func(id topology.NodeID) int {
@@ -34,11 +43,10 @@ func (c *Client) chooseDeferredMembers(group *topologypb.BlobGroup, now time.Tim
 		}
 		return 1
 	}
-	members = slices.Clone(group.Members)
 	slices.SortStableFunc(members, func(a, b topology.NodeID) int {
 		return cmp.Or(lane.getMember(a).overtakenAt.Compare(lane.getMember(b).overtakenAt), getHopCount(a)-getHopCount(b))
 	})
-	return members, int(group.WriteQuorum)
+	return append(members, avoided...), int(group.WriteQuorum)
 }
 
 // markOvertakenMembers makes later batches defer the members that have not acknowledged winner.

@@ -137,15 +137,10 @@ func (c *Client) getGroupChoices() *groupChoices {
 	return choices
 }
 
-// countHealthyMembers counts the members that answer on lane and whose disks are below refusingLevel.
-func (c *Client) countHealthyMembers(lane *writeLane, group *topologypb.BlobGroup, refusingLevel disk.SpaceLevel, now time.Time) (count int) {
-	fullNodes := c.env.View.GetState().FullNodes
-	for _, member := range group.Members {
-		if lane.isResponsive(member, now) && fullNodes[member] < refusingLevel && (member == c.env.NodeID || c.env.Peers.IsHealthy(member)) {
-			count++
-		}
-	}
-	return count
+// isWritable reports whether member answers on lane, and its disk is below refusingLevel.
+func (c *Client) isWritable(lane *writeLane, member topology.NodeID, refusingLevel disk.SpaceLevel, now time.Time) bool {
+	return lane.isResponsive(member, now) && c.env.View.GetState().FullNodes[member] < refusingLevel &&
+		(member == c.env.NodeID || c.env.Peers.IsHealthy(member))
 }
 
 // chooseGroup returns a random writable group outside excludedIDs with as few unhealthy members as it
@@ -174,7 +169,12 @@ func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64
 			if slices.Contains(excludedIDs, group.Id) {
 				continue
 			}
-			healthyCount := c.countHealthyMembers(lane, group, refusingLevel, now)
+			healthyCount := 0
+			for _, member := range group.Members {
+				if c.isWritable(lane, member, refusingLevel, now) {
+					healthyCount++
+				}
+			}
 			if healthyCount == len(group.Members) {
 				return group, true
 			}
