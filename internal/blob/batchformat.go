@@ -3,6 +3,7 @@ package blob
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -23,7 +24,11 @@ const (
 	// (journal/blob-write-path.md).
 	minCompressedBatchBytes = 512
 	maxBatchBytes           = wal.MaxRecordBytes / 4 * 3
+	// compressionBufferBytes holds the worst case of 170 folder transactions.
+	compressionBufferBytes = 256 << 10
 )
+
+var compressionBufferPool = sync.Pool{New: func() any { return new([compressionBufferBytes]byte) }}
 
 func newBatchBuffer(capacity int) []byte {
 	return append(make([]byte, 0, batchHeaderBytes+capacity), batchFormatVersion, compressionNone)
@@ -52,13 +57,14 @@ func compressBatch(batch []byte) []byte {
 	if len(batch) < minCompressedBatchBytes {
 		return batch
 	}
-	compressed := make([]byte, batchHeaderBytes+s2.MaxEncodedLen(len(batch)))
-	compressed[0], compressed[1] = batchFormatVersion, compressionS2
-	length := batchHeaderBytes + len(s2.Encode(compressed[batchHeaderBytes:], batch[batchHeaderBytes:]))
-	if length > len(batch)-len(batch)/8 {
+	scratch := compressionBufferPool.Get().(*[compressionBufferBytes]byte)
+	defer compressionBufferPool.Put(scratch)
+	// Encode allocates if scratch is too small.
+	body := s2.Encode(scratch[:], batch[batchHeaderBytes:])
+	if batchHeaderBytes+len(body) > len(batch)-len(batch)/8 {
 		return batch
 	}
-	return compressed[:length]
+	return append([]byte{batchFormatVersion, compressionS2}, body...)
 }
 
 // batchReader finds bundles in an encoded batch. It is fastest for ascending indexes.
