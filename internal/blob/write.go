@@ -167,9 +167,18 @@ func (w *write) startAttempt(group *topologypb.BlobGroup) {
 		}
 	}
 	w.lane.mutex.Unlock()
-	for index := range current.calls {
+	// The goroutine that starts last runs next on this thread. A local call would block the thread in
+	// its sync, and no write waits for a deferred one.
+	urgentIndex := max(0, slices.IndexFunc(members[:promptCount], func(id topology.NodeID) bool { return id != w.client.env.NodeID }))
+	startCall := func(index int) {
 		w.client.tasks.Start(func(context.Context) { w.runCall(ctx, &current.calls[index]) })
 	}
+	for index := range current.calls {
+		if index != urgentIndex {
+			startCall(index)
+		}
+	}
+	startCall(urgentIndex)
 }
 
 func (w *write) runCall(ctx context.Context, call *memberCall) {
