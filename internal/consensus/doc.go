@@ -8,6 +8,7 @@
 // Invariants:
 //   - An append or a vote is acknowledged only after it is synced. A committed entry may be applied
 //     before the local log has synced it, so the state machine may be ahead of the log.
+//     Under load one of three voters delays its syncs, and so its acknowledgements (deferral.go).
 //   - A configuration takes effect when it is known to be committed, one node at a time.
 //   - The log is compacted only through an index that is checkpointed, committed and synced.
 //   - After every start but the first, the disk may be an old image. The node then takes no part in
