@@ -34,8 +34,8 @@ func (s *session) sendReadInTurn(ctx context.Context, options *callOptions, requ
 		return invoke(ctx, s.client, options, api.Read.Call, request)
 	}
 	request.TurnHoldMs = s.turn.holdMs
-	for {
-		response, err := invoke(ctx, s.client, options, api.Read.Call, request)
+	for method := api.Read; ; method = api.ReadPending {
+		response, err := invoke(ctx, s.client, options, method.Call, request)
 		if err != nil {
 			return nil, err
 		}

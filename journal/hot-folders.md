@@ -58,18 +58,23 @@ Three nodes, with a round trip of 0.3 ms and syncs of 0.6 to 1.2 ms.
 | Case | Before | After |
 |---|---|---|
 | 1,500/s: aborts, and p99 | 2.1–2.5%, 7.7–7.9 ms | 0.00–0.02%, 5.3–5.5 ms |
-| `hot-folder`: share of the serial limit | 71–73% | 88–90% |
+| `hot-folder`: share of the serial limit | 71–73% | 96–102% |
 | Its aborts | 34–51% | 7% |
-| The other transactions' p99 meanwhile | 4.8–4.9 ms | **6.4–6.7 ms** |
+| The other transactions' p99 meanwhile | 4.8–4.9 ms | 4.8 ms |
 | 256 clients without the cap, one seed | 6,382/s, 17.6% aborts | 6,543/s, 0.2% aborts |
 
-The other transactions became slower beside the hot folder. Before the deferred syncs were merged, the same turns gave 99 to
-102% and 4.5 ms; the interaction was not examined.
+The first version reached only 88 to 90% there, and raised the others' p99 to 6.4–6.7 ms. The deferred syncs were suspected,
+but the stage times were unchanged. The waiting reads had raised the median call of the read connection, which sets its
+[write pacing](transport.md). Repeating them on the bulk lane gave 97 to 101% and 5.8–5.9 ms. Returning a first read at once
+if four others are queued gave the figures above.
 
 **A wrong guess.** At first a writer waited only for a holder that had not reached its commit, which is enough to exclude
 cycles. But the writer's bundle write starts half a round trip before its registration arrives, and 117 of 206 remaining
 aborts were holders that had waited for nothing and were overtaken. A late writer now waits until the holder is proposed or
 is blocked itself.
+
+**No gain:** using the version that another gateway reports without confirming it in a read round. At 7.5 ms, p99 was 263, 319
+and 296 ms against 256, 383 and 276 ms. It was one line, and was not kept.
 
 ## What remains
 

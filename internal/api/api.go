@@ -31,6 +31,9 @@ var (
 	PinSnapshot    = transport.NewMethod[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse](storeService+"PinSnapshot", transport.LaneCommit)
 	UnpinSnapshot  = transport.NewMethod[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse](storeService+"UnpinSnapshot", transport.LaneCommit)
 
+	// ReadPending is Read on the bulk lane, for repetitions that wait for a turn. On the read lane
+	// their duration would set the pacing of the connection.
+	ReadPending = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse](storeService+"Read", transport.LaneBulk)
 	// CommitBulk is Commit on the bulk lane. The handler of Commit serves both.
 	CommitBulk = transport.NewMethod[quirev1.CommitRequest, quirev1.CommitResponse](storeService+"Commit", transport.LaneBulk)
 )

@@ -20,6 +20,9 @@ const (
 	maxTurnWait = 10 * time.Second
 	// turnPollInterval bounds the wait of one read for a turn. It is below the client's hedge delay.
 	turnPollInterval = 100 * time.Millisecond
+	// A first read that queues beyond maxFirstReadPosition returns at once, so that its caller waits on
+	// another connection than that of ordinary reads.
+	maxFirstReadPosition = 4
 )
 
 // TakeTurn waits for a turn and then takes a fresh snapshot.
@@ -73,13 +76,16 @@ func canTakeTurn(ctx context.Context, request *quirev1.ReadRequest) bool {
 // readInTurn serves a read in a turn on the folder of its first listing, if that folder gives one.
 // The read holds issued on entry and on return, but not while it waits.
 func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest, issued *admission.Ticket) (response *quirev1.ReadResponse, err error) {
-	ticket, isGranted := request.TurnTicket, false
+	ticket, position := request.TurnTicket, 0
 	if ticket == 0 {
 		// A full table costs only the turn.
-		ticket, isGranted, _ = g.turns.RequestTurn(request.Lists[0].GetPrefix(), time.Duration(request.TurnHoldMs)*time.Millisecond, true)
+		ticket, position, _ = g.turns.RequestTurn(request.Lists[0].GetPrefix(), time.Duration(request.TurnHoldMs)*time.Millisecond, true)
+	}
+	if position > maxFirstReadPosition {
+		return &quirev1.ReadResponse{TurnTicket: ticket, TurnPending: true}, nil
 	}
 	snapshot := keyspace.Version(0)
-	if ticket != 0 && !isGranted {
+	if request.TurnTicket != 0 || position > 0 {
 		g.requests.Release(*issued)
 		var state turn.State
 		state, snapshot, err = g.waitForTurn(ctx, ticket, turnPollInterval)

@@ -55,26 +55,27 @@ func (t *Table) lockPartition(selector uint64) *partition {
 
 // RequestTurn queues a turn on name, which is a folder or a key. The turn ends with EndTurn, or hold
 // after its grant unless BeginCommit was called. The ticket is 0 if isOptional and name is shared.
-func (t *Table) RequestTurn(name string, hold time.Duration, isOptional bool) (ticket Ticket, isGranted bool, err error) {
+// position is 0 for a turn that is granted at once, and 1 for the first waiter.
+func (t *Table) RequestTurn(name string, hold time.Duration, isOptional bool) (ticket Ticket, position int, err error) {
 	nameHash := t.hashName(name)
 	own := &turn{ticket: NewTicket()&^(partitionCount-1) | nameHash%partitionCount, hold: min(hold, MaxHold), isOptional: isOptional}
 	p := t.lockPartition(nameHash)
 	defer p.mutex.Unlock()
 	if slot := p.getSharingSlot(nameHash); isOptional && slot.nameHash == nameHash && slot.readOnlyTurnCount >= sharedTurnCount {
-		return 0, false, nil
+		return 0, 0, nil
 	}
 	if len(p.turns) >= maxEntryCount {
-		return 0, false, errcode.New(errcode.Overloaded, "at least %d transactions have or wait for a turn at the gateway", maxEntryCount)
+		return 0, 0, errcode.New(errcode.Overloaded, "at least %d transactions have or wait for a turn at the gateway", maxEntryCount)
 	}
 	q := p.openQueue(name, nameHash)
 	own.queue, p.turns[own.ticket] = q, own
 	if q.holder == nil && q.activeWriteCount == 0 {
 		p.grantTurn(own)
-		return own.ticket, true, nil
+		return own.ticket, 0, nil
 	}
 	own.waitEnded, own.leftAt = make(chan struct{}), time.Now()
 	q.waiters = append(q.waiters, own)
-	return own.ticket, false, nil
+	return own.ticket, len(q.waiters), nil
 }
 
 // State is the state of a requested turn.

@@ -460,8 +460,8 @@ type ReadResponse struct {
 	Lists []*ListResult `protobuf:"bytes,3,rep,name=lists,proto3" json:"lists,omitempty"`
 	// The turn, if any, for Commit or EndTurn.
 	TurnTicket uint64 `protobuf:"fixed64,4,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
-	// Nothing was read, because the turn has not begun within 100 ms. Repeat the request with
-	// turn_ticket, which keeps its position in the queue.
+	// Nothing was read, because the queue is long or the turn has not begun within 100 ms. Repeat the
+	// request at once with turn_ticket, which keeps its position in the queue.
 	TurnPending   bool `protobuf:"varint,5,opt,name=turn_pending,json=turnPending,proto3" json:"turn_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
