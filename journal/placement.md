@@ -86,4 +86,6 @@ each group costs its members a comparison every two minutes. In the model, shrin
 Which groups are sealed follows from their ids alone, so no pass undoes another. Sealed groups count toward the bound,
 and an outage reopens them before it adds any, so sealing cannot make the map grow. No wait for upload leases is needed:
 an acknowledged chunk stays in its holders' inventories until a sweep, which the lease floor already orders against
-commits. A sealed group with one live object stays, since nothing moves chunks between groups.
+commits. Sealed groups first counted a quarter in one balance. A cluster that grew from 9 to 12
+nodes then left a new node 20 of 111 groups, so open and sealed groups are now balanced separately.
+A sealed group with one live object stays, since nothing moves chunks between groups.

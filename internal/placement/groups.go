@@ -11,8 +11,8 @@ import (
 // depends only on the nodes, and counts the sealed groups too.
 const (
 	blobGroupsPerNode = 3
-	// idleGroupWeight is low because spare and sealed groups receive writes only during an outage.
-	idleGroupWeight = 0.25
+	// spareGroupWeight is low because a spare receives writes only during an outage.
+	spareGroupWeight = 0.25
 	// minZoneCount is the least number of zones in which the loss of one leaves a majority.
 	minZoneCount = 3
 )
@@ -41,7 +41,7 @@ func (p *planner) getBundleGroupTarget() int {
 }
 
 func (p *planner) countRegularGroups() int {
-	return countIf(p.groups, func(set *replicaSet) bool { return set.pool == p.chunkPool && set.group.AvoidedZone == "" })
+	return countIf(p.groups, func(set *replicaSet) bool { return !set.group.IsForBundles && set.group.AvoidedZone == "" })
 }
 
 // hasRoomForGroups reports whether the regular groups are below the count that outages may add up to.

@@ -61,8 +61,8 @@ type planner struct {
 	// storageCount counts the storage nodes, and includes the failed ones.
 	storageCount int
 
-	shardPool, chunkPool, bundlePool *pool
-	shards, groups                   []*replicaSet
+	shardPool, chunkPool, sealedPool, bundlePool *pool
+	shards, groups                               []*replicaSet
 	// writableCount counts the groups that accept chunks now, and movingGroupCount those in a move.
 	writableCount, movingGroupCount int
 }
@@ -85,6 +85,9 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	p.alignMergingShards(limits)
 	p.balanceSets(p.shardPool, p.shards)
 	p.balanceSets(p.chunkPool, p.groups)
+	if p.sealedPool != p.chunkPool {
+		p.balanceSets(p.sealedPool, p.groups)
+	}
 	p.balanceSets(p.bundlePool, p.groups)
 	if p.movingGroupCount == 0 && p.isEveryMemberUpOrFailed() {
 		p.addMissingGroups()

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -143,6 +144,27 @@ func TestShrunkClusterRetiresItsEmptyGroups(t *testing.T) {
 		m.settle()
 		if m.checkSettled(); len(m.input.Map.BlobGroups) != test.groupCount {
 			t.Errorf("%+v: %d groups remain after a collection", test, len(m.input.Map.BlobGroups))
+		}
+	}
+}
+
+func TestOpenAndSealedGroupsAreEachBalanced(t *testing.T) {
+	for seed := range uint64(5) {
+		m := newModel(t, seed, 9, 1, nil)
+		m.runSteps(300)
+		m.setMap(ConfigureCluster(m.input.Map, &quirev1.ConfigureClusterRequest{FaultTolerance: new(uint32(2))}))
+		for range 3 {
+			m.setMap(AdmitNode(m.input.Map, m.describeNewNode()))
+		}
+		m.settle()
+		for _, isSealed := range []bool{false, true} {
+			counts := map[topology.NodeID]uint64{}
+			for _, group := range m.input.Map.BlobGroups {
+				for _, id := range group.Members {
+					counts[id] += uint64(convertBool(group.IsSealed == isSealed))
+				}
+			}
+			m.checkBalance(fmt.Sprint("groups with IsSealed ", isSealed), counts)
 		}
 	}
 }

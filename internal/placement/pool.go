@@ -44,7 +44,13 @@ func (p *planner) createPools() {
 	isStorage := func(m *member) bool { return m.IsStorage }
 	p.shardPool, p.chunkPool = p.newPool(isStorage, maxShardMovesPerNode), p.newPool(isStorage, maxGroupMovesPerNode)
 	if p.storageCount <= MaxSmallClusterNodes && int(p.targetTolerance) >= (p.storageCount-1)/2 {
-		p.chunkPool.combinationCounts = map[uint64]int{}
+		// Every combination has an open group, so the writes are even without a separate balance.
+		p.chunkPool.combinationCounts, p.sealedPool = map[uint64]int{}, p.chunkPool
+	} else {
+		// Open and sealed groups share the limits on moves. Each kind is balanced by itself, so that every
+		// node has its share of both the writes and the stored data.
+		p.sealedPool = new(*p.chunkPool)
+		p.sealedPool.loads = slices.Clone(p.chunkPool.loads)
 	}
 	p.bundlePool = p.newPool(func(m *member) bool { return m.IsCommitGateway }, maxGroupMovesPerNode)
 	if len(p.bundlePool.candidates) < p.bundlePool.copyCount || p.bundlePool.minConflicts > p.chunkPool.minConflicts {

@@ -35,28 +35,26 @@ func (p *planner) newShardSet(shard *topologypb.Shard) *replicaSet {
 
 func (p *planner) newGroupSet(group *topologypb.BlobGroup) *replicaSet {
 	set := &replicaSet{
-		group: group, id: group.Id, pool: p.chunkPool,
+		group: group, id: group.Id, pool: p.getGroupPool(group), weight: 1,
 		members: p.getMembers(group.Members), joining: p.getMembers(group.Joining), leaving: p.getMembers(group.Leaving),
-	}
-	if group.IsForBundles {
-		set.pool = p.bundlePool
 	}
 	if group.AvoidedZone != "" {
 		// The avoided zone is better than a whole write quorum in one zone, and worse than anything else.
 		quorum := GetWriteQuorum(p.targetTolerance, set.pool.copyCount)
 		set.avoidedZone, set.avoidedZoneCost = p.zoneIndexes[group.AvoidedZone], sharedZoneCost*(quorum-1)-1
+		set.weight = spareGroupWeight
 	}
-	set.weight = set.getGroupWeight()
 	return set
 }
 
-// getGroupWeight ignores the seal in a pool of all combinations, where a move would change which
-// groups are sealed.
-func (set *replicaSet) getGroupWeight() float64 {
-	if set.group.AvoidedZone != "" || set.group.IsSealed && set.pool.combinationCounts == nil {
-		return idleGroupWeight
+func (p *planner) getGroupPool(group *topologypb.BlobGroup) *pool {
+	switch {
+	case group.IsForBundles:
+		return p.bundlePool
+	case group.IsSealed:
+		return p.sealedPool
 	}
-	return 1
+	return p.chunkPool
 }
 
 // collectSets creates the sets of all shards and groups, and accounts for them in their pools.

@@ -65,7 +65,7 @@ func (p *planner) setSealed(set *replicaSet, isSealed bool) {
 	p.accountSet(set, -1)
 	set.group.IsSealed = isSealed
 	set.group.Epoch++
-	set.weight = set.getGroupWeight()
+	set.pool = p.getGroupPool(set.group)
 	p.accountSet(set, 1)
 }
 
