@@ -45,12 +45,23 @@ That needs three precautions, and the differential test fails without each of th
 end; it shares directory groups only with its immediate predecessor; and the files that it releases leave the candidate
 lists of its successors, because they are reused.
 
+With the new journal compression, the same count at 7,900 commits/s for 180 s gave 11,344 bytes instead of 14,848: 1,525 in
+the store, all of them pages, and 2,530 in the journal. Pages and indexes cost bytes per second, not per commit. Each count is one run.
+
+The cluster fault tests make too little history to defer a checkpoint. They were run once with every checkpoint deferred, and
+passed, except that `TestFailedSync` then waits in vain for a sync of the store within two minutes.
+
 ## Costs
 
 - Memory: 1.2 KB per commit of the read window, or 4.4 GB at 30,000/s. The budget rose from 1/32 of the machine's memory
   and at most 1 GiB to 1/16 and 8 GiB. The buffers moved out of the Go heap, where they would have counted twice.
 - A restart replays two to three minutes instead of at most one, also after a clean stop under load. The replay therefore
-  decodes blocks concurrently and applies 16 MiB at a time on all processors.
+  decodes blocks concurrently and applies 16 MiB at a time on all processors. For 860,000 commits on 12 processors of a busy
+  machine, alternately: 19.9, 17.1 and 14.0 s before, and 5.0, 3.6 and 3.2 s after. Reading during the applies, and copying
+  history records outside their mutex, gave 3.2, 3.1 and 3.4 s against 5.4, 4.7 and 5.9 s by themselves. Three minutes at
+  30,000/s would take about 20 s; that was not run.
+- The first checkpoint of a range transfer writes all history at once, at half of the disk's speed. That is about 10 s at
+  10,000 commits/s on a disk like this one, by arithmetic, and delays the transfer.
 - A journal block that is damaged without notice forces a copy from a peer during three times as long a period.
 
 ## Writeback
@@ -71,6 +82,9 @@ Sync latency in ms, weighted by time, in two rounds:
 The first row shows the noise. Still, large steps were worse at p90 in all four pairs. The journal wrote 4 MB every 150 ms,
 an index generation 8 MiB at a time, and all three nodes began a checkpoint of 300 MB at the same commit, at half of the
 disk's speed each. All three now write steps of about 256 KiB, and a periodic checkpoint takes up to 30 s.
+
+Removing a file of 64 MiB held up one sync for 6 to 14 ms in four trials, against 1 to 3 ms when it was truncated in steps. The logs and the
+store recycle their files, and index generations free about 14 MB/s, so that is 0.2% of the time. It was left as it is.
 
 ## Compression of the journal
 
