@@ -47,8 +47,6 @@ only the stage that the change addresses is meaningful. Certification, which no 
   empty, and every writer grew its tables from nothing.
 - Not built, because longer rounds made them negligible: expiring the catalog only from its timer, and avoiding roaring run
   containers.
-- Not tried: leaving young segments out of a persist. It would save most of the flush, and a recovery would tokenize their
-  live documents.
 
 ## Churn
 
@@ -74,3 +72,56 @@ the controller plans a change. The wait after the last write rose from 1 to 3 s 
 Over half of a text query for a common word was cache misses in the score table. Hashing ids in groups of 32 makes the table
 small where ids are dense. `BenchmarkTextQuery`, a word in half of 1 million objects, alternating: 120, 151 and 209 ms before,
 and 74, 101 and 85 ms after. A rare word took 17, 19 and 19 ms before, and 17, 20 and 22 ms after.
+
+## Persisting less
+
+At 2 million objects and 14,400 commits/s on a busy machine, one 57 s profile gave 80 µs per commit: tokenizing 28, `Apply` 23,
+merges and flushes 15, binding 4, the journal 4 and sweeps 3. The builders wrote 650 bytes per commit, which the standbys
+copy, against 13 to 15 KB for the whole commit. One persist of a partition with 794,000 keys wrote 34 MB of bindings, 17 MB
+of content table and 42 MB of segments. The node that builds it allocated about 1.8 GB for the index in that minute, a fifth of its total: tree pages
+and nodes 35%, finished segments 11% and redo logs 8%. No allocation was removed.
+
+A persist of the newest version writes the last 5 to 10 s of segments before their dead documents are known. Leaving those
+segments out would make a recovery refuse text searches until it had tokenized them. Instead, the persist now writes the base
+of the last sweep, which needs none of them. A recovery replays up to 10 s more of the journal.
+
+`BenchmarkFollow`, three processes of each version at the same time, at a load of 43:
+
+| Cumulative | Disk bytes per commit | CPU µs per commit |
+|---|---|---|
+| Before | 202, 223, 229 | 36.2, 36.7, 37.6 |
+| Persist the base of the last sweep | 153, 178, 178 | 35.7, 36.9, 37.1 |
+| The two kinds of prefetching below | 151, 153, 153 | 35.4, 36.3, 36.5 |
+
+The CPU gain there is within the noise. By itself:
+
+| Change | Benchmark | Before | After |
+|---|---|---|---|
+| Interleave 24 tree descents | `Apply`, 2 million objects, ns per change, at the same time | 1,715, 1,762, 1,775 | 1,575, 1,611, 1,627 |
+| Also load their pages; dropped | The same, in another run | 1,915, 1,980, 1,991 | 1,817, 1,824, 2,011 |
+| Prefetch 64 terms while encoding | `Churn`, µs per document, alternating | 6.8, 6.8, 8.2, 8.7 | 5.1, 6.4, 7.0, 7.1 |
+
+Not built:
+
+- Persisting changes instead of all bindings. At this rate the redo log, about 700 bytes per commit, is larger than the rewrite.
+- Persisting every 90 s. It would save a third of the bytes, about 3% of a commit's, and double the catch-up after a failover.
+- A content table in increments. It would save about a fifth, and needs a new manifest format.
+- Overwriting old files, to avoid unwritten blocks. Generations share files through hard links.
+
+## Commit latency after a drop
+
+`quire index drop` raised the commit p99 for about two seconds. Three drops in a row at 5,000 commits/s separated the causes: only
+the first, which deleted 1.4 GB, stood out from the noise, although each began the same scan. The file system was ext4 with
+`discard`. One run each of deleting 768 MB beside a loop of 16 KB overwrites and syncs:
+
+| Deletion | Sync p99 | Maximum |
+|---|---|---|
+| None, before and after | 5.1 and 5.3 ms | 7.6 and 135 ms |
+| Eight files at once | 13.5 ms | 34 ms |
+| One file every 375 ms | 18.2 ms | 69 ms |
+| Truncating by 4 MiB, at 256 MiB/s | 8.1 ms | 17 ms |
+
+Dropped files are now truncated under the background limit. With 1 million objects and 1.8 GB of index files, alternating, the
+worst one-second p99 in the four seconds from the drop was 49, 90 and 126 ms before, and 55, 34 and 40 ms after. The machine's
+load was 34 to 61, and seconds without a drop reached 92 ms, so this is weak evidence. Merges and rebuilds still unlink their
+inputs, because open generations and other partitions may share them.

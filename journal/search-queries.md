@@ -18,8 +18,8 @@ does the work twice. So the choice depends on the cost of the query:
 | Text, several partitions | 3: coverage, statistics, hits | 1; the token carries the statistics |
 
 An ordered page makes one more call for each further partition from which it needs more hits than it has. A first text page
-over several partitions evaluates twice. Keeping the matches between the two calls would need a bounded cache on the builder;
-tenant searches lie in one partition, so it was not built.
+over several partitions at first evaluated twice, on the guess that tenant searches lie in one partition. At 60 million objects
+the largest tenants do not, so the builder now keeps the matches between the two calls, behind a weak pointer.
 
 A mistake found in review: a `min_version` wait for one partition can outlast the 10 s history of another, so the chosen version
 was gone in the second round trip. The coordinator now starts again once.

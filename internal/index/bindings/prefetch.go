@@ -49,7 +49,7 @@ const maxPrefetchedPathCount = 24
 // the first key of each directory, and advances all descents by one load at a time.
 //
 //go:noinline
-func prefetchPaths(root *node, changes []Change) (sum uint32) { //nolint:unparam // The unused result keeps the loads.
+func prefetchPaths(root *node, changes []Change) (sum uint32) {
 	type descent struct {
 		key       string
 		current   *node
