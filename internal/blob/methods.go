@@ -10,9 +10,6 @@ const (
 	MaxChunkBytes = 4 << 20
 	// maxBundleLaneBytes bounds the payload of a message on transport.LaneBundle.
 	maxBundleLaneBytes = 1 << 20
-	// A chunk of up to maxReadLaneBytes is fetched on transport.LaneRead. It then waits behind no
-	// large transfer, and the other reads carry its TCP acknowledgement.
-	maxReadLaneBytes = 64 << 10
 	// maxBulkResponseBytes ends a response on transport.LaneBulk, after at least one item.
 	maxBulkResponseBytes = 4 << 20
 )
@@ -26,7 +23,6 @@ var (
 	getSmallBundlesMethod = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundles", transport.LaneBundle)
 	getBulkBundlesMethod  = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundlesBulk", transport.LaneBulk)
 	fetchMethod           = transport.NewMethod[blobpb.FetchRequest, blobpb.FetchResponse]("blob.Fetch", transport.LaneBulk)
-	fetchSmallMethod      = transport.NewMethod[blobpb.FetchRequest, blobpb.FetchResponse]("blob.Fetch", transport.LaneRead)
 	getDigestsMethod      = transport.NewMethod[blobpb.GetDigestsRequest, blobpb.GetDigestsResponse]("blob.GetDigests", transport.LaneBulk)
 	listMethod            = transport.NewMethod[blobpb.ListRequest, blobpb.ListResponse]("blob.List", transport.LaneBulk)
 	compareMethod         = transport.NewMethod[blobpb.CompareRequest, blobpb.Empty]("blob.Compare", transport.LaneBulk)

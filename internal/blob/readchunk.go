@@ -124,12 +124,8 @@ func (c *Client) GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, err
 	var once sync.Once
 	request := &blobpb.FetchRequest{GroupId: ref.GroupID, Kind: blobpb.Kind_KIND_CHUNK, Ids: appendItemIDs(nil, id)}
 	hedgeDelay := readHedgeDelay + time.Duration(ref.Size)*time.Second/hedgeBytesPerSecond
-	method := fetchMethod
-	if ref.Size <= maxReadLaneBytes {
-		method = fetchSmallMethod
-	}
 	err := c.readFromHolders(ctx, ref.GroupID, hedgeDelay, func(ctx context.Context, peer *transport.Peer) (bool, error) {
-		response, err := method.Call(ctx, peer, request)
+		response, err := fetchMethod.Call(ctx, peer, request)
 		if err != nil {
 			return false, err
 		}
