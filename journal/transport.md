@@ -48,7 +48,40 @@ load. The yield by itself is within the noise. The last two rows run nearly the 
 their difference shows how large that noise is. The threshold of 4 is not tuned.
 
 A blocking write on the caller was rejected: a paused peer would hold the call past its context. A TLS write
-cannot be non-blocking, so TLS connections always use the writer goroutine. TLS was not measured.
+cannot be non-blocking, so TLS connections at first always used the writer goroutine.
+
+## TLS records
+
+`crypto/tls` writes each record of 16 KiB by itself. A socket under it now collects the records, and the queue writes them
+like plaintext. `-bench OverTLS -cpu 4`, CPU in µs per call, three alternating runs on a busy machine:
+
+| Load | Before | After |
+|---|---|---|
+| 1 caller, 256 bytes | 75, 74, 150 | 155, 67, 58 |
+| 64 callers, 4 KiB | 65, 74, 55 | 44, 43, 50 |
+| 4 callers, 4 MiB | 29,800, 35,779, 31,897 | 29,507, 26,775, 27,769 |
+
+The lone caller's difference is within the noise.
+
+## Raw system calls
+
+On a storage node, 5% of a profile was the runtime waking its monitor thread at the start of a system call. Socket calls of
+up to 64 KiB never sleep, so they now bypass the scheduler. Two clusters of 3 voters, 4 gateways and 8 storage nodes ran
+`peak` at 1,000/s at the same time on a busy machine, three times. Per transaction:
+
+| | Before | After |
+|---|---|---|
+| Server CPU, µs | 8,739, 8,253, 8,479 | 7,775, 7,433, 7,427 |
+| Thread sleeps on the servers | 107, 115, 95 | 77, 84, 67 |
+| Transaction p99, ms | 65, 45, 62 | 63, 34, 88 |
+
+The price: while the monitor sleeps, until the next timer or ordinary system call, it preempts no goroutine.
+
+## Paced writes
+
+A connection for reads spaces its writes by a sixteenth of its median call duration, at most 1 ms, and not at all if that
+is under 250 µs, since an idle process's timers are only precise to a millisecond. A frame after a pause leaves at once.
+The median keeps waiting turns from switching it on. [direct-reads.md](direct-reads.md) has the gain.
 
 ## Other costs
 
