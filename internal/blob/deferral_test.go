@@ -27,9 +27,9 @@ func newTimedFixture(t *testing.T) (*fixture, map[uint64]*timedDisk) {
 	return f, disks
 }
 
-func (f *fixture) putSmallBatches(id uint64, count int) (batches []storedBatch) {
+func (f *fixture) putSmallBatches(count int) (batches []storedBatch) {
 	for range count {
-		batches = append(batches, f.putSmallBatch(id, 1))
+		batches = append(batches, f.putSmallBatch(1, 1))
 	}
 	return batches
 }
@@ -37,7 +37,7 @@ func (f *fixture) putSmallBatches(id uint64, count int) (batches []storedBatch) 
 func TestFrequentBatchesShareTheSyncsBeyondTheQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, disks := newTimedFixture(t)
-		batches := f.putSmallBatches(1, 100)
+		batches := f.putSmallBatches(100)
 		time.Sleep(2 * deferralDelay)
 		if count := disks[1].syncCount.Load() + disks[2].syncCount.Load() + disks[3].syncCount.Load(); count > 230 {
 			t.Errorf("100 batches took %d syncs, expected at most 230", count)
@@ -57,7 +57,7 @@ func TestAcknowledgedBatchesSurviveTheLossOfAnyMemberDuringDeferral(t *testing.T
 	for _, lostID := range []uint64{1, 2, 3} {
 		synctest.Test(t, func(t *testing.T) {
 			f, _ := newTimedFixture(t)
-			batches := f.putSmallBatches(1, 23)
+			batches := f.putSmallBatches(23)
 			for id, image := range f.cutPower(0, 1, 2, 3) {
 				if id != lostID {
 					f.startNode(id, image)
@@ -72,10 +72,10 @@ func TestASlowMemberBecomesTheDeferredOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, disks := newTimedFixture(t)
 		for _, slowID := range []uint64{2, 1, 3} {
-			f.putSmallBatches(1, 10)
+			f.putSmallBatches(10)
 			disks[slowID].delay.Store(int64(30 * time.Millisecond))
 			startTime := time.Now()
-			f.putSmallBatches(1, 20)
+			f.putSmallBatches(20)
 			if elapsed, limit := time.Since(startTime), 21*time.Millisecond+deferralDelay; elapsed > limit {
 				t.Errorf("with node %d slow, 20 batches took %v of simulated time, expected at most %v", slowID, elapsed, limit)
 			}
