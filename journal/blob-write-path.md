@@ -21,6 +21,8 @@ zstd would save 0.4 KB more for 11 µs more. s2 is used when it saves at least a
 Wrong guess: that a batch below one disk block is not worth compressing. One bundle already shrinks by 30%, and shorter
 records cross fewer block boundaries, so the threshold went from 4,096 to 512 bytes.
 
+Whether the third member syncs each batch, stores it later or not at all is in [deferred-syncs.md](deferred-syncs.md).
+
 ## Chunk index
 
 The index is Pebble without a write-ahead log, and a chunk enters it after its pack is synced. Indexing before the sync

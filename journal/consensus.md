@@ -40,6 +40,32 @@ The first lever is therefore fewer and cheaper syncs. The segments were new, not
 In simulated time, 20 leader failures cost a mean of 385 ms (maximum 505) with 3 voters and 362 ms
 (maximum 480) with 5, from the power loss to the next commit.
 
+## Size of the entries
+
+A move writes two keys that end in the same name, and prefix compression stored it twice. 6,000 records from the standard
+namespace, best of five passes on a busy machine:
+
+| Encoding | Bytes per record, 1 per entry | 30 per entry | Encode, decode per record at 30 |
+|---|---|---|---|
+| Prefix compression (0.1.0) | 623 | 614 | |
+| The same, entry compressed with s2 | 441 | 404 | 0.54, 0.18 µs |
+| The same, with zstd fastest | 405 | 321 | 2.2, 0.6 µs |
+| A key's end copied from an earlier key (kept) | 442 | 431 | Not timed apart |
+| The same, with s2 | 443 | 407 | 0.40, 0.11 µs |
+| The same, with zstd fastest | 451 | 373 | 1.3, 0.4 µs |
+
+The copies get nearly all of s2's gain, and records stay readable in place: the feed and the log cache share one buffer, where
+a compressed entry would need a second, plain one on every voter. On top of them s2 saves 6% and zstd 13%, so entries are
+not compressed. In the cluster the log went from 1,890 to 1,290 bytes per commit over three voters.
+
+## Messages
+
+Messages leave after the mutex is released, and a commit notification waits for the next append while a later entry is
+uncommitted. 100 pipelined entries then cost the leader at most 210 messages, where each commit used to add one per follower.
+The first version held notifications on a 2 ms timer whenever proposals were frequent. It made followers lag behind a
+sequential writer, which a test caught, and the rule without a timer replaced it. Neither change shows in timings on an idle
+machine: see [commit-latency.md](commit-latency.md). One voter's deferred syncs are in [deferred-syncs.md](deferred-syncs.md).
+
 ## Defects found
 
 - The library answers a sole voter's ReadIndex from the commit index before the term's first entry commits.

@@ -38,3 +38,10 @@ running voter and be equal on a restarted one.
 The memory table began as a Go map, which took about 1 µs per record on a busy machine. Looking keys up ahead of
 time did not overlap its cache misses. Linear probing over an append-only list has one miss per id, and that one can
 be prefetched: see [conflict-history.md](conflict-history.md).
+
+## Batching resolves
+
+A resolve took a log entry of its own, at most 16 at a time per gateway, and a fleet resolved 9,500 ids a second after a
+failure. Resolves now go through the gateway's batcher. They have their own queue: sharing the commits' batches would make
+them wait for a blob group, and fail when none has a quorum or space, which is when clients need them. In simulation with a
+2 ms one-way delay, 2,000 concurrent resolves through one gateway took 504 ms before and 9 ms after. It was not timed on real machines.
