@@ -62,3 +62,30 @@ twice: to list the documents, and to find the keys of the matches. Keys are deco
 | 1,000,000 | 18 ms | 127 ms |
 
 BM25 statistics over the scope need the first scan anyway, so a reverse index could save at most about half of the rare-word case.
+
+## The largest tenant
+
+Under `peak` at 2 million objects, the largest tenant has 272,000 objects, and its scans set the p99. In a profile, 43% of a text
+query was matching, 36% finding the keys of the matches and 12% listing the documents. 43% of a glob was its DFA, which after
+`**/` could never reject a name early. Three changes followed:
+
+- A name starts in a DFA state without the instructions that need a further `/`.
+- A record holds the object's size, so `total_bytes` loads no page data. That costs 4 bytes per object.
+- Idle workers take up to three quarters of the scope, by key range. Each decodes the same postings where ids are scattered, so it
+  costs CPU and is used only while workers are idle. No step exceeded half of the time, so no single one could give as much.
+
+Medians of 15 first pages in ms, on that tenant's index files after about a million commits, in three alternating runs at a load of 6:
+
+| Query | Before | The first two changes | And four workers |
+|---|---|---|---|
+| The most common word | 54, 57, 58 | 32, 45, 55 | 19, 21, 21 |
+| Two common words | 53, 67, 69 | 49, 54, 54 | 25, 25, 27 |
+| A phrase of the two most common words | 148, 190, 194 | 159, 161, 166 | 64, 66, 67 |
+| The word of rank 2,000 | 12, 12, 15 | 10, 10, 13 | 5.2, 5.4, 5.9 |
+| `**/el*.md` | 32, 32, 32 | 8.6, 11, 12 | 3.7, 3.7, 3.9 |
+
+With the matches kept between the two steps, a common word over 147,000 objects on one core took 7.7, 8.3 and 8.4 ms for both,
+against 7.1, 8.2 and 9.6 ms for the hits alone. Before, these were 11.0, 14.2 and 17.5 ms against 8.1, 10.4 and 12.0 ms.
+
+Whole `peak` runs on the busy machine had commit p99s of 52 ms to 3.7 s, and showed nothing about the search p99. Phrases of common
+words still exceed 50 ms: 40% of the profile of these queries is reading positions.
