@@ -76,6 +76,18 @@ is blocked itself.
 **No gain:** using the version that another gateway reports without confirming it in a read round. At 7.5 ms, p99 was 263, 319
 and 296 ms against 256, 383 and 276 ms. It was one line, and was not kept.
 
+## Real nodes, and the cost
+
+Three nodes on tmpfs and a busy machine, 600,000 objects, 384 clients for 5 s, alternating: 17,499, 17,266 and 11,553/s with 9
+to 13% aborts before, and 21,876, 17,758 and 12,171/s with 0.3 to 1.1% after. Only the aborts are outside the noise.
+
+The first table had one mutex and a timer for each turn and write. It took about 27 µs per commit in a profile at 10,000/s on
+that busy machine, and about 13 µs with 64 partitions that have one timer each (one profile each).
+
+Pooling a commit's slices and buffers, and setting its deadline timer only when it waits, cut the allocations of `Commit`
+outside its batch from 273 to 130 MB and from 957,000 to 458,000 objects. That is one simulated run of 16,400 transactions, and
+includes the load before it. The effect on CPU time was not timed alone.
+
 ## What remains
 
 - p99 is now the queue. A folder at 10 transactions/s and about 30 ms per turn is a third busy, so its p99 is about three
