@@ -61,9 +61,25 @@ itself: the router needs a member's view of the cluster.
 | Listing | | 10.0, 12.5 | 9.5, 18.2 |
 | Get | | 11.9, 17.8 | 9.5, 22.5 |
 
+## Real processes
+
+Two clusters of 3 voters, 4 gateways and 8 storage nodes, with 500,000 objects, ran `peak` at 1,500/s at the same time over
+loopback on a busy machine, three times for 7 s. Each form kept its cluster. The last two rows are from the last two runs.
+
+| | Gateway | Direct |
+|---|---|---|
+| Get p50, ms | 9.7, 8.5, 9.9 | 9.3, 7.4, 8.3 |
+| Get p99, ms | 65, 56, 42 | 52, 44, 35 |
+| Server CPU per transaction, µs | 5,849, 5,651, 5,684 | 5,816, 5,763, 5,727 |
+| Client CPU | 967, 840, 767 | 1,160, 1,069, 1,022 |
+| Gateways' CPU alone | 2,514, 2,585 | 2,120, 2,146 |
+| Write calls of the client | 2.8, 2.6 | 8.6, 8.4 |
+
+So the direct form was faster in every run here, while the simulation gives it the worse p99.
+
 ## Choice
 
-The gateway form is the default. It needs fewer packets in all, has the better p99, shields the replicas of a popular key,
+The gateway form is the default. It needs fewer packets in all and a fifth less client CPU, shields the replicas of a popular key,
 works with prefix tokens, and does not connect 10,000 clients to 274 nodes each. Its load lands on the gateways, which
 can be added: by extrapolation, 25,000/s puts 32,000 to 44,000 packets/s each way on each of 17, which is their limit, so it
 needs about 30. `Config.DirectReads` stays as a switch for a cluster with few gateways and few, busy clients.

@@ -20,20 +20,21 @@ noise, but the latencies are those of a saturated machine.
 | The target rises from 100% to at most 400%, toward one cycle in 10 s. Leader's cycles and marking time in 51 s at 10,000/s | 21, 1,063 ms | 10, 582 ms |
 | The same: p99 in ms | 2,931, 311, 127 | 3,832, 159, 82 |
 | The same: server CPU in µs per commit | 468, 456, 499 | 496, 454, 492 |
-| Huge pages for the heap: server CPU in µs at 6,000/s | 550, 595, 620 | 537, 573, 604 |
-| The same: page faults per commit on the nodes | 0.8, 2.7, 2.7 | 0.8, 0.06, 0.07 |
 
 The garbage stays within a sixteenth of the memory limit, so a small storage node keeps 100%. A larger fixed ballast was
 not built: 200 nodes on one machine would each fill theirs. At 6,000/s the generator used 10% more CPU with the higher
 target, and at 10,000/s the same.
 
-The runtime has no setting that requests huge pages. The server allocates an untouched region at its start, advises it
-and frees it. Before, only the page store's slabs had them: 6% of the resident memory, against 92% now. A system
-whose free memory is fragmented may compact it during such a page fault; that was not measured.
-
 Listings are now packed while the replica scans its page, which removes two of the three copies.
 
 ## What failed
+
+**Huge pages for the heap** (the commit "Ask for huge pages for the Go heap", reverted). The runtime has no setting that
+requests them, so the process allocated an untouched region at its start, advised it and freed it. At 6,000/s that took 537,
+573 and 604 µs per commit against 550, 595 and 620, and nearly removed the page faults. **Wrong guess:** that the region stays
+untouched. In 3 of 360 starts under CPU contention all 8 GiB became resident, presumably because the runtime zeroes an allocation whole
+if its first page was used before. Without the change, none of 360 starts exceeded 13 MB. Setting the system's
+`transparent_hugepage/enabled` to `always` should give the same 3% without code; that was not run.
 
 **Profile-guided optimization.** A server built with `-pgo` and the merged profiles of three nodes took 509, 478 and 513 µs
 per commit at 10,000/s, against 496, 454 and 492 without. The profile is flat and its cost is in cache misses and the kernel, which

@@ -5,7 +5,6 @@ package heapsize
 
 import (
 	"context"
-	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -19,8 +18,6 @@ const (
 	// ballastPerProcessor follows the processor count because the allocation rate does.
 	ballastPerProcessor = 32 << 20
 	maxBallastBytes     = 1 << 30
-	// hugePageBytesPerProcessor exceeds the heap of a busy leader. It is address space, not memory.
-	hugePageBytesPerProcessor = 1 << 30
 
 	// The target rises from minPercent to maxPercent so that collections are targetInterval apart,
 	// while the garbage stays within 1/memoryDivisor of the memory limit.
@@ -43,7 +40,6 @@ func StartTuning() (stop func()) {
 		return func() {}
 	}
 	ballast = make([]byte, min(runtime.GOMAXPROCS(0)*ballastPerProcessor, maxBallastBytes))
-	adviseHugePages(int(min(int64(runtime.GOMAXPROCS(0))*hugePageBytesPerProcessor, GetMemoryLimit()/8, math.MaxInt/4)))
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	state := tuner{memoryLimit: GetMemoryLimit(), allocatedBytes: samples[0].Value.Uint64(), percent: minPercent}
