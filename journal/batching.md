@@ -53,3 +53,9 @@ The mean read stage fell from 0.9–1.6 ms to 0.13 ms in local runs; its effect 
 - **`O_DIRECT`.** The probe showed 100 to 150 µs of CPU per sync against 137 to 143 µs buffered. Not built.
 - **`GOGC=400`** changed nothing measurable with the Pebble store. **`GOGC=off`** was much worse, probably because every
   allocation then touches memory that the host has not mapped yet. The server adds 32 MiB of headroom per processor instead.
+
+## Two milliseconds again
+
+With deferred syncs, at 20,000/s on a busy machine, three alternating runs of 4 s: batches every millisecond cost 716, 522 and
+488 µs of CPU per commit, and every 2 ms 521, 470 and 543 µs. Three of the six runs fell behind the offered rate. That decides
+nothing, so the interval stays. The pipeline depth was not varied.

@@ -62,3 +62,28 @@ is bounded per folder and generation, but it is not flat. Attempts on that row:
 | Pages as slices, which avoids Go's nil check load | 9.4 µs | 8.5 µs |
 
 The profile suggested that the nil check also explained A's cost. It did not: A went from 23.5 to 23.0 µs.
+
+## The log alone
+
+`BenchmarkLog` in `internal/sequencer` runs three voters and four gateways in one process, over loopback TCP and on one disk,
+with 64 records per entry from the standard namespace of 60 million objects (1.2 million folders). `BenchmarkApply` now uses
+the same records, so its figures are not comparable with those above.
+
+The first run, at a load average of 13 to 45, gave 76,000 to 84,000 records/s, and the certifier was the limit. Most
+folders are new to a generation, and prefetching followed only the parents of known ones. So each ancestor of a new folder cost two
+dependent misses, for its slot and its path. Prefetching now walks up by hash until it finds a folder: 5.3 against 4.8 µs per record
+in one run each at a load average over 50. The next cost was the feed's spans, six allocations per record and now three per entry.
+
+## One thread against several
+
+| Form | Verdict |
+|---|---|
+| Decode and hash on other threads between append and commit; serial decisions | Built: "Decode large log entries on other threads during replication" |
+| Insert on a second thread, behind a filter of recent writes | Not built. Each conflict or false positive waits for that thread, every 50 to 100 records by estimate |
+| Partition the history by folder, fork and join for each entry | Not built. An entry takes about 200 µs and a wakeup 50 to 100 µs, and each partition repeats the ancestors |
+
+Decoding is a pure function of the entry, so it cannot change a result; `TestPrepareChangesNoResult` checks that with replaced
+entries. It applies from 20 KB per entry, about 50,000 commits/s through one gateway, so the standard run does not pay a wakeup for it.
+**Its gain has not been timed.** Decoding was 17% of the certifier's time in the profile of `BenchmarkLog` and 23% in `BenchmarkApply`,
+which bounds it. With the prefetching and the smaller records, and without this change, the log decided 92,000 records/s with 8
+entries in flight and 117,000 with 32, in one run at a load average near 45. The aim of 300,000 is missed on a busy machine.
