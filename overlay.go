@@ -67,7 +67,7 @@ func (o *overlay) skipDeletedPrefix(start string) string {
 		return start
 	}
 	for prefix := range o.deletedPrefixes.Descend(btreemap.LE(start), btreemap.Min[string]()) {
-		if strings.HasPrefix(start, prefix) {
+		if keyspace.MatchesPrefix(start, prefix) {
 			return keyspace.NewPrefixRange(prefix).End
 		}
 		break
@@ -81,7 +81,7 @@ func (o *overlay) findFirstValue(prefix, start string) *value {
 		return nil
 	}
 	for key, own := range o.values.Ascend(btreemap.GE(start), btreemap.Max[string]()) {
-		if strings.HasPrefix(key, prefix) {
+		if keyspace.MatchesPrefix(key, prefix) {
 			return own
 		}
 		break

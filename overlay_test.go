@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -333,6 +334,26 @@ func TestScanIgnoresWritesMadeDuringIt(t *testing.T) {
 			requireNoError(t, err)
 		}
 		requireEqual(t, "scanned keys", strings.Join(keys, " "), "a b c")
+	})
+}
+
+func TestEmptyPrefixSelectsNoHiddenKeyInTheOverlay(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		const storedKey, ownKey = keyspace.HiddenPrefix + "stored", keyspace.HiddenPrefix + "own"
+		putText(t, client, storedKey, "stored")
+		tx := client.Begin()
+		countEntries := func(prefix string) int {
+			listing, err := tx.List(t.Context(), prefix, quire.Recursive())
+			requireNoError(t, err)
+			return len(listing.Entries)
+		}
+		tx.Put(ownKey, []byte("own"))
+		requireEqual(t, "entries under the empty prefix", countEntries(""), 0)
+		tx.DeletePrefix("")
+		requireEqual(t, "stored body", getText(t, tx, storedKey), "stored")
+		requireEqual(t, "hidden entries after the delete of the empty prefix", countEntries(keyspace.HiddenPrefix), 2)
+		tx.DeletePrefix(keyspace.HiddenPrefix)
+		requireEqual(t, "hidden entries after the delete of the hidden prefix", countEntries(keyspace.HiddenPrefix), 0)
 	})
 }
 

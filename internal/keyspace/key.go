@@ -26,6 +26,11 @@ const hiddenStart = "\xfe"
 // IsHidden reports whether a key or prefix starts with HiddenPrefix.
 func IsHidden(key string) bool { return strings.HasPrefix(key, HiddenPrefix) }
 
+// MatchesPrefix reports whether prefix selects key. The empty prefix selects no hidden key.
+func MatchesPrefix(key, prefix string) bool {
+	return strings.HasPrefix(key, prefix) && (prefix != "" || !IsHidden(key))
+}
+
 // Limits of keys, objects and transactions.
 const (
 	MaxKeyBytes           = 1024
