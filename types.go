@@ -17,7 +17,7 @@ const (
 	// MaxWriteCount is the number of keys that one transaction can write. A move writes two.
 	MaxWriteCount = keyspace.MaxWriteCount
 	// MaxMetadataBytes is the total size of the names and values of one object's metadata.
-	MaxMetadataBytes = 8 << 10
+	MaxMetadataBytes = keyspace.MaxMetadataBytes
 )
 
 // Range is the half-open interval [Start, End) of keys, in byte order.

@@ -10,11 +10,6 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-const (
-	maxContentTypeBytes    = 256
-	maxRecursiveWriteCount = 1000
-)
-
 type writeKind uint8
 
 const (
@@ -106,15 +101,15 @@ func (a *objectAttributes) validateAttributes(key string) error {
 	switch {
 	case metadataBytes > MaxMetadataBytes:
 		return newError(CodeTooLarge, "metadata of key %q has %d bytes; the limit is %d", key, metadataBytes, MaxMetadataBytes)
-	case len(a.contentType) > maxContentTypeBytes || !utf8.ValidString(a.contentType):
-		return newError(CodeInvalidArgument, "content type %.40q of key %q is not UTF-8 of at most %d bytes", a.contentType, key, maxContentTypeBytes)
+	case len(a.contentType) > keyspace.MaxContentTypeBytes || !utf8.ValidString(a.contentType):
+		return newError(CodeInvalidArgument, "content type %.40q of key %q is not UTF-8 of at most %d bytes", a.contentType, key, keyspace.MaxContentTypeBytes)
 	}
 	return nil
 }
 
 // validateWriteCount checks the keys that writes name. The server counts those under prefixes.
 func validateWriteCount(writes []write) error {
-	if len(writes) <= maxRecursiveWriteCount {
+	if len(writes) <= keyspace.MaxRecursiveWriteCount {
 		return nil
 	}
 	if len(writes) > MaxWriteCount {
@@ -133,8 +128,8 @@ func validateWriteCount(writes []write) error {
 			keys[next.destination] = struct{}{}
 		}
 	}
-	if recursiveCount > maxRecursiveWriteCount {
-		return newError(CodeTooLarge, "transaction has %d writes of prefixes; the limit is %d", recursiveCount, maxRecursiveWriteCount)
+	if recursiveCount > keyspace.MaxRecursiveWriteCount {
+		return newError(CodeTooLarge, "transaction has %d writes of prefixes; the limit is %d", recursiveCount, keyspace.MaxRecursiveWriteCount)
 	}
 	if len(keys) > MaxWriteCount {
 		return newError(CodeTooLarge, "transaction writes %d keys; the limit is %d", len(keys), MaxWriteCount)

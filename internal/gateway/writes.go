@@ -18,12 +18,6 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-const (
-	maxMetadataBytes       = 8 << 10
-	maxContentTypeBytes    = 256
-	maxRecursiveWriteCount = 1000
-)
-
 type writeKind uint8
 
 const (
@@ -75,8 +69,8 @@ func (g *Gateway) parseWrites(ctx context.Context, buffer []write, messages []*q
 			recursiveCount++
 		}
 	}
-	if recursiveCount > maxRecursiveWriteCount {
-		return nil, errcode.New(errcode.TooLarge, "the transaction has %d recursive writes; the limit is %d", recursiveCount, maxRecursiveWriteCount)
+	if recursiveCount > keyspace.MaxRecursiveWriteCount {
+		return nil, errcode.New(errcode.TooLarge, "the transaction has %d recursive writes; the limit is %d", recursiveCount, keyspace.MaxRecursiveWriteCount)
 	}
 	return writes, nil
 }
@@ -185,8 +179,8 @@ func replaceAttributes(source value, attributes *quirev1.Attributes) (value, err
 }
 
 func validateAttributes(contentType string, metadata map[string]string) error {
-	if len(contentType) > maxContentTypeBytes || !utf8.ValidString(contentType) {
-		return errcode.New(errcode.InvalidArgument, "content_type must be UTF-8 of at most %d bytes", maxContentTypeBytes)
+	if len(contentType) > keyspace.MaxContentTypeBytes || !utf8.ValidString(contentType) {
+		return errcode.New(errcode.InvalidArgument, "content_type must be UTF-8 of at most %d bytes", keyspace.MaxContentTypeBytes)
 	}
 	metadataBytes := 0
 	for name, value := range metadata {
@@ -195,8 +189,8 @@ func validateAttributes(contentType string, metadata map[string]string) error {
 		}
 		metadataBytes += len(name) + len(value)
 	}
-	if metadataBytes > maxMetadataBytes {
-		return errcode.New(errcode.TooLarge, "metadata has %d bytes; the limit is %d", metadataBytes, maxMetadataBytes)
+	if metadataBytes > keyspace.MaxMetadataBytes {
+		return errcode.New(errcode.TooLarge, "metadata has %d bytes; the limit is %d", metadataBytes, keyspace.MaxMetadataBytes)
 	}
 	return nil
 }

@@ -33,13 +33,16 @@ func MatchesPrefix(key, prefix string) bool {
 
 // Limits of keys, objects and transactions.
 const (
-	MaxKeyBytes           = 1024
-	MaxTransactionIDBytes = 128
-	MaxWriteCount         = 100_000
-	MaxRecordBytes        = 4 << 20
-	MaxBundleBytes        = 64 << 20
-	MaxChunkBytes         = 4 << 20
-	MaxObjectBytes        = 50 << 30
+	MaxKeyBytes            = 1024
+	MaxTransactionIDBytes  = 128
+	MaxWriteCount          = 100_000
+	MaxRecursiveWriteCount = 1000
+	MaxMetadataBytes       = 8 << 10
+	MaxContentTypeBytes    = 256
+	MaxRecordBytes         = 4 << 20
+	MaxBundleBytes         = 64 << 20
+	MaxChunkBytes          = 4 << 20
+	MaxObjectBytes         = 50 << 30
 )
 
 // ValidateKey returns an InvalidArgument error unless key is 1 to MaxKeyBytes bytes of UTF-8,

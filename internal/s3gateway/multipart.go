@@ -48,11 +48,10 @@ const (
 )
 
 const (
-	maxPartNumber       = 10_000
-	partNumberDigits    = 5
-	maxPartBytes        = 5 << 30
-	maxUploadIDBytes    = 64
-	maxContentTypeBytes = 256
+	maxPartNumber    = 10_000
+	partNumberDigits = 5
+	maxPartBytes     = 5 << 30
+	maxUploadIDBytes = 64
 )
 
 // multipartUpload is an upload in progress.
@@ -145,8 +144,8 @@ func (r *request) createUpload() error {
 	if err != nil {
 		return err
 	}
-	if len(stored.contentType) > maxContentTypeBytes {
-		return newInvalidArgumentError("Content-Type has %d bytes; the limit is %d.", len(stored.contentType), maxContentTypeBytes)
+	if len(stored.contentType) > keyspace.MaxContentTypeBytes {
+		return newInvalidArgumentError("Content-Type has %d bytes; the limit is %d.", len(stored.contentType), keyspace.MaxContentTypeBytes)
 	}
 	algorithm, checksumType, err := utils.ParseCreateMpChecksumHeaders(r.exchange)
 	if err != nil {
