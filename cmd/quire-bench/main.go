@@ -6,15 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/pflag"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/clientflags"
-	"github.com/palisade-docs/quire/internal/heapsize"
 	"github.com/palisade-docs/quire/internal/workload"
 	"github.com/palisade-docs/quire/internal/workload/command"
 	"github.com/palisade-docs/quire/internal/workload/quirebackend"
@@ -45,11 +41,5 @@ func main() {
 			return quirebackend.New(client), client.Close, nil
 		},
 	}
-	stopTuning := heapsize.StartTuning()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// A second signal ends the process without waiting for the operations in flight.
-	context.AfterFunc(ctx, stop)
-	exitCode := program.Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
-	stopTuning()
-	os.Exit(exitCode)
+	program.RunProcess()
 }

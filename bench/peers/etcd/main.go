@@ -20,7 +20,7 @@ type options struct {
 
 func main() {
 	var o options
-	driver.RunProgram(command.Program{
+	program := command.Program{
 		Name: "etcd-bench",
 		RegisterFlags: func(flags *pflag.FlagSet) {
 			flags.StringSliceVar(&o.endpoints, "endpoints", nil, "client `HOST:PORT` of each member")
@@ -36,5 +36,6 @@ func main() {
 			}
 			return b, b.closeClients, nil
 		},
-	})
+	}
+	program.RunProcess()
 }

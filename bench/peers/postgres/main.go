@@ -22,7 +22,7 @@ type options struct {
 
 func main() {
 	var o options
-	driver.RunProgram(command.Program{
+	program := command.Program{
 		Name: "postgres-bench",
 		RegisterFlags: func(flags *pflag.FlagSet) {
 			flags.StringVar(&o.url, "url", "", "connection `URL` of the primary")
@@ -40,5 +40,6 @@ func main() {
 			}
 			return b, b.closePools, nil
 		},
-	})
+	}
+	program.RunProcess()
 }

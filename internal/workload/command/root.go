@@ -6,10 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/palisade-docs/quire/internal/heapsize"
 	"github.com/palisade-docs/quire/internal/workload"
 )
 
@@ -42,6 +46,17 @@ type invocation struct {
 	isJSON         bool
 	// isValidated is set once the arguments are known to be valid. Earlier errors are usage errors.
 	isValidated bool
+}
+
+// RunProcess calls Run with the arguments, streams and signals of this process, and exits.
+func (p Program) RunProcess() {
+	stopTuning := heapsize.StartTuning()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal ends the process without waiting for the operations in flight.
+	context.AfterFunc(ctx, stop)
+	exitCode := p.Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
+	stopTuning()
+	os.Exit(exitCode)
 }
 
 // Run executes the command in arguments and returns the exit code.

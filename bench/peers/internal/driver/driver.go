@@ -5,15 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/heapsize"
 	"github.com/palisade-docs/quire/internal/workload"
-	"github.com/palisade-docs/quire/internal/workload/command"
 )
 
 const (
@@ -21,16 +16,6 @@ const (
 	minBackoff     = 500 * time.Microsecond
 	maxBackoff     = 64 * time.Millisecond
 )
-
-// RunProgram runs program with the arguments of this process, and exits.
-func RunProgram(program command.Program) {
-	stopTuning := heapsize.StartTuning()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	exitCode := program.Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
-	stopTuning()
-	os.Exit(exitCode)
-}
 
 // SplitKey returns the folder prefix of key, with its final slash, and the rest.
 func SplitKey(key string) (prefix, name string) {
