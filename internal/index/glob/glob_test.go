@@ -132,7 +132,7 @@ func FuzzCompile(f *testing.F) {
 		if keyspace.ValidateKey(key) != nil {
 			return
 		}
-		if exact, err := Compile(Escape(key)); err != nil || !exact.Match(key) || exact.Match(text) != (text == key) && utf8.ValidString(text) {
+		if exact, err := Compile(escapeLiteral(key)); err != nil || !exact.Match(key) || exact.Match(text) != (text == key) && utf8.ValidString(text) {
 			t.Fatalf("escaped key %q does not match exactly itself: %v", key, err)
 		}
 		pattern, err := Compile(text)
@@ -142,4 +142,16 @@ func FuzzCompile(f *testing.F) {
 			t.Fatalf("Compile(%q) returned %v", text, err)
 		}
 	})
+}
+
+// escapeLiteral returns the pattern that matches only literal, also inside braces.
+func escapeLiteral(literal string) string {
+	var escaped strings.Builder
+	for index := range len(literal) {
+		if strings.IndexByte(`*?[]{},\`, literal[index]) >= 0 {
+			escaped.WriteByte('\\')
+		}
+		escaped.WriteByte(literal[index])
+	}
+	return escaped.String()
 }

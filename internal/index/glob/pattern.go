@@ -18,8 +18,6 @@ const (
 	MaxBraceDepth   = 16
 )
 
-const metacharacters = `*?[{\`
-
 // Pattern is a compiled glob. It is safe for concurrent use.
 type Pattern struct {
 	// prefix and suffix are the literal text at the two ends of every match.
@@ -96,18 +94,6 @@ func findNameInstructions(program *syntax.Prog) []bool {
 		}
 	}
 	return isReached
-}
-
-// Escape returns the pattern that matches only literal, also inside braces.
-func Escape(literal string) string {
-	var escaped strings.Builder
-	for index := range len(literal) {
-		if strings.IndexByte(metacharacters+",}]", literal[index]) >= 0 {
-			escaped.WriteByte('\\')
-		}
-		escaped.WriteByte(literal[index])
-	}
-	return escaped.String()
 }
 
 // Match reports whether the whole of key matches.
