@@ -13,11 +13,11 @@ import (
 
 // While batches are frequent, only a write quorum syncs each of them at once. The other members cache
 // it, and store all batches of one deferralDelay with one write and one sync. Their acknowledgements
-// count like any other, so they are also the hedge against a slow member. See journal/blob-write-path.md.
+// count like any other, so they are also the hedge against a slow member. See journal/deferred-syncs.md.
 const deferralDelay = 5 * time.Millisecond
 
-// chooseDeferredMembers orders the members of group for a batch: the first promptCount sync at once.
-func (c *Client) chooseDeferredMembers(group *topologypb.BlobGroup, now time.Time) (members []topology.NodeID, promptCount int) {
+// chooseDeferredMembers orders the members of group for a batch: the first immediateCount sync at once.
+func (c *Client) chooseDeferredMembers(group *topologypb.BlobGroup, now time.Time) (members []topology.NodeID, immediateCount int) {
 	lane := &c.bundleLane
 	if int(group.WriteQuorum) == len(group.Members) {
 		return group.Members, len(group.Members)

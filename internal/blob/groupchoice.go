@@ -43,7 +43,7 @@ type memberState struct {
 	stragglerBytes int
 	avoidUntil     time.Time
 	meanLatency    time.Duration
-	// overtakenAt is the last time that a deferred call completed a quorum in this member's stead.
+	// overtakenAt is the last time that a deferred call completed a quorum before this member had answered.
 	overtakenAt time.Time
 }
 

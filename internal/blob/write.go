@@ -154,14 +154,14 @@ func (w *write) startAttempt(group *topologypb.BlobGroup) {
 	ctx, cancel := context.WithTimeout(w.client.tasks.GetContext(), callTimeout)
 	current := &attempt{group: group, startTime: time.Now(), calls: make([]memberCall, len(group.Members)), cancel: cancel, runningCount: len(group.Members)}
 	w.attempts, w.runningIDs = append(w.attempts, current), append(w.runningIDs, group.Id)
-	members, promptCount := group.Members, len(group.Members)
+	members, immediateCount := group.Members, len(group.Members)
 	if w.lane == &w.client.bundleLane && len(w.attempts) == 1 {
-		members, promptCount = w.client.chooseDeferredMembers(group, current.startTime)
+		members, immediateCount = w.client.chooseDeferredMembers(group, current.startTime)
 	}
 	w.lane.mutex.Lock()
 	for index, nodeID := range members {
 		call := &current.calls[index]
-		*call = memberCall{attempt: current, nodeID: nodeID, member: w.lane.getMember(nodeID), isDeferred: index >= promptCount}
+		*call = memberCall{attempt: current, nodeID: nodeID, member: w.lane.getMember(nodeID), isDeferred: index >= immediateCount}
 		if call.member.stragglerBytes >= w.lane.maxStragglerBytes {
 			call.err = errcode.New(errcode.Unavailable, "%d bytes of earlier writes are unanswered", call.member.stragglerBytes)
 		}
@@ -169,7 +169,7 @@ func (w *write) startAttempt(group *topologypb.BlobGroup) {
 	w.lane.mutex.Unlock()
 	// The goroutine that starts last runs next on this thread. A local call would block the thread in
 	// its sync, and no write waits for a deferred one.
-	urgentIndex := max(0, slices.IndexFunc(members[:promptCount], func(id topology.NodeID) bool { return id != w.client.env.NodeID }))
+	urgentIndex := max(0, slices.IndexFunc(members[:immediateCount], func(id topology.NodeID) bool { return id != w.client.env.NodeID }))
 	startCall := func(index int) {
 		w.client.tasks.Start(func(context.Context) { w.runCall(ctx, &current.calls[index]) })
 	}

@@ -14,6 +14,7 @@
 //   - The entries above the checkpoint index hold every commit above the conflict floor and the
 //     feed floor, so a checkpoint contains no conflict history.
 //
-// machine.go applies entries, certify.go decides records, state.go and command.go derive the
-// watermarks, schedule.go picks the checkpoint index, and checkpoint.go and snapshot.go do the I/O.
+// machine.go applies entries, prepare.go decodes large ones in advance, certify.go decides records,
+// state.go and command.go derive the watermarks, schedule.go picks the checkpoint index, and
+// checkpoint.go and snapshot.go do the I/O.
 package certifier

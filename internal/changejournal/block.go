@@ -44,7 +44,7 @@ func (e *blockEncoder) encode(block Block) (header, body []byte) {
 		header = codec.AppendKey(codec.AppendKey(header, previous, keyRange.Start), keyRange.Start, keyRange.End)
 		previous = keyRange.End
 	}
-	e.header, body = e.compressor.compress(header, e.plain)
+	e.header, body = e.compressor.compressBody(header, e.plain)
 	return e.header, body
 }
 
@@ -72,7 +72,7 @@ func decodeHeader(record []byte) (block Block, body []byte, err error) {
 
 // decodeBody returns commits that do not alias body.
 func decodeBody(body []byte) ([]object.Commit, error) {
-	plain, err := decompress(body)
+	plain, err := decompressBody(body)
 	if err != nil {
 		return nil, err
 	}

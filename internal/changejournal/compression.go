@@ -30,8 +30,8 @@ type compressor struct {
 	huffman huff0.Scratch
 }
 
-// compress appends the start of the body to header, and returns the rest, which is valid until the next call.
-func (c *compressor) compress(header, plain []byte) (extendedHeader, rest []byte) {
+// compressBody appends the start of the body to header, and returns the rest, which is valid until the next call.
+func (c *compressor) compressBody(header, plain []byte) (extendedHeader, rest []byte) {
 	if c.s2Block = s2.Encode(c.s2Block[:cap(c.s2Block)], plain); len(c.s2Block) >= len(plain) {
 		return append(header, compressionNone), plain
 	}
@@ -45,8 +45,8 @@ func (c *compressor) compress(header, plain []byte) (extendedHeader, rest []byte
 	return append(header, compressionS2), c.s2Block
 }
 
-// decompress returns the content of body in a new buffer.
-func decompress(body []byte) (plain []byte, err error) {
+// decompressBody returns the content of body in a new buffer.
+func decompressBody(body []byte) (plain []byte, err error) {
 	if len(body) == 0 {
 		return nil, fmt.Errorf("journal block has no body: %w", codec.ErrMalformed)
 	}

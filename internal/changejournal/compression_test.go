@@ -21,8 +21,8 @@ func TestEachCompressionRoundTrips(t *testing.T) {
 		expected  byte
 	}{{1, compressionNone}, {1 << 10, compressionS2}, {64 << 10, compressionS2Huffman}, {1 << 20, compressionS2}, {32 << 10, compressionS2Huffman}} {
 		plain := generateText(test.byteCount)
-		header, rest := subject.compress(nil, plain)
-		if decoded, err := decompress(append(header, rest...)); err != nil || !bytes.Equal(decoded, plain) || header[0] != test.expected {
+		header, rest := subject.compressBody(nil, plain)
+		if decoded, err := decompressBody(append(header, rest...)); err != nil || !bytes.Equal(decoded, plain) || header[0] != test.expected {
 			t.Errorf("%d bytes got compression %d, expected %d, and decoded to %d bytes; error: %v", len(plain), header[0], test.expected, len(decoded), err)
 		}
 	}
@@ -30,8 +30,8 @@ func TestEachCompressionRoundTrips(t *testing.T) {
 
 func FuzzDecompress(f *testing.F) {
 	for _, byteCount := range []int{1, 1 << 10, 16 << 10} {
-		header, rest := new(compressor).compress(nil, generateText(byteCount))
+		header, rest := new(compressor).compressBody(nil, generateText(byteCount))
 		f.Add(append(header, rest...))
 	}
-	f.Fuzz(func(_ *testing.T, body []byte) { _, _ = decompress(body) })
+	f.Fuzz(func(_ *testing.T, body []byte) { _, _ = decompressBody(body) })
 }

@@ -11,7 +11,7 @@ import (
 const (
 	// While proposals are frequent, one voter writes all entries of one deferralDelay with one sync.
 	// Its acknowledgements count like any other, so they are also the hedge against a slow voter.
-	// See journal/consensus.md.
+	// See journal/deferred-syncs.md.
 	deferralDelay = 5 * time.Millisecond
 	// deferringVoterCount is the only size of a group that defers. A larger one would save at most a
 	// fifth of its syncs, and is meant for separate machines, where the tail matters more.

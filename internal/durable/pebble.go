@@ -59,8 +59,8 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf reports a broken invariant. It returns, because a panic on one of Pebble's goroutines would end the process before the
-// node has stopped.
+// Fatalf reports a broken invariant. It returns, because a panic on one of Pebble's goroutines
+// would end the process before the node has stopped.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	l.fs.failStore(fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...)))
 }

@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	isSimulationEnabled = flag.Bool("simulate", false, "run TestSimulatedLatency, which prints the figures of journal/hot-folders.md")
+	isSimulationEnabled = flag.Bool("simulate", false, "run TestSimulatedLatency and TestSimulatedPeakTraffic, which only print figures")
 	simulationSeed      = flag.Uint64("simulation-seed", 1, "seed of the simulated workload and network")
 	manifestBytes       = flag.Int("manifest-size", namespace.DefaultManifestBytes, "manifest size of the simulated workload")
 )

@@ -36,14 +36,14 @@ func serveMaps(server *transport.Server, method mapMethod, getMap func() *topolo
 	return s
 }
 
-// refresh returns the current map, and keeps it as a base.
-func (s *mapServer) refresh() *topologypb.ClusterMap {
+// refreshMap returns the current map, and keeps it as a base.
+func (s *mapServer) refreshMap() *topologypb.ClusterMap {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.refreshLocked()
+	return s.refreshMapLocked()
 }
 
-func (s *mapServer) refreshLocked() *topologypb.ClusterMap {
+func (s *mapServer) refreshMapLocked() *topologypb.ClusterMap {
 	if current := s.getMap(); len(s.recent) == 0 || current.Epoch > s.recent[len(s.recent)-1].Epoch {
 		s.recent = slices.Delete(s.recent, 0, max(0, len(s.recent)-maxBaseMapCount))
 		s.differences = map[uint64]func() *heartbeatpb.GetMapResponse{}
@@ -60,7 +60,7 @@ func (s *mapServer) refreshLocked() *topologypb.ClusterMap {
 
 func (s *mapServer) buildResponse(knownEpoch uint64) *heartbeatpb.GetMapResponse {
 	s.mutex.Lock()
-	current := s.refreshLocked()
+	current := s.refreshMapLocked()
 	getDifference := s.differences[knownEpoch]
 	s.mutex.Unlock()
 	switch {

@@ -14,7 +14,7 @@ func TestRecentEpochsGetADifference(t *testing.T) {
 	server := &mapServer{getMap: func() *topologypb.ClusterMap { return history[len(history)-1] }}
 	const lastEpoch = 2 * maxBaseMapCount
 	for epoch := uint64(1); epoch <= lastEpoch; epoch++ {
-		next := server.refresh().CloneVT()
+		next := server.refreshMap().CloneVT()
 		next.Epoch, next.Nodes = epoch, append(next.Nodes, &topologypb.Node{Id: epoch})
 		history = append(history, next)
 	}

@@ -90,7 +90,7 @@ func NewTracker(env environment.Environment, state ReplicatedState, log Log) *Tr
 }
 
 func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatRequest) (*heartbeatpb.BeatResponse, error) {
-	response := &heartbeatpb.BeatResponse{MapEpoch: t.maps.refresh().Epoch, IsLeader: t.log.IsLeader()}
+	response := &heartbeatpb.BeatResponse{MapEpoch: t.maps.refreshMap().Epoch, IsLeader: t.log.IsLeader()}
 	if watermarks := t.state.GetWatermarks(); watermarks.LogIndex > request.LogIndex {
 		response.Watermarks = watermarks
 	}

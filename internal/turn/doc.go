@@ -9,6 +9,6 @@
 // only a retry. Every turn and every write has a timeout.
 //
 // A writer waits for a holder that is itself blocked only if that holder began its commit later, and a
-// turn waits only for transactions that have begun theirs. So commits that write into one folder besides their own
-// never wait in a cycle. A cycle of other commits ends at a timeout.
+// turn waits only for transactions that have begun theirs. So commits that write into one folder
+// besides their own never wait in a cycle. A cycle of other commits ends at a timeout.
 package turn

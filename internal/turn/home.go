@@ -6,14 +6,14 @@ package turn
 type Homes []uint64
 
 // AddGateway appends a gateway to the list.
-func (h *Homes) AddGateway(address string) { *h = append(*h, hashName(address)) }
+func (h *Homes) AddGateway(address string) { *h = append(*h, computeStableHash(address)) }
 
 // FindIndex returns the index of the home gateway of folder. h must not be empty.
 func (h Homes) FindIndex(folder string) int {
 	if len(h) == 1 {
 		return 0
 	}
-	folderHash, bestIndex, bestScore := hashName(folder), 0, uint64(0)
+	folderHash, bestIndex, bestScore := computeStableHash(folder), 0, uint64(0)
 	for index, gatewayHash := range h {
 		if score := mixBits(gatewayHash ^ folderHash); score > bestScore {
 			bestIndex, bestScore = index, score
@@ -22,8 +22,8 @@ func (h Homes) FindIndex(folder string) int {
 	return bestIndex
 }
 
-// hashName is FNV-1a followed by mixBits.
-func hashName(name string) uint64 {
+// computeStableHash is FNV-1a followed by mixBits. Unlike Table.hashName it is equal in every process.
+func computeStableHash(name string) uint64 {
 	hash := uint64(14695981039346656037)
 	for index := range len(name) {
 		hash = (hash ^ uint64(name[index])) * 1099511628211
