@@ -28,6 +28,21 @@ var defects = []defect{
 		"faulttest", "TestPowerLossAtAcknowledgement/^1_of_1$", `no successful read|did not reach the expected status`,
 	},
 	{
+		"acknowledge_before_deferred_bundle_sync",
+		"blob/handlers.go", "err = h.batches.storeDeferred(", "go h.batches.storeDeferred(",
+		"faulttest", "TestDeferredSyncsAcknowledgeNothingEarly", `before a second disk could sync it`,
+	},
+	{
+		"acknowledge_before_deferred_log_sync",
+		"consensus/writer.go", "case !queue.isWriting &&", "case queue.isDeferred || !queue.isWriting &&",
+		"faulttest", "TestDeferredSyncsAcknowledgeNothingEarly", `before a second disk could sync it`,
+	},
+	{
+		"propose_before_destination_check",
+		"gateway/submit.go", "if state.CompareAndSwap(isChecking, isDropped) {", "if state.CompareAndSwap(isChecking, hasPassed) && false {",
+		"gateway", "TestMovesAreResolvedFromTheListing", `expected already_exists`,
+	},
+	{
 		"skip_range_check",
 		"certifier/certify.go", "if m.history.IsRangeWritten(", "if false && m.history.IsRangeWritten(",
 		"faulttest", "TestRandomFaults/^nodes=3,", `read_set: line`,
