@@ -2,14 +2,17 @@ package pagestore
 
 import (
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/keyspace"
 	"github.com/palisade-docs/quire/internal/shard/store"
 	"github.com/palisade-docs/quire/internal/shard/store/pebblestore"
@@ -146,6 +149,43 @@ func TestOpenCheckpointKeepsTheFloorsOfADroppedRange(t *testing.T) {
 	if floor := recovered.GetFloors().GetMin(keyspace.FullRange); floor != w.version {
 		t.Errorf("the recovered floor is %d, expected %d", floor, w.version)
 	}
+}
+
+// reportedUsageFS reports availableBytes of a disk of 8 GiB.
+type reportedUsageFS struct {
+	vfs.FS
+	availableBytes atomic.Uint64
+}
+
+func (f *reportedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: f.availableBytes.Load()}, nil
+}
+
+func TestHistoryIsWrittenBeforeItWouldNeedTheDiskReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := &reportedUsageFS{FS: vfs.NewMem()}
+		fs.availableBytes.Store(4 << 30)
+		guard := disk.NewGuard(disk.Config{FS: fs, Logger: slog.New(slog.DiscardHandler)})
+		guard.StartMonitoring()
+		defer guard.Stop()
+		subject := openStore(t, func(config store.Config) (store.Store, error) {
+			config.Disk = guard
+			return Open(config)
+		}, guard, "store").(*Store)
+		defer subject.Close()
+		requireNoError(t, subject.Apply(newFolderWorkload(t, 2000, subject.Apply).drawMoves(10_000)))
+		checkpoint := subject.OpenCheckpoint(nil)
+		historyBytes := uint64(checkpoint.GetUnwrittenBytes())
+		for _, unreservedBytes := range []uint64{2 * historyBytes, historyBytes - 1} {
+			fs.availableBytes.Store(disk.GetReservedBytes(guard.GetUsage()) + unreservedBytes)
+			time.Sleep(time.Second)
+			reclaimAll(t, subject, 0)
+			synctest.Wait()
+			if byteCount := checkpoint.GetUnwrittenBytes(); (byteCount == 0) != (unreservedBytes < historyBytes) {
+				t.Errorf("%d of %d bytes of history are unwritten with %d bytes free above the reserve", byteCount, historyBytes, unreservedBytes)
+			}
+		}
+	})
 }
 
 func TestRetainedHistoryIsWrittenAfterHistoryDelay(t *testing.T) {

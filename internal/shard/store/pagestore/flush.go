@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/disk"
 	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
@@ -71,7 +72,7 @@ func (s *Store) flushStep() (hasMore bool, err error) {
 		s.history.evictedNumber = next.number
 	}
 	if next := s.history.findUnwritten(s.history.sealedNumber.Load()); next != nil {
-		if hasMore = s.history.memoryBytes.Load() > s.options.HistoryBytes || s.isOverdue(next); hasMore {
+		if hasMore = s.history.memoryBytes.Load() > s.options.HistoryBytes || s.isWriteDue(next); hasMore {
 			if err := s.writeNextSegment(next); err != nil {
 				return false, err
 			}
@@ -83,8 +84,13 @@ func (s *Store) flushStep() (hasMore bool, err error) {
 	return hasMore, nil
 }
 
-func (s *Store) isOverdue(sealed *segment) bool {
-	return time.Since(sealed.sealTime) >= s.options.HistoryDelay
+// isWriteDue reports whether sealed must be written although it fits into memory. A checkpoint may need
+// all unwritten history at any time, and must not take that space from the disk's reserve: the drop of
+// a range, which frees a full disk, waits for a checkpoint.
+func (s *Store) isWriteDue(sealed *segment) bool {
+	usage := s.config.Disk.GetUsage()
+	isSpaceShort := usage.TotalBytes > 0 && usage.AvailBytes < disk.GetReservedBytes(usage)+uint64(s.history.memoryBytes.Load())
+	return isSpaceShort || time.Since(sealed.sealTime) >= s.options.HistoryDelay
 }
 
 // writeNextSegment writes next, the result of findUnwritten. The caller holds ioLock.

@@ -66,7 +66,7 @@ func (s *Store) reclaimHistory() (hasMore bool, err error) {
 		s.hasGarbage.Store(true)
 	}
 	// Without commits, nothing else would wake the flusher.
-	if next := s.history.findUnwritten(s.history.sealedNumber.Load()); next != nil && s.isOverdue(next) {
+	if next := s.history.findUnwritten(s.history.sealedNumber.Load()); next != nil && s.isWriteDue(next) {
 		s.flushSignal.Send()
 	}
 	return hasMore, err
