@@ -57,17 +57,21 @@ func TestFollowersLearnCommitWithoutTickOrSync(t *testing.T) {
 		c.commitValues(1, 0)
 		time.Sleep(time.Second)
 		follower := c.getMember(c.listRunningExcept(c.findLeader())[0])
-		syncCount := follower.getCounter("sync_seconds")
-		for range 20 {
-			c.commitValues(1, 0)
-			time.Sleep(time.Millisecond)
-			if valueCount := len(follower.machine.getState().Values); valueCount != c.getAcknowledgedCount() {
-				t.Fatalf("the follower has %d values, expected %d", valueCount, c.getAcknowledgedCount())
+		// Entries that are further apart than the deferral of a sync share none.
+		for _, pause := range []time.Duration{10 * time.Millisecond, 0} {
+			syncCount := follower.getCounter("sync_seconds")
+			for range 20 {
+				c.commitValues(1, 0)
+				time.Sleep(time.Millisecond)
+				if valueCount := len(follower.machine.getState().Values); valueCount != c.getAcknowledgedCount() {
+					t.Fatalf("the follower has %d values, expected %d", valueCount, c.getAcknowledgedCount())
+				}
+				time.Sleep(pause)
 			}
-		}
-		time.Sleep(time.Second)
-		if addedCount := follower.getCounter("sync_seconds") - syncCount; addedCount > 20 {
-			t.Errorf("got %d syncs for 20 entries", addedCount)
+			time.Sleep(time.Second)
+			if addedCount := follower.getCounter("sync_seconds") - syncCount; addedCount > 20 || pause > 0 && addedCount != 20 {
+				t.Errorf("got %d syncs for 20 entries with pauses of %v", addedCount, pause)
+			}
 		}
 	})
 }
