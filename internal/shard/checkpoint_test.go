@@ -71,6 +71,20 @@ func TestCheckpointIsDeferredUntilTheFloorPassesIt(t *testing.T) {
 	})
 }
 
+func TestHistoryBelowMinDeferredBytesIsWrittenBeforeTheCheckpoint(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		c.deferEveryCheckpoint(time.Hour)
+		c.options.MinDeferredBytes = 1 << 20
+		c.startNode(1, c.stopNode(1))
+		c.commitRandomly(100)
+		time.Sleep(2 * maintenanceInterval)
+		c.requireCheckpointVersion(keyspace.InitialVersion)
+		if byteCount := c.replicas[1].store.(*pagestore.Store).GetUnwrittenBytes(); byteCount > 0 {
+			t.Errorf("%d bytes of history wait for the checkpoint with MinDeferredBytes=%d", byteCount, c.options.MinDeferredBytes)
+		}
+	})
+}
+
 func TestDeferralEndsAfterHistoryDelay(t *testing.T) {
 	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(_ *testing.T, c *testCluster) {
 		c.deferEveryCheckpoint(2 * checkpointInterval)

@@ -83,7 +83,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 func (r *Replica) openStore() (*shardpb.Checkpoint, error) {
 	opened, err := r.options.OpenStore(store.Config{
 		FS: r.env.FS, Disk: r.env.Disk, Directory: r.getPath(storeDirectory), Logger: r.env.Logger,
-		OnCorruption: r.reportCorruption, OnFatal: r.env.OnFatal,
+		OnCorruption: r.reportCorruption, OnFatal: r.env.OnFatal, MinDeferredBytes: r.options.MinDeferredBytes,
 	})
 	if err != nil {
 		return nil, err

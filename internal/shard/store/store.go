@@ -23,6 +23,9 @@ type Config struct {
 	// Disk, if set, lets Get, Scan and Export fail with disk.ErrStalled instead of waiting for it.
 	Disk   *disk.Guard
 	Logger *slog.Logger
+	// MinDeferredBytes is the size of the old versions below which no checkpoint of a DeferringStore is
+	// deferred. The store writes them as they arise then, instead of in one burst for each checkpoint.
+	MinDeferredBytes int64
 	// OnCorruption reports damage that background work found. It must not block.
 	OnCorruption func(error)
 	// OnFatal reports a background write or sync that failed.

@@ -84,13 +84,13 @@ func (s *Store) flushStep() (hasMore bool, err error) {
 	return hasMore, nil
 }
 
-// isWriteDue reports whether sealed must be written although it fits into memory. A checkpoint may need
-// all unwritten history at any time, and must not take that space from the disk's reserve: the drop of
-// a range, which frees a full disk, waits for a checkpoint.
+// isWriteDue reports whether sealed must be written although it fits into memory.
 func (s *Store) isWriteDue(sealed *segment) bool {
-	usage := s.config.Disk.GetUsage()
-	isSpaceShort := usage.TotalBytes > 0 && usage.AvailBytes < disk.GetReservedBytes(usage)+uint64(s.history.memoryBytes.Load())
-	return isSpaceShort || time.Since(sealed.sealTime) >= s.options.HistoryDelay
+	memoryBytes, usage := s.history.memoryBytes.Load(), s.config.Disk.GetUsage()
+	// A checkpoint may need all unwritten history at any time, and must not take that space from the
+	// disk's reserve: the drop of a range, which frees a full disk, waits for a checkpoint.
+	isSpaceShort := usage.TotalBytes > 0 && usage.AvailBytes < disk.GetReservedBytes(usage)+uint64(memoryBytes)
+	return isSpaceShort || memoryBytes < s.config.MinDeferredBytes || time.Since(sealed.sealTime) >= s.options.HistoryDelay
 }
 
 // writeNextSegment writes next, the result of findUnwritten. The caller holds ioLock.
