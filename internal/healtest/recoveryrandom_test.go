@@ -2,6 +2,7 @@ package healtest
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -29,6 +30,8 @@ type randomRecovery struct {
 	*unrecordedFixture
 	random     *rand.Rand
 	tokenCount atomic.Uint64
+	// transactionIDs maps each token to the id of its transaction.
+	transactionIDs sync.Map
 
 	mutex sync.Mutex
 	// acknowledged has the commits that must survive, and answered what nodes have returned since the last check.
@@ -83,6 +86,7 @@ func (r *randomRecovery) commitToken(ctx context.Context, client *quire.Client, 
 	if result, err := transaction.Commit(ctx); err == nil {
 		r.recordAnswer(&r.acknowledged, result.Version, token, fmt.Sprint("a commit on node ", index))
 	}
+	r.transactionIDs.Store(token, transaction.ID())
 }
 
 // probeNode reads at version, searches and watches.
@@ -114,26 +118,46 @@ func (r *randomRecovery) probeNode(ctx context.Context, client *quire.Client, in
 	}
 }
 
-// checkAnswers compares the recorded answers with the markers that the node at index lists.
-func (r *randomRecovery) checkAnswers(index int) {
-	tokens := map[uint64]string{}
+// listMarkers returns the token of each version, by the markers that the node at index lists.
+func (r *randomRecovery) listMarkers(index int) (tokens map[uint64]string, err error) {
+	tokens = map[uint64]string{}
 	for item, err := range r.Connect(index).Scan(r.t.Context(), markerPrefix) {
 		if err != nil {
-			r.t.Fatalf("list the markers on node %d: %v", index, err)
+			return nil, err
 		}
 		tokens[item.Version] = strings.TrimPrefix(item.Key, markerPrefix)
 	}
+	return tokens, nil
+}
+
+// listOutcomes is listMarkers by the outcomes of the transactions, which need no shard and no blob group.
+func (r *randomRecovery) listOutcomes(index int) (tokens map[uint64]string) {
+	tokens = map[uint64]string{}
+	client := r.Connect(index)
+	for token, id := range r.transactionIDs.Range {
+		// A transaction without an outcome has no version, so checkAnswers rejects every answer with its token.
+		if outcome, err := client.GetOutcome(r.t.Context(), id.(string)); err == nil && outcome.Committed {
+			tokens[outcome.Version] = token.(string)
+		}
+	}
+	return tokens
+}
+
+// checkAnswers compares the recorded answers with the token of each version.
+func (r *randomRecovery) checkAnswers(tokens map[uint64]string) {
 	for _, answer := range slices.Concat(r.acknowledged, r.answered) {
 		if expected := tokens[answer.version]; answer.token != expected {
 			r.t.Fatalf("%s gave token %q for version %d, expected %q", answer.source, answer.token, answer.version, expected)
 		}
 	}
+}
+
+func (r *randomRecovery) requireEveryKindOfAnswer() {
 	for _, kind := range []string{"a read", "a search", "a watch"} {
 		if !slices.ContainsFunc(r.answered, func(answer tokenAnswer) bool { return strings.HasPrefix(answer.source, kind) }) {
 			r.t.Fatalf("no node answered %s after the recovery", kind)
 		}
 	}
-	r.answered = nil
 }
 
 // crashNodes ends a period of concurrent commits. The nodes in silent are partitioned or down afterwards. With
@@ -201,8 +225,8 @@ func (r *randomRecovery) recoverCluster(reachable []int) {
 }
 
 // runRound crashes the cluster under load, recovers it without a minority of its nodes, and lets those return.
-// It returns a node that took part.
-func (r *randomRecovery) runRound(isLossy bool) (survivor int) {
+// It returns a node that took part, and whether the data is available.
+func (r *randomRecovery) runRound(isLossy bool) (survivor int, isAvailable bool) {
 	voters, others := r.splitByRole()
 	r.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	missingCount, silentCount := 1+r.random.IntN(len(voters)/2), r.random.IntN(2)
@@ -228,12 +252,27 @@ func (r *randomRecovery) runRound(isLossy bool) (survivor int) {
 			r.t.Fatalf("node %d stopped, although it has seen no dropped commit: %v", index, failure)
 		}
 	}
-	status := r.WaitForStatus(failoverTimeout, func(*quire.ClusterStatus) bool { return true })
-	if stoppedCount > status.FaultTolerance && status.Repair.UnavailableBlobGroupCount+status.Repair.UnavailableShardCount > 0 {
-		r.t.Skipf("the %d stopped nodes exceed the fault tolerance, and hold every copy of some data: %v", stoppedCount, status.Problems)
+	return reachable[0], r.checkRound(reachable[0], stoppedCount)
+}
+
+// checkRound checks the recorded answers through the node at index. Data may be unavailable only if
+// stoppedCount exceeds the fault tolerance, and the status must report it.
+func (r *randomRecovery) checkRound(index, stoppedCount int) (isAvailable bool) {
+	defer func() { r.answered = nil }()
+	tokens, err := r.listMarkers(index)
+	if err == nil {
+		r.checkAnswers(tokens)
+		r.requireEveryKindOfAnswer()
+		return true
 	}
-	r.checkAnswers(reachable[0])
-	return reachable[0]
+	status := r.WaitForStatus(failoverTimeout, func(*quire.ClusterStatus) bool { return true })
+	isReported := status.Repair.UnavailableBlobGroupCount+status.Repair.UnavailableShardCount > 0
+	if !errors.Is(err, quire.ErrUnavailable) || stoppedCount <= status.FaultTolerance || !isReported {
+		r.t.Fatalf("list the markers on node %d, with %d stopped nodes and the problems %v: %v", index, stoppedCount, status.Problems, err)
+	}
+	r.t.Logf("the %d stopped nodes hold every copy of some data: %v", stoppedCount, status.Problems)
+	r.checkAnswers(r.listOutcomes(index))
+	return false
 }
 
 // Each seed runs one or two recoveries, of which the last may drop commits. Then a node joins, and another
@@ -253,7 +292,10 @@ func TestRandomForcedRecoveries(t *testing.T) {
 				if seed%3 == 2 {
 					r.runRound(false)
 				}
-				reverted := r.runRound(isLossy)
+				reverted, isAvailable := r.runRound(isLossy)
+				if !isAvailable {
+					return
+				}
 
 				added := r.AddNode()
 				time.Sleep(failoverTimeout)
