@@ -91,5 +91,5 @@ func explainMissingLeader(ctx context.Context, client *quire.Client, err error) 
 	if plan.Obstacle != "" {
 		return addHint(err, "`quire cluster recover` cannot help: %s.", plan.Obstacle)
 	}
-	return addHint(err, "Start voters %v. If they will not return, run `quire cluster recover`.", plan.MissingVoters)
+	return addHint(err, "Start voters %v, on the release that the others run. If they will not return, run `quire cluster recover`.", plan.MissingVoters)
 }

@@ -23,6 +23,8 @@ import (
 const (
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 5 * time.Minute
+	// otherReleaseLogInterval spaces the reports of peers of another release, which redial constantly.
+	otherReleaseLogInterval = time.Minute
 )
 
 // serveHTTP serves the listener, and returns a function that closes every connection and waits for
@@ -96,6 +98,7 @@ func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, c
 		err = errcode.New(errcode.Unauthenticated, "peers must present a certificate issued from this node's cluster key")
 	case strings.HasPrefix(path, transport.PeerPathPrefix):
 		err = errcode.New(errcode.Unavailable, "this node serves peers at %s, not %s; all nodes must run the same release", transport.PeerPath, path)
+		n.logOtherRelease(request)
 	case strings.HasPrefix(path, publicapi.PlainPathPrefix):
 		err = n.serveClient(writer, request, n.public)
 	default:
@@ -103,6 +106,15 @@ func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, c
 	}
 	if err != nil {
 		publicapi.WriteError(writer, request, err)
+	}
+}
+
+// logOtherRelease reports the peer that sent request, since that peer only sees a node that does not answer.
+func (n *Node) logOtherRelease(request *http.Request) {
+	last := n.otherReleaseLogTime.Load()
+	if (last == nil || time.Since(*last) >= otherReleaseLogInterval) && n.otherReleaseLogTime.CompareAndSwap(last, new(time.Now())) {
+		n.config.Logger.Error("refused a node of another release; all nodes must run the same release",
+			"remote_address", request.RemoteAddr, "expected_path", transport.PeerPath)
 	}
 }
 

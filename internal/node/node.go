@@ -42,6 +42,8 @@ type Node struct {
 	voterDamage chan error
 	// hasStoppedVoter is set once a voter of this process has stopped, and may have lost state.
 	hasStoppedVoter bool
+	// otherReleaseLogTime is nil until a peer of another release has been reported.
+	otherReleaseLogTime atomic.Pointer[time.Time]
 	// disk is config.FS.
 	disk *disk.Guard
 	// tasks holds the goroutine that starts the components and then follows the map.

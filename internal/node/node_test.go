@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"regexp"
 	"strings"
@@ -162,6 +163,23 @@ func TestClusterKeySecuresClientsAndPeers(t *testing.T) {
 		if statusCode, _ := sendRequest(t, client, "https://"+config.Endpoints[0]+test.path, "", test.configure); statusCode != test.statusCode {
 			t.Errorf("%s returned %d, expected %d", test.path, statusCode, test.statusCode)
 		}
+	}
+}
+
+func TestPeerOfAnotherReleaseIsRefusedAndLoggedOnce(t *testing.T) {
+	var output bytes.Buffer
+	started, err := node.Start(node.Config{DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", Logger: slog.New(slog.NewTextHandler(&output, nil))})
+	requireNoError(t, err)
+	for range 3 {
+		// Release 0.1.0 connects to PeerPathPrefix.
+		statusCode, _ := sendRequest(t, http.DefaultClient, "http://"+started.GetAddress()+transport.PeerPathPrefix, "", nil)
+		if statusCode != http.StatusServiceUnavailable {
+			t.Errorf("got status %d, expected %d", statusCode, http.StatusServiceUnavailable)
+		}
+	}
+	requireNoError(t, started.Close())
+	if count := strings.Count(output.String(), "must run the same release"); count != 1 {
+		t.Errorf("the log has %d reports, expected 1:\n%s", count, &output)
 	}
 }
 
