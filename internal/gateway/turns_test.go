@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/api"
+	"github.com/palisade-docs/quire/internal/errcode"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/placement"
 	"github.com/palisade-docs/quire/internal/testcluster"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const roundTrip = 4 * time.Millisecond
@@ -97,6 +100,23 @@ func TestLongQueueKeepsItsOrder(t *testing.T) {
 				f.Fatalf("the versions are %v, expected the order of arrival", versions)
 			}
 		}
+	})
+}
+
+func TestTakeTurnThatTimesOutIsOverloaded(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		var callers sync.WaitGroup
+		// Six turns of 1.9 s begin within the timeout of 10 s.
+		for index := range 7 {
+			callers.Go(func() {
+				_, err := api.TakeTurn.Call(f.Context(), f.peers[0], &quirev1.TakeTurnRequest{Name: "hot/", HoldMs: 1900})
+				if index < 6 && err != nil || index == 6 && !errcode.Has(err, errcode.Overloaded) {
+					f.Errorf("call %d returned %v, expected Overloaded for the last call only", index, err)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		callers.Wait()
 	})
 }
 

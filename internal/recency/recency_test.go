@@ -28,8 +28,8 @@ func TestNoWriteLiesBetweenTheEquivalentVersionAndTheSnapshot(t *testing.T) {
 
 			snapshot, prefix := rapid.Uint64Range(1, 11).Draw(t, "snapshot"), keyGenerator.Draw(t, "prefix")
 			equivalent := table.FindOldestEquivalentVersion(snapshot, prefix)
-			if equivalent < keyspace.InitialVersion || equivalent > table.FindEquivalentVersion(snapshot, prefix) || equivalent > snapshot {
-				t.Fatalf("the equivalent of snapshot %d is %d", snapshot, equivalent)
+			if recent := table.FindEquivalentVersion(snapshot, prefix); equivalent < keyspace.InitialVersion || equivalent > recent || recent > snapshot {
+				t.Fatalf("the equivalents of snapshot %d are %d and %d", snapshot, equivalent, recent)
 			}
 			for version := equivalent + 1; version <= snapshot; version++ {
 				if strings.HasPrefix(keys[version], prefix) {
