@@ -84,8 +84,10 @@ func TestWriteArchive(t *testing.T) {
 	writer := zip.NewWriter(&archive)
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount})
+		forceRecovery(t, cluster)
 		client := cluster.Connect()
 		writeContents(t, client)
+		writeExtendedContents(t, client)
 		backupFS := vfs.NewMem()
 		_, err := backup.Create(t.Context(), client, newBackupOptions(t, backupFS))
 		requireNoError(t, err)
@@ -161,7 +163,12 @@ func TestEveryReleaseOpens(t *testing.T) {
 				for index := range nodeCount {
 					checkObjects(t, cluster.Connect(index))
 				}
-				checkHistory(t, cluster.Connect())
+				expectedVersion := quire.Version(lastVersion)
+				if filepath.Base(archivePath) != basicArchiveName {
+					checkExtendedContents(t, cluster.Connect())
+					expectedVersion = lastExtendedVersion
+				}
+				checkHistory(t, cluster.Connect(), expectedVersion)
 			})
 		})
 		t.Run(filepath.Base(archivePath)+"/backup", func(t *testing.T) {
@@ -191,8 +198,9 @@ func checkObjects(t *testing.T, client *quire.Client) {
 	}
 }
 
-// checkHistory checks what a data directory holds beyond the objects, and that it accepts a commit.
-func checkHistory(t *testing.T, client *quire.Client) {
+// checkHistory checks what a data directory holds beyond the objects, and that it accepts a commit after
+// expectedVersion.
+func checkHistory(t *testing.T, client *quire.Client, expectedVersion quire.Version) {
 	for id, expected := range map[string]quire.Version{"moved": lastVersion, "resolved": 0} {
 		if outcome, err := client.GetOutcome(t.Context(), id); err != nil || outcome.Version != expected {
 			t.Errorf("id %q has outcome %+v with error %v, expected version %d", id, outcome, err, expected)
@@ -207,7 +215,7 @@ func checkHistory(t *testing.T, client *quire.Client) {
 	if tokens, err := client.ListTokens(t.Context()); err != nil || len(tokens) != 1 || tokens[0].Prefix != "acme/" {
 		t.Errorf("the tokens are %+v with error %v", tokens, err)
 	}
-	if result, err := client.Put(t.Context(), "new", note); err != nil || result.Version != lastVersion+1 {
+	if result, err := client.Put(t.Context(), "new", note); err != nil || result.Version != expectedVersion+1 {
 		t.Errorf("a new commit returned %+v with error %v", result, err)
 	}
 }
