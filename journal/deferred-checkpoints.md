@@ -101,3 +101,25 @@ finds the repeated names: a new format would save 2%. A third of the rest is has
 save 1% more, and a bundle compressed alone takes 1,041 bytes.
 
 Preparing zero-filled journal segments was rejected by arithmetic: an idle node would write 4 GiB that it may never need.
+
+## Two more reasons to write history
+
+A model that had not written this design reviewed it, and found no lost commit or wrong read. With real processes at 1,200
+commits/s, a listing of 100,000 objects at an old version had the same hash on every node after all were killed behind a deferred
+checkpoint. So had another after a join, a drain and a second kill. It found two defects in the use of disk space.
+
+**Unwritten history had no space.** Admission counts only the bytes on disk, and the reserve is at most 1 GiB, against up to 8 GiB
+of history. The checkpoint before the drop of a range writes all of it, and a write that finds the disk full waits while it holds
+the lock that reclamation needs. History is now written once the free space above the reserve is less than its size, which also
+ends the deferral. This came from reading; the test checks the rule, and does not reproduce the stall.
+
+**Small histories were written in one burst.** Below 32 MiB no checkpoint is deferred, so each wrote whatever the pins held at that
+instant: 2.7 to 10.9 MB per node under the steady load of `TestSteadyChurnLevelsOff`. The files followed the largest recent burst.
+
+| Small histories are written | Failed runs | Peak of three stores in a phase, MB |
+|---|---|---|
+| By the checkpoint | 3 of 10 | 29 to 56 |
+| As they arise, as in 0.1.0 | 0 of 20 | 69 to 91, and at most 13% growth within a run |
+
+The second takes more space in that test, whose read window is 8 s. With a window above the checkpoint interval, such as the default,
+all of that history was written anyway. Deferring every checkpoint was not built: every restart of a quiet node would replay three minutes.

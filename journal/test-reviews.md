@@ -103,3 +103,35 @@ Another model, which wrote none of these changes, read them at 170b25a.
 | `TestHotTenantSplitsByLoad` | As strict. The folders, request rate, timeout and assertion are unchanged, and reads that a gateway answers are no load on a shard |
 | The builder's three recovery tests with fixed placement | As strict. No assertion changed, and their premise is that the partition stays on its builder. `internal/indextest` covers outages with the real placement |
 | Resends stop at half the outcome retention | Right. Only retentions below 60 s are affected, and the guarantees let a later resend run again. The load does not resend in the second half of such a retention |
+
+## Tests that changed after 0.1.0
+
+These verdicts are model-made. The model had written none of the tests or the code, and read every changed or deleted line
+of a test since the release. Nobody has checked its replacements.
+
+| Change | Verdict | Result |
+|---|---|---|
+| `TestRandomForcedRecoveries` skips a run if over f nodes stop and the status reports unavailable data | **Weaker.** It was meant for 1 seed in 300, but ended 6 of the first 40, whose markers were readable. It checked no answer, and the skip inside the bubble was reported as a pass | A run ends early only if the listing also fails with `unavailable`, and its answers are first checked against the outcomes. Seeds 0 to 59 pass in full, and 255 takes that path |
+| `TestFollowersLearnCommitWithoutTickOrSync` allows at most 20 syncs, not exactly 20 | **Weaker.** With shared syncs the follower made 6, which left room for 14 syncs of the commit index | It also runs with entries 11 ms apart, and expects exactly 20 then |
+| `TestNoWriteLiesBetweenTheEquivalentVersionAndTheSnapshot` checks the oldest equivalent version | **Weaker in one bound:** `FindEquivalentVersion` could exceed the snapshot | Restored |
+| The turn table's tests were rewritten with its interface | Order, expiry and cleanup are as strict. A lone turn now holds back writers by design. **Lost:** a wait that times out returns `overloaded` | `TestTakeTurnThatTimesOutIsOverloaded` |
+| `TestFailedManifestSyncStopsPebbleWithoutPanic` lets the flush end | As strict for a node. It requires `onFatal` first, and `TestFailedManifestSyncIsNeverAcknowledged` checks the chunk index, a node's only user of Pebble. The reference shard store, which no node uses, has no such check | Kept |
+| `TestPartitionedReplicaWithAGapTruncatesNothing` waits for `ErrJournalGap` | Stricter: every read must be `unavailable`, not only one with an option | Kept |
+| The oversized record's keys have distinct ends | As strict. Equal ends are stored once, so the old record is within the limit | Kept |
+| Forced recoveries state a position; the wall clock check covers S3; the S3 fixture lists hidden keys; listings are joined | Stricter | Kept |
+| The planner's model has one more event; one query server is parallel; `ResolveVersions` joins the reviewed fields | Each adds a case, and no assertion changed | Kept |
+| Scans clone their entries; the read cache's tests use its generic form | The interfaces changed, and the assertions did not | Kept |
+| `StartRecording` is exclusive only without a prefix; the pause, handover, fault property and full socket tests moved code into functions | The same limits, seeds and assertions | Kept |
+
+Benchmarks changed too, and assert nothing. `TestSteadyChurnLevelsOff` is unchanged; deferred-checkpoints.md has the cause of its
+failures. `TestGrowthFromOneNode` passed 20 of 20 runs after "Balance open and sealed blob groups separately".
+
+### The upgrade, with real processes
+
+Three nodes of 0.1.0 with 60,000 objects were killed at 1,000 commits/s, and restarted on the new binaries. The audit, text and
+path searches, an S3 object and the completion of an unfinished multipart upload were right. A watch repeated the 24,687 events
+that it had seen before the kill. The old CLI and `quire-bench` worked against the new servers, and the new ones against the old.
+0.1.0 refused a voter's upgraded directory, and changed no file.
+
+A cluster with one and then two new nodes had no leader, and passed the audit after the third. But no log named the cause, and
+`cluster status` advised a forced recovery. The newer node now logs it once a minute. The status still says "does not answer".

@@ -134,8 +134,8 @@ id of an older recovery just before their election. A merged set only grows unti
 
 `TestRandomForcedRecoveries` was written after the first three fixes and found nothing more; it misses the fourth defect. It has 3 and 5 voters,
 commits in flight at the crash, and reads, searches and watches on every node. Of 300 seeds (`-healtest.recoveryseeds 300`), 299 passed. In seed 255
-the three divergent nodes, with f = 2, were a whole blob group, so its bundles were unavailable. The test now skips a run in which more than
-f nodes stop and the status reports that. Such a node still holds retained data that nothing can extract. One run
+the three divergent nodes, with f = 2, were a whole blob group, so its bundles were unavailable. The test ends such a run early, after it has
+checked the answers against the outcomes (test-reviews.md). Such a node still holds retained data that nothing can extract. One run
 of `quire cluster recover` on three real processes with TLS dropped a commit in 5.9 s, and the node that had seen it stopped with its message.
 
 Two more limits remain, both from reading. A node that has seen a commit which an interrupted recovery would drop cannot connect to the nodes
