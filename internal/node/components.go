@@ -112,7 +112,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.deferClose(blobs.Close)
 
 	journalBytes := min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk))
-	replica, err := shard.OpenReplicaWithOptions(env, n.getPath(shardDirectory), feed.NewClient(env), blobs, shard.Options{JournalMaxBytes: journalBytes})
+	replica, err := shard.OpenReplica(env, n.getPath(shardDirectory), feed.NewClient(env), blobs, shard.Options{JournalMaxBytes: journalBytes})
 	if err != nil {
 		return fmt.Errorf("open the shard replica: %w", err)
 	}

@@ -177,7 +177,7 @@ func (c *testCluster) truncateFeed(floor keyspace.Version) {
 func (c *testCluster) openReplica(id topology.NodeID) {
 	env := c.Environments[id]
 	env.Background = c.background
-	replica, err := OpenReplicaWithOptions(env, replicaDirectory, c.log, c.log, c.options)
+	replica, err := OpenReplica(env, replicaDirectory, c.log, c.log, c.options)
 	if err != nil {
 		c.t.Fatal(err)
 	}

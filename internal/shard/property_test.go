@@ -90,7 +90,7 @@ func (h *faultHistory) togglePower() {
 		return
 	}
 	// With a feed that has nothing to offer, the replica's state comes from its disk alone.
-	recovered, err := OpenReplica(h.RestartNode(id, disk), replicaDirectory, blockedFeed{}, h.log)
+	recovered, err := OpenReplica(h.RestartNode(id, disk), replicaDirectory, blockedFeed{}, h.log, Options{})
 	if err != nil {
 		h.t.Fatal(err)
 	}

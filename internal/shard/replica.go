@@ -107,18 +107,11 @@ type Replica struct {
 }
 
 // OpenReplica recovers the replica in directory, registers its RPCs and starts following the feed.
-func OpenReplica(env environment.Environment, directory string, feed Feed, bundles BundleSource) (*Replica, error) {
-	return OpenReplicaWithOptions(env, directory, feed, bundles, Options{})
-}
-
-// OpenReplicaWithOptions is OpenReplica with other than the default Options.
-func OpenReplicaWithOptions(env environment.Environment, directory string, feed Feed, bundles BundleSource, options Options) (*Replica, error) {
+func OpenReplica(env environment.Environment, directory string, feed Feed, bundles BundleSource, options Options) (*Replica, error) {
 	if options.OpenStore == nil {
 		options.OpenStore = openPageStore
 	}
-	if options.TransferPageBytes == 0 {
-		options.TransferPageBytes = 1 << 20
-	}
+	options.TransferPageBytes = cmp.Or(options.TransferPageBytes, 1<<20)
 	options.JournalMaxBytes = cmp.Or(options.JournalMaxBytes, changejournal.DefaultMaxBytes)
 	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
 	r := &Replica{

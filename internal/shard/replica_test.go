@@ -82,7 +82,7 @@ func TestFailedJournalSyncIsFatalAndNeverReportedAsDurable(t *testing.T) {
 		})))
 		failures := make(chan error, 10)
 		env.OnFatal = func(err error) { failures <- err }
-		replica, err := OpenReplica(env, replicaDirectory, c.log, c.log)
+		replica, err := OpenReplica(env, replicaDirectory, c.log, c.log, Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
