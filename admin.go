@@ -2,6 +2,7 @@ package quire
 
 import (
 	"context"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -49,9 +50,13 @@ func invokeChange[Request, Response any](ctx context.Context, c *Client, send se
 	options := &callOptions{isDecision: true, hedgeDelay: bulkHedgeDelay}
 	response, err := invoke(ctx, c, options, send, request)
 	if err != nil && options.hasUnknownEffect && convertError(err).Code == CodeUnavailable {
-		return nil, newError(CodeOutcomeUnknown, "the change may have taken effect, and is safe to repeat: %s", convertError(err).Message)
+		return nil, newUnknownChangeError(err)
 	}
 	return response, err
+}
+
+func newUnknownChangeError(cause error) error {
+	return newError(CodeOutcomeUnknown, "the change may have taken effect, and is safe to repeat: %s", convertError(cause).Message)
 }
 
 // ConfigureCluster changes the fault tolerance and the settings.
@@ -114,11 +119,18 @@ type VoterStatus struct {
 	LastLogIndex uint64 `json:"last_log_index"`
 }
 
+// recoveryDuration is above the time in which a gateway plans a forced recovery and waits for its fence.
+const recoveryDuration = 8 * time.Second
+
 // PlanRecovery asks the voters for their state. It needs no leader, and changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
-	response, err := invoke(ctx, c, &callOptions{hedgeDelay: bulkHedgeDelay}, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{})
+	options := &callOptions{hedgeDelay: bulkHedgeDelay}
+	response, err := invoke(ctx, c, options, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{})
 	if err != nil {
 		return nil, err
+	}
+	if response.Obstacle == "" {
+		c.recoveryGateway.Store(options.gateway)
 	}
 	plan := &RecoveryPlan{
 		Leader: response.Leader, MissingVoters: append([]uint64{}, response.MissingVoters...),
@@ -138,6 +150,11 @@ func (c *Client) ForceRecovery(ctx context.Context, plan *RecoveryPlan) error {
 	if plan.Obstacle != "" {
 		return newError(CodeInvalidArgument, "cannot force a recovery: %s", plan.Obstacle)
 	}
-	_, err := invokeChange(ctx, c, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{AbandonedVoters: plan.MissingVoters})
+	// A node across a partition refuses the recovery, and its reply would cancel the running one.
+	options := &callOptions{gateway: c.recoveryGateway.Load(), isDecision: true, hedgeDelay: bulkHedgeDelay, serverWait: recoveryDuration}
+	_, err := invoke(ctx, c, options, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{AbandonedVoters: plan.MissingVoters})
+	if err != nil && options.hasUnknownEffect {
+		return newUnknownChangeError(err)
+	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/admission"
@@ -61,6 +62,8 @@ type Client struct {
 	transactions admission.Queue
 	// readSliceOrigin is random, so that clients do not rotate in step.
 	readSliceOrigin time.Time
+	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
+	recoveryGateway atomic.Pointer[gateway]
 }
 
 // Connect returns a Client once one of config.Endpoints has answered. It fails with ErrUnavailable
