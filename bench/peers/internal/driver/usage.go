@@ -90,7 +90,8 @@ func readDeviceWriteBytes(directory string) (uint64, error) {
 	if err := unix.Stat(directory, &info); err != nil {
 		return 0, fmt.Errorf("stat %s: %w", directory, err)
 	}
-	path := fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(info.Dev), unix.Minor(info.Dev))
+	device := uint64(info.Dev) //nolint:unconvert // Dev is an int32 on macOS.
+	path := fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device))
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
