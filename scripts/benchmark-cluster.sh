@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Sourced by the benchmark scripts: a fresh cluster on this machine, with the standard namespace.
 
-# start_cluster NODE_COUNT OBJECT_COUNT [FLAG...] builds the commands, starts `quire dev` with the
+# start_cluster NODES OBJECTS [FLAG...] builds the commands, starts `quire dev` with the
 # flags, and loads it. It sets $directory and QUIRE_ENDPOINT. The cluster is deleted on exit.
 start_cluster() {
   local node_count=$1 object_count=$2 load_flags

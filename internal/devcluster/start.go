@@ -164,10 +164,11 @@ func buildCommand(binary string, nodes []NodeInfo, index int) []string {
 		command = append(command, "--join", strings.Join(seeds, ","))
 	}
 	// Each Go process sizes its scheduler and garbage collector for the whole machine by default, and
-	// one node's collection then takes every core from the others.
+	// one node's collection then takes every core from the others. The shares overlap, because the leader
+	// needs three times the CPU of a follower.
 	if len(nodes) > 1 && os.Getenv("GOMAXPROCS") == "" {
 		processorCount := runtime.GOMAXPROCS(0)
-		limit := min(processorCount, max(minProcessorsPerNode, 9*processorCount/(8*len(nodes))))
+		limit := min(processorCount, max(minProcessorsPerNode, 7*processorCount/(4*len(nodes))))
 		command = append(command, "--max-procs", strconv.Itoa(limit))
 	}
 	return command
