@@ -22,6 +22,9 @@ const (
 	repairCallTimeout = 30 * time.Second
 	// inFlightDelay lets writes in flight arrive, so that they do not make a group look incomplete.
 	inFlightDelay = 100 * time.Millisecond
+	// targetFetchBytes is the size of one copy step. It bounds the time for which the step occupies a
+	// core and the disk, on both nodes.
+	targetFetchBytes = 512 << 10
 )
 
 // countRequiredSources returns how many other members' inventories make this node's copy complete.
@@ -144,7 +147,8 @@ func (c inventoryCopier) copyBucket(ctx context.Context, bucket uint64) error {
 // copyMissingItems skips items that the source has dropped since it listed them.
 func (c inventoryCopier) copyMissingItems(ctx context.Context, ids []itemID) error {
 	h := c.holder
-	for hasWaited := false; ; hasWaited = true {
+	// The sizes of the items are unknown, so each fetch is sized by the previous one.
+	for hasWaited, fetchCount := false, 1; ; hasWaited = true {
 		// Writes that were in flight may have arrived during the previous iteration.
 		err := h.useInventory(c.kind, func(store inventory) (err error) {
 			ids, err = store.findMissing(c.group.Id, ids)
@@ -166,7 +170,8 @@ func (c inventoryCopier) copyMissingItems(ctx context.Context, ids []itemID) err
 		if usage := h.env.Disk.GetUsage(); c.kind == blobpb.Kind_KIND_CHUNK && disk.GetSpaceLevel(usage) != disk.SpaceAvailable {
 			return errcode.New(errcode.NoSpace, "node %d has %d free bytes, and copies no chunk", h.env.NodeID, usage.AvailBytes)
 		}
-		response, err := callWithTimeout(ctx, fetchMethod.Call, c.source, &blobpb.FetchRequest{GroupId: c.group.Id, Kind: c.kind, Ids: appendItemIDs(nil, ids...)})
+		request := &blobpb.FetchRequest{GroupId: c.group.Id, Kind: c.kind, Ids: appendItemIDs(nil, ids[:min(len(ids), fetchCount)]...)}
+		response, err := callWithTimeout(ctx, fetchMethod.Call, c.source, request)
 		if err != nil {
 			return err
 		}
@@ -176,7 +181,7 @@ func (c inventoryCopier) copyMissingItems(ctx context.Context, ids []itemID) err
 		if err := c.storeCopies(ctx, response); err != nil {
 			return err
 		}
-		ids = ids[response.ExaminedCount:]
+		ids, fetchCount = ids[response.ExaminedCount:], max(1, int(response.ExaminedCount)*targetFetchBytes/response.SizeVT())
 	}
 }
 

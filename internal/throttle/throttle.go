@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	burstBytes = 4 << 20
+	burstBytes = 512 << 10
 	// adjustInterval is the period over which latencies are averaged, and between changes of the rate.
 	adjustInterval = 200 * time.Millisecond
 	// A latency is degraded above degradedRatio times its baseline plus degradedMargin.
