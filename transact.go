@@ -17,7 +17,7 @@ const (
 	immediateRetryCount = 2
 	// maxActiveTransactions bounds the calls of Transact that began within the last 50 to 100 ms and
 	// are still running. More would only wait for a processor with their snapshots taken.
-	maxActiveTransactions = 384
+	maxActiveTransactions = 1024
 	minConflictBackoff    = 2 * time.Millisecond
 	maxConflictBackoff    = 128 * time.Millisecond
 )
