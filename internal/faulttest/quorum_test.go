@@ -20,13 +20,14 @@ import (
 // The slow syncs and the sparse load of a scenario rarely keep a member deferred, so this test uses neither.
 func TestDeferredSyncsAcknowledgeNothingEarly(t *testing.T) {
 	t.Parallel()
-	const putInterval, putCount = time.Millisecond, 100
+	const putInterval, putCount = time.Millisecond, 50
 	roles := []string{
 		placement.RoleVoter, placement.RoleVoter, placement.RoleVoter,
 		placement.RoleStorage, placement.RoleStorage, placement.RoleStorage, placement.RoleGateway,
 	}
-	// Each pair leaves one voter or one holder that can sync, and a quorum needs two.
-	for _, stalledIndexes := range [][]int{{0, 1}, {0, 2}, {1, 2}, {3, 4}, {3, 5}, {4, 5}} {
+	// Each pair leaves one voter or one holder that can sync, and a quorum needs two. It includes the
+	// deferred member with probability 2/3, and a stall suspends the deferral, so each stall has its own cluster.
+	for _, stalledIndexes := range slices.Repeat([][]int{{0, 1}, {0, 2}, {1, 2}, {3, 4}, {3, 5}, {4, 5}}, 3) {
 		t.Run(fmt.Sprintf("nodes_%d_and_%d", stalledIndexes[0], stalledIndexes[1]), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var stallEnd atomic.Pointer[time.Time]

@@ -29,7 +29,8 @@ var defects = []defect{
 	},
 	{
 		"acknowledge_before_deferred_bundle_sync",
-		"blob/handlers.go", "err = h.batches.storeDeferred(", "go h.batches.storeDeferred(",
+		"blob/handlers.go", "err = h.batches.storeDeferred(request.GroupId, request.Items)",
+		"h.tasks.Start(func(context.Context) { _ = h.batches.storeDeferred(request.GroupId, request.Items) })",
 		"faulttest", "TestDeferredSyncsAcknowledgeNothingEarly", `before a second disk could sync it`,
 	},
 	{
