@@ -53,10 +53,10 @@ func (m *Map) withRecoveryDigest(digest uint64) *Map {
 	return &changed
 }
 
-// CountIndexDrops returns how often all indexes have been dropped, plus the digest of the forced
-// recoveries, so only equality is meaningful. A recovery drops them, since a builder may have read lost
-// commits from another node.
-func (m *Map) CountIndexDrops() uint64 { return m.IndexDropCount + m.recoveryDigest }
+// GetIndexDropID returns a value that changes whenever all indexes are dropped. It is IndexDropCount plus
+// the digest of the forced recoveries, so only equality is meaningful. A recovery drops the indexes, since a
+// builder may have read lost commits from another node.
+func (m *Map) GetIndexDropID() uint64 { return m.IndexDropCount + m.recoveryDigest }
 
 // FindNode returns the member with the given id, or nil.
 func (m *Map) FindNode(id NodeID) *topologypb.Node { return m.nodesByID[id] }

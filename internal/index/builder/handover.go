@@ -77,7 +77,7 @@ func (p *partition) requestHandovers(ctx context.Context, predecessors []*topolo
 	for _, predecessor := range predecessors {
 		request := &builderpb.PollGenerationRequest{PartitionId: predecessor.Id}
 		response, err := handoverMethod.Call(ctx, p.host.config.Peers.GetPeer(predecessor.Builder), request)
-		if source := decodeSource(predecessor.Builder, response); source.Manifest != nil && source.Location.DropCount == p.dropCount {
+		if source := decodeSource(predecessor.Builder, response); source.Manifest != nil && source.Location.DropID == p.dropID {
 			sources = append(sources, source)
 		} else {
 			p.logger.Debug("a predecessor handed over no generation", "predecessor", predecessor.Id, "error", err)
@@ -109,7 +109,7 @@ func (h *Host) retirePredecessors() <-chan time.Time {
 	for retiring, retireTime := range h.retireTimes {
 		if time.Until(retireTime) <= 0 {
 			delete(h.retireTimes, retiring)
-			h.stopWorkers(func(running assignment) bool { return running == retiring }, retiring.dropCount)
+			h.stopWorkers(func(running assignment) bool { return running == retiring }, retiring.dropID)
 		} else if nextTime.IsZero() || retireTime.Before(nextTime) {
 			nextTime = retireTime
 		}

@@ -43,15 +43,15 @@ type Config struct {
 
 // assignment is this node's part in one partition. Any change of it restarts the worker.
 type assignment struct {
-	id        uint64
-	keyRange  keyspace.Range
-	dropCount uint64
+	id       uint64
+	keyRange keyspace.Range
+	dropID   uint64
 	// builder is another node if this node is the standby.
 	builder topology.NodeID
 }
 
 func newAssignment(clusterMap *topology.Map, entry *topologypb.IndexPartition) assignment {
-	return assignment{id: entry.Id, keyRange: topology.DecodeRange(entry.Range), dropCount: clusterMap.CountIndexDrops(), builder: entry.Builder}
+	return assignment{id: entry.Id, keyRange: topology.DecodeRange(entry.Range), dropID: clusterMap.GetIndexDropID(), builder: entry.Builder}
 }
 
 // worker is a partition or a standby.
@@ -116,7 +116,7 @@ func Open(config Config) (*Host, error) {
 // Close stops every partition, and persists those for which that is cheap.
 func (h *Host) Close() error {
 	h.tasks.Stop()
-	h.stopWorkers(func(assignment) bool { return true }, h.config.View.GetState().Map.CountIndexDrops())
+	h.stopWorkers(func(assignment) bool { return true }, h.config.View.GetState().Map.GetIndexDropID())
 	return nil
 }
 
@@ -161,8 +161,8 @@ func (h *Host) reconcileWorkers(previous, next *topology.Map) {
 	}
 	h.stopWorkers(func(running assignment) bool {
 		_, isRetiring := h.retireTimes[running]
-		return !slices.Contains(assignments, running) && (!isRetiring || running.dropCount != next.CountIndexDrops())
-	}, next.CountIndexDrops())
+		return !slices.Contains(assignments, running) && (!isRetiring || running.dropID != next.GetIndexDropID())
+	}, next.GetIndexDropID())
 	for _, assigned := range assignments {
 		switch {
 		case h.workers[assigned] != nil:
@@ -181,8 +181,8 @@ func (h *Host) reconcileWorkers(previous, next *topology.Map) {
 	}
 }
 
-// stopWorkers stops the selected workers in parallel. Those from before dropCount persist nothing.
-func (h *Host) stopWorkers(isSelected func(assignment) bool, dropCount uint64) {
+// stopWorkers stops the selected workers in parallel. Those with another dropID persist nothing.
+func (h *Host) stopWorkers(isSelected func(assignment) bool, dropID uint64) {
 	var stopping sync.WaitGroup
 	for assigned, running := range h.workers {
 		if isSelected(assigned) {
@@ -190,7 +190,7 @@ func (h *Host) stopWorkers(isSelected func(assignment) bool, dropCount uint64) {
 			h.mutex.Lock()
 			delete(h.partitions, assigned.id)
 			h.mutex.Unlock()
-			stopping.Go(func() { running.stop(assigned.dropCount == dropCount) })
+			stopping.Go(func() { running.stop(assigned.dropID == dropID) })
 		}
 	}
 	stopping.Wait()
@@ -215,7 +215,7 @@ func (h *Host) listCopyHolders(keyRange keyspace.Range, clusterMaps ...*topology
 
 func (h *Host) discardDroppedFiles(clusterMap *topology.Map) {
 	h.store.DiscardDirectories(func(location generationstore.Location) bool {
-		return location.DropCount != clusterMap.CountIndexDrops()
+		return location.DropID != clusterMap.GetIndexDropID()
 	})
 	h.discardSignal.Send()
 }

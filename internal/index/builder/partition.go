@@ -76,7 +76,7 @@ func (p *partition) stop(shouldPersist bool) {
 }
 
 func (p *partition) getDirectory(lineageNumber uint64) *generationstore.Directory {
-	return p.host.store.GetDirectory(generationstore.Location{DropCount: p.dropCount, PartitionID: p.id, Lineage: lineageNumber})
+	return p.host.store.GetDirectory(generationstore.Location{DropID: p.dropID, PartitionID: p.id, Lineage: lineageNumber})
 }
 
 func (p *partition) getLineages() (current, replacement *lineage) {

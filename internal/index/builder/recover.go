@@ -38,7 +38,7 @@ const (
 
 // recoverLineage returns the best state that this node or copyHolders have, or an empty lineage.
 func (p *partition) recoverLineage(ctx context.Context, copyHolders []topology.NodeID) *lineage {
-	local := p.host.store.ListLocalSources(p.dropCount, p.keyRange)
+	local := p.host.store.ListLocalSources(p.dropID, p.keyRange)
 	lacksRange := func(source generationstore.Source) bool { return !source.GetRange().Covers(p.keyRange) }
 	if loaded := p.loadBestSource(ctx, slices.DeleteFunc(slices.Clone(local), lacksRange), false); loaded != nil {
 		return loaded
@@ -55,7 +55,7 @@ func (p *partition) recoverLineage(ctx context.Context, copyHolders []topology.N
 			break
 		}
 	}
-	if loaded := p.loadBestSource(ctx, p.host.store.ListLocalSources(p.dropCount, p.keyRange), true); loaded != nil {
+	if loaded := p.loadBestSource(ctx, p.host.store.ListLocalSources(p.dropID, p.keyRange), true); loaded != nil {
 		return loaded
 	}
 	return newLineage(p, p.getDirectory(0))
@@ -71,7 +71,7 @@ func (p *partition) listRemoteSources(ctx context.Context, nodes []topology.Node
 			continue
 		}
 		calls.Go(func() {
-			listed, err := p.host.store.ListRemoteSources(ctx, node, p.dropCount, p.keyRange)
+			listed, err := p.host.store.ListRemoteSources(ctx, node, p.dropID, p.keyRange)
 			mutex.Lock()
 			defer mutex.Unlock()
 			sources, hasFailed = append(sources, listed...), hasFailed || err != nil

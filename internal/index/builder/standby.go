@@ -53,7 +53,7 @@ func (s *standby) refreshCopy(ctx context.Context) error {
 	request := &builderpb.PollGenerationRequest{PartitionId: s.id, CopiedVersion: s.copiedVersion, HasFoundDamage: s.hasFoundDamage}
 	response, err := pollMethod.Call(pollContext, s.host.config.Peers.GetPeer(s.builder), request)
 	source := decodeSource(s.builder, response)
-	if err != nil || source.Manifest == nil || source.Location.DropCount != s.dropCount {
+	if err != nil || source.Manifest == nil || source.Location.DropID != s.dropID {
 		return err
 	}
 	if time.Since(s.scrubbedAt) >= scrubInterval {

@@ -201,7 +201,7 @@ func (x *File) GetChecksum() uint32 {
 // Location identifies a directory of generation files on one node.
 type Location struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	DropCount   uint64                 `protobuf:"varint,1,opt,name=drop_count,json=dropCount,proto3" json:"drop_count,omitempty"`
+	DropId      uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
 	PartitionId uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// Rises by one with each rebuild that runs beside an older generation.
 	Lineage       uint64 `protobuf:"varint,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
@@ -239,9 +239,9 @@ func (*Location) Descriptor() ([]byte, []int) {
 	return file_internal_index_builder_builderpb_builder_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Location) GetDropCount() uint64 {
+func (x *Location) GetDropId() uint64 {
 	if x != nil {
-		return x.DropCount
+		return x.DropId
 	}
 	return 0
 }
@@ -313,8 +313,8 @@ func (x *StoredGeneration) GetManifest() *Manifest {
 }
 
 type ListGenerationsRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	DropCount uint64                 `protobuf:"varint,1,opt,name=drop_count,json=dropCount,proto3" json:"drop_count,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DropId uint64                 `protobuf:"varint,1,opt,name=drop_id,json=dropId,proto3" json:"drop_id,omitempty"`
 	// Generations that overlap this range are returned.
 	Range         *topologypb.KeyRange `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -351,9 +351,9 @@ func (*ListGenerationsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_index_builder_builderpb_builder_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *ListGenerationsRequest) GetDropCount() uint64 {
+func (x *ListGenerationsRequest) GetDropId() uint64 {
 	if x != nil {
-		return x.DropCount
+		return x.DropId
 	}
 	return 0
 }
@@ -719,18 +719,16 @@ const file_internal_index_builder_builderpb_builder_proto_rawDesc = "" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"f\n" +
-	"\bLocation\x12\x1d\n" +
-	"\n" +
-	"drop_count\x18\x01 \x01(\x04R\tdropCount\x12!\n" +
+	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"`\n" +
+	"\bLocation\x12\x17\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x18\n" +
 	"\alineage\x18\x03 \x01(\x04R\alineage\"\x9a\x01\n" +
 	"\x10StoredGeneration\x12B\n" +
 	"\blocation\x18\x01 \x01(\v2&.quire.internal.index.builder.LocationR\blocation\x12B\n" +
-	"\bmanifest\x18\x02 \x01(\v2&.quire.internal.index.builder.ManifestR\bmanifest\"p\n" +
-	"\x16ListGenerationsRequest\x12\x1d\n" +
-	"\n" +
-	"drop_count\x18\x01 \x01(\x04R\tdropCount\x127\n" +
+	"\bmanifest\x18\x02 \x01(\v2&.quire.internal.index.builder.ManifestR\bmanifest\"j\n" +
+	"\x16ListGenerationsRequest\x12\x17\n" +
+	"\adrop_id\x18\x01 \x01(\x04R\x06dropId\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\"k\n" +
 	"\x17ListGenerationsResponse\x12P\n" +
 	"\vgenerations\x18\x01 \x03(\v2..quire.internal.index.builder.StoredGenerationR\vgenerations\"\x8b\x01\n" +

@@ -82,7 +82,7 @@ func (m *Location) CloneVT() *Location {
 		return (*Location)(nil)
 	}
 	r := new(Location)
-	r.DropCount = m.DropCount
+	r.DropId = m.DropId
 	r.PartitionId = m.PartitionId
 	r.Lineage = m.Lineage
 	if len(m.unknownFields) > 0 {
@@ -119,7 +119,7 @@ func (m *ListGenerationsRequest) CloneVT() *ListGenerationsRequest {
 		return (*ListGenerationsRequest)(nil)
 	}
 	r := new(ListGenerationsRequest)
-	r.DropCount = m.DropCount
+	r.DropId = m.DropId
 	if rhs := m.Range; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topologypb.KeyRange }); ok {
 			r.Range = vtpb.CloneVT()
@@ -477,8 +477,8 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.DropCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropCount))
+	if m.DropId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -590,8 +590,8 @@ func (m *ListGenerationsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.DropCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropCount))
+	if m.DropId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -980,8 +980,8 @@ func (m *Location) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.DropCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DropCount))
+	if m.DropId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DropId))
 	}
 	if m.PartitionId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionId))
@@ -1017,8 +1017,8 @@ func (m *ListGenerationsRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.DropCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DropCount))
+	if m.DropId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DropId))
 	}
 	if m.Range != nil {
 		if size, ok := interface{}(m.Range).(interface {
@@ -1590,9 +1590,9 @@ func (m *Location) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DropCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DropId", wireType)
 			}
-			m.DropCount = 0
+			m.DropId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1602,7 +1602,7 @@ func (m *Location) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DropCount |= uint64(b&0x7F) << shift
+				m.DropId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1821,9 +1821,9 @@ func (m *ListGenerationsRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DropCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DropId", wireType)
 			}
-			m.DropCount = 0
+			m.DropId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1833,7 +1833,7 @@ func (m *ListGenerationsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DropCount |= uint64(b&0x7F) << shift
+				m.DropId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2982,9 +2982,9 @@ func (m *Location) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DropCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DropId", wireType)
 			}
-			m.DropCount = 0
+			m.DropId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2994,7 +2994,7 @@ func (m *Location) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DropCount |= uint64(b&0x7F) << shift
+				m.DropId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3213,9 +3213,9 @@ func (m *ListGenerationsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DropCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DropId", wireType)
 			}
-			m.DropCount = 0
+			m.DropId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3225,7 +3225,7 @@ func (m *ListGenerationsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DropCount |= uint64(b&0x7F) << shift
+				m.DropId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -28,8 +28,8 @@ func TestDiscardedFileShrinksGradually(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		for dropCount := range uint64(2) {
-			directory := store.GetDirectory(Location{DropCount: dropCount})
+		for dropID := range uint64(2) {
+			directory := store.GetDirectory(Location{DropID: dropID})
 			requireNoError(directory.EnsureExists())
 			_, err := directory.WriteFile(t.Context(), nil, NewFileName("segment"), func(output io.Writer) error {
 				_, err := output.Write(make([]byte, fileBytes))
@@ -37,9 +37,9 @@ func TestDiscardedFileShrinksGradually(t *testing.T) {
 			})
 			requireNoError(err)
 		}
-		store.DiscardDirectories(func(location Location) bool { return location.DropCount == 0 })
-		if locations := store.ListLocations(); len(locations) != 1 || locations[0].DropCount != 1 {
-			t.Fatalf("the store has locations %v, expected only that of drop count 1", locations)
+		store.DiscardDirectories(func(location Location) bool { return location.DropID == 0 })
+		if locations := store.ListLocations(); len(locations) != 1 || locations[0].DropID != 1 {
+			t.Fatalf("the store has locations %v, expected only that of drop id 1", locations)
 		}
 		getDiscardedBytes := func() (byteCount int64) {
 			names, err := vfs.Default.List(path)

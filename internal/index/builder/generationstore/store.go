@@ -22,20 +22,20 @@ var (
 
 // Location identifies a directory of a Store.
 type Location struct {
-	// DropCount is the cluster map's index_drop_count when the directory was created.
-	DropCount   uint64
+	// DropID is the result of topology.Map.GetIndexDropID when the directory was created.
+	DropID      uint64
 	PartitionID uint64
 	Lineage     uint64
 }
 
 // Encode converts l to its message.
 func (l Location) Encode() *builderpb.Location {
-	return &builderpb.Location{DropCount: l.DropCount, PartitionId: l.PartitionID, Lineage: l.Lineage}
+	return &builderpb.Location{DropId: l.DropID, PartitionId: l.PartitionID, Lineage: l.Lineage}
 }
 
 // DecodeLocation converts a message to a Location.
 func DecodeLocation(message *builderpb.Location) Location {
-	return Location{DropCount: message.GetDropCount(), PartitionID: message.GetPartitionId(), Lineage: message.GetLineage()}
+	return Location{DropID: message.GetDropId(), PartitionID: message.GetPartitionId(), Lineage: message.GetLineage()}
 }
 
 // Source is a persisted generation on some node.
@@ -64,7 +64,7 @@ func NewStore(env environment.Environment, path string) *Store {
 
 // GetDirectory returns the directory at location, which need not exist.
 func (s *Store) GetDirectory(location Location) *Directory {
-	name := fmt.Sprintf(directoryNameFormat, location.DropCount, location.PartitionID, location.Lineage)
+	name := fmt.Sprintf(directoryNameFormat, location.DropID, location.PartitionID, location.Lineage)
 	return &Directory{Location: location, store: s, fs: s.env.FS, path: s.env.FS.PathJoin(s.path, name)}
 }
 
@@ -75,7 +75,7 @@ func (s *Store) ListLocations() []Location {
 	var locations []Location
 	for _, name := range names {
 		var location Location
-		if _, err := fmt.Sscanf(name, directoryNameFormat, &location.DropCount, &location.PartitionID, &location.Lineage); err == nil {
+		if _, err := fmt.Sscanf(name, directoryNameFormat, &location.DropID, &location.PartitionID, &location.Lineage); err == nil {
 			locations = append(locations, location)
 		}
 	}
@@ -95,12 +95,12 @@ func (s *Store) RemoveDirectories(shouldRemove func(Location) bool) {
 }
 
 // ListLocalSources returns the generations with an intact manifest that overlap keyRange.
-func (s *Store) ListLocalSources(dropCount uint64, keyRange keyspace.Range) []Source {
+func (s *Store) ListLocalSources(dropID uint64, keyRange keyspace.Range) []Source {
 	var sources []Source
 	for _, location := range s.ListLocations() {
 		manifest, err := s.GetDirectory(location).ReadManifest()
 		source := Source{Node: s.env.NodeID, Location: location, Manifest: manifest}
-		if err == nil && location.DropCount == dropCount && source.GetRange().Overlaps(keyRange) {
+		if err == nil && location.DropID == dropID && source.GetRange().Overlaps(keyRange) {
 			sources = append(sources, source)
 		}
 	}
@@ -108,8 +108,8 @@ func (s *Store) ListLocalSources(dropCount uint64, keyRange keyspace.Range) []So
 }
 
 // ListRemoteSources returns the ListLocalSources of another node.
-func (s *Store) ListRemoteSources(ctx context.Context, node topology.NodeID, dropCount uint64, keyRange keyspace.Range) ([]Source, error) {
-	request := &builderpb.ListGenerationsRequest{DropCount: dropCount, Range: topology.EncodeRange(keyRange)}
+func (s *Store) ListRemoteSources(ctx context.Context, node topology.NodeID, dropID uint64, keyRange keyspace.Range) ([]Source, error) {
+	request := &builderpb.ListGenerationsRequest{DropId: dropID, Range: topology.EncodeRange(keyRange)}
 	response, err := listMethod.Call(ctx, s.env.Peers.GetPeer(node), request)
 	var sources []Source
 	for _, stored := range response.GetGenerations() {
@@ -120,7 +120,7 @@ func (s *Store) ListRemoteSources(ctx context.Context, node topology.NodeID, dro
 
 func (s *Store) handleList(_ context.Context, request *builderpb.ListGenerationsRequest) (*builderpb.ListGenerationsResponse, error) {
 	response := &builderpb.ListGenerationsResponse{}
-	for _, source := range s.ListLocalSources(request.DropCount, topology.DecodeRange(request.Range)) {
+	for _, source := range s.ListLocalSources(request.DropId, topology.DecodeRange(request.Range)) {
 		response.Generations = append(response.Generations, &builderpb.StoredGeneration{Location: source.Location.Encode(), Manifest: source.Manifest})
 	}
 	return response, nil
