@@ -107,7 +107,7 @@ Another model, which wrote none of these changes, read them at 170b25a.
 ## Tests that changed after 0.1.0
 
 These verdicts are model-made. The model had written none of the tests or the code, and read every changed or deleted line
-of a test since the release. Nobody has checked its replacements.
+of a test since the release. Another model checked its replacements; see below the table.
 
 | Change | Verdict | Result |
 |---|---|---|
@@ -125,6 +125,14 @@ of a test since the release. Nobody has checked its replacements.
 
 Benchmarks changed too, and assert nothing. `TestSteadyChurnLevelsOff` is unchanged; deferred-checkpoints.md has the cause of its
 failures. `TestGrowthFromOneNode` passed 20 of 20 runs after "Balance open and sealed blob groups separately".
+
+### Second reading of the replacements
+
+This verdict is model-made, by a model that wrote none of the four replacements: all are accepted. The recency, sync and turn
+tests are at least as strict as in 0.1.0, except that entries 1 ms apart may share syncs by design; a planted sync for the commit
+index and a planted wrong error code each failed their test. `TestRandomForcedRecoveries` checks the recorded answers of every
+seed (0 to 5 and 255 were run), and only a run with over f stopped nodes and data reported unavailable omits the final join
+and the requirement that a read, a search and a watch each answered.
 
 ### The upgrade, with real processes
 
