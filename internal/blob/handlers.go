@@ -24,11 +24,11 @@ func (h *Holder) registerHandlers() {
 	putSmallMethod.Handle(server, h.handlePut)
 	putBulkMethod.Handle(server, h.handlePut)
 	pushMethod.HandleInOrder(server, h.handlePush)
-	getSmallBundlesMethod.Handle(server, func(_ context.Context, request *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error) {
-		return h.handleGetBundles(request, maxBundleLaneBytes, 0)
+	getSmallBundlesMethod.Handle(server, func(ctx context.Context, request *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error) {
+		return h.handleGetBundles(ctx, request, maxBundleLaneBytes, 0)
 	})
-	getBulkBundlesMethod.Handle(server, func(_ context.Context, request *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error) {
-		return h.handleGetBundles(request, maxBulkResponseBytes, 1)
+	getBulkBundlesMethod.Handle(server, func(ctx context.Context, request *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error) {
+		return h.handleGetBundles(ctx, request, maxBulkResponseBytes, 1)
 	})
 	fetchMethod.Handle(server, h.handleFetch)
 	getDigestsMethod.Handle(server, h.handleGetDigests)
@@ -89,7 +89,12 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 	if group := waitForGroup(ctx, h.env.View, request.GroupId, request.GroupEpoch); !h.isMemberAt(group, request.GroupEpoch) || topology.IsGroupFenced(group) {
 		return &blobpb.PutResponse{IsFenced: true}, nil
 	}
-	var err error
+	limits, chargedBytes := h.getAdmission(request.Kind), getChargedBytes(len(request.Items), byteCount)
+	err := limits.beginWrite(chargedBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer limits.endWrite(chargedBytes)
 	if isBatch && request.IsDeferred {
 		err = h.batches.storeDeferred(request.GroupId, request.Items)
 	} else {
@@ -134,7 +139,11 @@ func (h *Holder) readBatch(groupID, batchID uint64) (batchReader, error) {
 }
 
 // handleGetBundles answers the longest prefix of the request that fits maxBytes, and at least minCount bundles.
-func (h *Holder) handleGetBundles(request *blobpb.GetBundlesRequest, maxBytes, minCount int) (*blobpb.GetBundlesResponse, error) {
+func (h *Holder) handleGetBundles(ctx context.Context, request *blobpb.GetBundlesRequest, maxBytes, minCount int) (*blobpb.GetBundlesResponse, error) {
+	if err := h.batchAdmission.beginRead(ctx); err != nil {
+		return nil, err
+	}
+	defer h.batchAdmission.endRead()
 	response := &blobpb.GetBundlesResponse{}
 	var reader batchReader
 	for index, location := range request.Locations {
@@ -148,16 +157,22 @@ func (h *Holder) handleGetBundles(request *blobpb.GetBundlesRequest, maxBytes, m
 		if maxBytes -= len(bundle); maxBytes < 0 && index >= minCount {
 			break
 		}
-		response.Bundles = append(response.Bundles, bundle)
+		// Without the copy, the response would retain each whole batch, which maxBytes does not bound.
+		response.Bundles = append(response.Bundles, slices.Clone(bundle))
 	}
 	return response, nil
 }
 
-func (h *Holder) handleFetch(_ context.Context, request *blobpb.FetchRequest) (*blobpb.FetchResponse, error) {
+func (h *Holder) handleFetch(ctx context.Context, request *blobpb.FetchRequest) (*blobpb.FetchResponse, error) {
 	ids, err := decodeItemIDs(request.Ids)
 	if err != nil {
 		return nil, err
 	}
+	limits := h.getAdmission(request.Kind)
+	if err := limits.beginRead(ctx); err != nil {
+		return nil, err
+	}
+	defer limits.endRead()
 	response := &blobpb.FetchResponse{}
 	err = h.useInventory(request.Kind, func(store inventory) error {
 		for byteCount := 0; int(response.ExaminedCount) < len(ids) && byteCount < maxBulkResponseBytes; response.ExaminedCount++ {

@@ -3,12 +3,14 @@
 package environment
 
 import (
+	"cmp"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/palisade-docs/quire/internal/disk"
+	"github.com/palisade-docs/quire/internal/heapsize"
 	"github.com/palisade-docs/quire/internal/throttle"
 	"github.com/palisade-docs/quire/internal/topology"
 	"github.com/palisade-docs/quire/internal/transport"
@@ -30,4 +32,9 @@ type Environment struct {
 	Background *throttle.Limiter
 	// OnFatal reports a failure after which the node must stop. It does not block.
 	OnFatal func(error)
+	// MemoryBytes replaces the machine's memory in GetMemoryBytes, unless it is 0.
+	MemoryBytes int64
 }
+
+// GetMemoryBytes returns the memory of which a component's budget is a fraction.
+func (e *Environment) GetMemoryBytes() int64 { return cmp.Or(e.MemoryBytes, heapsize.GetMemoryLimit()) }

@@ -51,7 +51,7 @@ func (n *Node) runMember(ctx context.Context) error {
 	pool := n.newPool()
 	env := environment.Environment{
 		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: view, Peers: topology.NewPeers(view, pool), Server: n.peerServer,
-		Logger: n.config.Logger.With("node", identity.NodeId), Metrics: n.registry,
+		Logger: n.config.Logger.With("node", identity.NodeId), Metrics: n.registry, MemoryBytes: n.config.MemoryBytes,
 		Background: throttle.NewAdaptiveLimiter(minBackgroundRate, maxBackgroundRate), OnFatal: n.recordError,
 	}
 	fence := n.member.NewFence(env, pool)
