@@ -17,9 +17,6 @@ import (
 	"github.com/palisade-docs/quire/internal/lifetime"
 )
 
-// flushPollInterval is how often a backfill that has filled the memory for segments looks again.
-const flushPollInterval = 20 * time.Millisecond
-
 // backfillBatch names missing documents by keys that bind them at a version.
 type backfillBatch struct {
 	version   uint64
@@ -83,17 +80,18 @@ func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint
 
 // acquireBackfillSlot also waits until there is memory for another segment.
 func (l *lineage) acquireBackfillSlot(ctx context.Context) error {
-	for {
+	for l.waitForMemoryBudget(ctx) {
 		l.mutex.Lock()
 		hasMemory := l.getSegmentMemoryBytesLocked() < maxBackfillMemoryBytes
 		l.mutex.Unlock()
 		if hasMemory {
 			return l.host.backfillSlots.acquire(ctx)
 		}
-		if !lifetime.Sleep(ctx, flushPollInterval) {
-			return ctx.Err()
+		if !lifetime.Sleep(ctx, memoryPollInterval) {
+			break
 		}
 	}
+	return ctx.Err()
 }
 
 // selectBackfillBatch moves the first documents of keyRange from unseen into a batch, and returns

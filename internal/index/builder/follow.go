@@ -58,6 +58,9 @@ func (l *lineage) followJournal(ctx context.Context) {
 // runRound applies one page of the journal, and then waits for the next round unless it is behind.
 // buffer is empty scratch space, which it returns for reuse.
 func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bindings.Change, error) {
+	if !l.waitForMemoryBudget(ctx) {
+		return buffer, ctx.Err()
+	}
 	previous := l.getCheckpoint()
 	knownVersion := l.host.config.View.GetState().Watermarks.Version
 	// AwaitedVersion ends the poll at a commit in any range, since queries use the minimum over partitions.

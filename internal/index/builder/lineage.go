@@ -84,8 +84,10 @@ type lineage struct {
 	// manifest is the last one on disk, or nil. It includes the changes up to persistedChangeCount.
 	manifest             *builderpb.Manifest
 	persistedChangeCount uint64
-	isPersistUrgent      bool
-	handover             handoverState
+	// persistedStateBytes is getStateBytesLocked for the state in manifest.
+	persistedStateBytes int64
+	isPersistUrgent     bool
+	handover            handoverState
 }
 
 func newLineage(owner *partition, directory *generationstore.Directory) *lineage {
@@ -102,6 +104,9 @@ func (l *lineage) start() {
 	if l.getCheckpoint().Bindings != nil {
 		l.host.metrics.recoveries.WithLabelValues(l.recovery).Inc()
 	}
+	l.mutex.Lock()
+	l.persistedStateBytes = l.getStateBytesLocked(l.tracker.GetNewestCheckpoint().Bindings)
+	l.mutex.Unlock()
 	l.backfillSignal.Send()
 	l.tasks.Start(l.followJournal)
 	l.tasks.Start(l.runBackfill)

@@ -142,10 +142,12 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 	startTime := time.Now()
 	manifest := &builderpb.Manifest{Range: topology.EncodeRange(l.keyRange), Builder: l.host.config.NodeID, RebuildCount: l.rebuildCount}
 	var changeCount uint64
+	var stateBytes int64
 	var encodeBindings func(io.Writer) error
 	var encodedTable []byte
 	err := l.flushSegments(ctx, limiter, func() (checkpoint coverage.Checkpoint) {
 		checkpoint, changeCount = l.selectCheckpointLocked(isPeriodic)
+		stateBytes = l.getStateBytesLocked(checkpoint.Bindings)
 		manifest.Through, manifest.ObjectCount, manifest.IsReplacement = checkpoint.Through, checkpoint.Bindings.GetCount(), !l.isServing
 		if changeCount == l.persistedChangeCount {
 			manifest.Bindings, manifest.ContentTable = l.manifest.Bindings, l.manifest.ContentTable
@@ -178,7 +180,7 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 		return err
 	}
 	l.mutex.Lock()
-	l.manifest, l.persistedChangeCount = manifest, changeCount
+	l.manifest, l.persistedChangeCount, l.persistedStateBytes = manifest, changeCount, stateBytes
 	// A replacement that took over meanwhile must be persisted again as the serving lineage.
 	l.isPersistUrgent = manifest.IsReplacement && l.isServing
 	l.mutex.Unlock()

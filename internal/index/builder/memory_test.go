@@ -1,0 +1,94 @@
+package builder_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testcluster"
+)
+
+const (
+	// smallMemoryBytes gives the builders of a node a budget of 64 KiB.
+	smallMemoryBytes = 1 << 20
+	// maxStalledPartitionBytes adds one round, and the doubling of the content table, to that budget.
+	maxStalledPartitionBytes = 256 << 10
+	loadCommitCount          = 60
+)
+
+// stallIndexFiles returns a ConfigureNode that sets smallMemoryBytes, and delays the creation of index
+// files while isStalled returns true for the node.
+func stallIndexFiles(isStalled func(nodeIndex int) bool) func(int, *node.Config) {
+	return func(nodeIndex int, config *node.Config) {
+		config.MemoryBytes = smallMemoryBytes
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			for operation.Kind == errorfs.OpCreate && strings.HasPrefix(operation.Path, indexPath) && isStalled(nodeIndex) {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return nil
+		}))
+	}
+}
+
+func (f *fixture) loadNotes() {
+	f.t.Helper()
+	for number := range loadCommitCount {
+		f.putNotes(fmt.Sprintf("acme/%02d/", number), 100)
+		time.Sleep(300 * time.Millisecond)
+	}
+}
+
+func TestStalledDiskBoundsTheMemoryOfAPartition(t *testing.T) {
+	var isStalled atomic.Bool
+	configureStall := stallIndexFiles(func(int) bool { return isStalled.Load() })
+	options := testcluster.Options{ConfigureNode: func(nodeIndex int, config *node.Config) {
+		disablePlacement(nodeIndex, config)
+		configureStall(nodeIndex, config)
+	}}
+	runClusterTest(t, options, func(f *fixture) {
+		f.populate()
+		isStalled.Store(true)
+		defer isStalled.Store(false)
+		f.loadNotes()
+		if status := f.getStatus()[0]; status.MemoryBytes > maxStalledPartitionBytes {
+			t.Errorf("the partition has %d bytes for %d objects, expected at most %d", status.MemoryBytes, status.ObjectCount, maxStalledPartitionBytes)
+		}
+		isStalled.Store(false)
+		f.checkIndexes()
+	})
+}
+
+// A predecessor that has reached the budget never persists again, so its successors must replace it.
+func TestSplitsFinishAfterAStallAtTheMemoryBudget(t *testing.T) {
+	t.Parallel()
+	for stalledIndex := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			const maxObjectCount = 1000
+			var isStalled atomic.Bool
+			options := testcluster.Options{
+				NodeCount: 3, LogLevel: slog.LevelWarn, Init: quire.InitOptions{MaxIndexPartitionObjects: maxObjectCount},
+				ConfigureNode: stallIndexFiles(func(nodeIndex int) bool { return nodeIndex == stalledIndex && isStalled.Load() }),
+			}
+			f := &fixture{Cluster: testcluster.Start(t, options), t: t, random: rand.New(rand.NewPCG(1, 1))}
+			f.client = f.Connect()
+			isStalled.Store(true)
+			defer isStalled.Store(false)
+			f.loadNotes()
+			isStalled.Store(false)
+			f.checkIndexes()
+			f.waitForPartitions("every partition follows and is small", func(status quire.IndexPartitionStatus) bool {
+				return status.State == "following" && status.ObjectCount <= maxObjectCount
+			})
+			f.checkIndexes()
+		})
+	}
+}
