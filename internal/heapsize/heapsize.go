@@ -26,12 +26,15 @@ const (
 	percentStep    = 50
 	targetInterval = 10 * time.Second
 	memoryDivisor  = 16
+	// Near heapLimitEighths of the memory limit, the runtime collects earlier than the target and returns
+	// free pages. The rest is for the shard store, whose buffers are outside the heap, and for the kernel.
+	heapLimitEighths = 5
 	// tuningInterval is also the least time between two changes, each of which stops the world.
 	tuningInterval = time.Second
 )
 
 // ballast has no pointers and is never written, so it is neither scanned nor resident.
-var ballast []byte //nolint:unused // Only its size matters.
+var ballast []byte
 
 // StartTuning adjusts the heap of this process until stop is called. It does nothing if GOGC or
 // GOMEMLIMIT is set.
@@ -43,14 +46,26 @@ func StartTuning() (stop func()) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	state := tuner{memoryLimit: GetMemoryLimit(), allocatedBytes: samples[0].Value.Uint64(), percent: minPercent}
+	var heapLimit int64
 	tasks := lifetime.NewGroup()
 	tasks.StartPeriodic(tuningInterval, func(context.Context) {
 		metrics.Read(samples)
 		if state.updatePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
 			debug.SetGCPercent(state.percent)
 		}
+		if next := computeHeapLimit(state.memoryLimit, int64(samples[1].Value.Uint64())); next != heapLimit {
+			heapLimit = next
+			debug.SetMemoryLimit(heapLimit + int64(len(ballast)))
+		}
 	})
 	return tasks.Stop
+}
+
+// computeHeapLimit returns the runtime's soft limit, in eighths of memoryLimit. It stays at least a
+// quarter above liveBytes, since the collector would otherwise run without a pause.
+func computeHeapLimit(memoryLimit, liveBytes int64) int64 {
+	stepBytes := memoryLimit / 8
+	return max(heapLimitEighths, (liveBytes+liveBytes/4)/stepBytes+1) * stepBytes
 }
 
 // tuner chooses the collector's percentage from one sample per tuningInterval.

@@ -32,3 +32,11 @@ func TestPercentFollowsTheAllocationRateWithinItsLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestHeapLimitRisesOnlyForALargeLiveHeap(t *testing.T) {
+	for liveBytes, expectedLimit := range map[int64]int64{0: 5 << 30, 3 << 30: 5 << 30, 4 << 30: 6 << 30, 16 << 30: 21 << 30} {
+		if limit := computeHeapLimit(8<<30, liveBytes); limit != expectedLimit {
+			t.Errorf("the limit for %d live bytes is %d, expected %d", liveBytes, limit, expectedLimit)
+		}
+	}
+}
