@@ -166,8 +166,7 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 	return block, page, sourceError{err}
 }
 
-// loadCommits returns the commits that write into ranges, restricted to ranges, and the bundle of
-// each that lies wholly in them.
+// loadCommits returns the commits that write into ranges, restricted to ranges, and the encoding of each.
 func (r *Replica) loadCommits(ctx context.Context, references []feed.Commit, ranges keyspace.RangeSet) ([]object.Commit, [][]byte, error) {
 	if len(references) == 0 {
 		return nil, nil, nil
@@ -181,26 +180,42 @@ func (r *Replica) loadCommits(ctx context.Context, references []feed.Commit, ran
 	if err != nil {
 		return nil, nil, err
 	}
-	commits, wholeBundles := make([]object.Commit, 0, len(references)), make([][]byte, 0, len(references))
+	commits, encodings, err := decodeCommits(references, bundles, ranges)
+	r.metrics.bundleSeconds.Observe(time.Since(startTime).Seconds())
+	return commits, encodings, err
+}
+
+// decodeCommits is loadCommits for fetched bundles. The journal's limits count only the mutations in
+// ranges, so the results must not keep the others reachable.
+func decodeCommits(references []feed.Commit, bundles [][]byte, ranges keyspace.RangeSet) (commits []object.Commit, encodings [][]byte, err error) {
+	commits, encodings = make([]object.Commit, 0, len(references)), make([][]byte, 0, len(references))
 	mutations := make([]object.Mutation, 0, len(references)*typicalMutationCount)
 	isFiltered := !ranges.Covers(keyspace.FullRange)
 	for index, reference := range references {
 		offset, bundle := len(mutations), bundles[index]
-		if mutations, err = object.DecodeBundle(mutations, bundle); err != nil {
-			return nil, nil, fmt.Errorf("commit %d: %w", reference.Version, err)
-		}
-		if isFiltered {
-			if end := offset + len(filterMutations(mutations[offset:], ranges)); end < len(mutations) {
-				mutations, bundle = mutations[:end], nil
+		if mutations, err = object.DecodeBundle(mutations, bundle); err == nil && isFiltered {
+			if kept := filterMutations(mutations[offset:], ranges); offset+len(kept) < len(mutations) {
+				bundle = object.AppendBundle(nil, kept)
+				mutations, err = object.DecodeBundle(mutations[:offset], bundle)
 			}
 		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("commit %d: %w", reference.Version, err)
+		}
 		if len(mutations) > offset {
-			commits = append(commits, object.Commit{Version: reference.Version, Mutations: slices.Clip(mutations[offset:])})
-			wholeBundles = append(wholeBundles, bundle)
+			commits = append(commits, object.Commit{Version: reference.Version, Mutations: mutations[offset:]})
+			encodings = append(encodings, bundle)
 		}
 	}
-	r.metrics.bundleSeconds.Observe(time.Since(startTime).Seconds())
-	return commits, wholeBundles, nil
+	if cap(mutations) > 2*len(mutations) {
+		mutations = slices.Clone(mutations)
+	}
+	// The commits would otherwise retain each array that mutations has outgrown.
+	for index := range commits {
+		count := len(commits[index].Mutations)
+		commits[index].Mutations, mutations = mutations[:count:count], mutations[count:]
+	}
+	return commits, encodings, nil
 }
 
 // filterMutations removes, in place, the mutations outside ranges.
