@@ -37,6 +37,40 @@ microbenchmark on a busy machine.
 The stage timeouts of a commit added up to 16 s: snapshot 4, resolve 4, chunks 4, bundle 2, log 2. A small commit now has
 2.5 s to reach its batch and 4.8 s in all. A recursive one is exempt, since its size is unknown in advance.
 
+## Memory
+
+During a bulk load of 60 million objects of 256 bytes on 300 nodes, a storage node with 8 GiB and a slow disk was killed at
+7.9 GB resident. It left no heap profile. Six local processes showed the same growth under the same kind of load, in a build that
+assumed 4 GiB of memory and delayed one node's writes and syncs. That node was the builder of the growing index partition.
+Its live heap was 1.7 GB after 100 s, with four causes:
+
+| Cause | In the profile | Bound before | Bound now |
+|---|---|---|---|
+| Blob writes, which a timeout of the caller does not end | Most of 435 MB of frames, and 165 MB for their items | 1 GiB of frames in each lane | Refused at 1/16 of the memory for chunks and 1/32 for batches, with 256 bytes for each item |
+| Index partitions. A split waits for disks, and the predecessor follows its whole range meanwhile | 485 MB | None | A lineage pauses while the node's unpersisted index memory exceeds 1/16 |
+| Commits in the journal, which retained the mutations of other ranges and outgrown arrays | 162 MB without their frames | 64 MiB times an unbounded factor | About twice the counted size |
+| The collector's target | As much again | Twice the live heap | A soft limit of 5/8 of the memory, which stays a quarter above the live heap |
+
+Reading found a fifth: each remote blob read holds its buffer while the disk stalls, up to 32,768 in a lane, and an answer
+retained whole batches. Reads now take a slot, and bundles are copied. The page store, its checkpoints, imports, backfills and
+standby copies already block their writers at a budget.
+
+Peak resident MiB in samples every 10 s, from one run each on a busy machine. The new build lacked the change to the journal's commits.
+
+| The disk | Slow node, old | New | Largest other node, old | New |
+|---|---|---|---|---|
+| Takes 200 ms for each write and sync | 3,638 | 2,834 | 4,571 | 2,714 |
+| Stalls | 3,407 | 2,378 | 3,991 | 2,884 |
+
+Each run took 140 s. **Wrong guess:** that only the slow node grows. The builder of the next
+growing range grew more, with a healthy disk.
+
+Pausing at a multiple of the partition size was not built: it counts no bytes, and a paused partition might never split.
+A persist always lifts the chosen pause, except in a predecessor, which the controller drops once it lags and its successors have loaded.
+
+Still without a budget: a scan holds the bindings of its whole range, a successor decodes all of its predecessor's before it
+clips them, and the persisted bindings of a node's partitions are all in memory.
+
 ## Background rate
 
 Additive increase and multiplicative decrease, on the mean latency of four sources against a baseline each. A fixed
