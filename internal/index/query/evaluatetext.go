@@ -29,7 +29,11 @@ func (s *server) evaluateText(
 	ctx context.Context, view *bindings.View, workerCount int, g *generation.Generation, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
 ) error {
 	key := matchKey{set: weak.Make(g.Bindings), keyRange: topology.DecodeRange(request.Range), version: response.Version, text: request.Text}
-	found := s.matches.getMatches(key)
+	// The first step of every search reads the segments, so that a repeated search detects their damage.
+	var found *textMatches
+	if request.Step != querypb.Step_STEP_STATISTICS {
+		found = s.matches.getMatches(key)
+	}
 	if found == nil {
 		var err error
 		if found, err = findMatches(ctx, view, workerCount, g.Segments, request.Text); err != nil {
