@@ -141,3 +141,17 @@ of `quire cluster recover` on three real processes with TLS dropped a commit in 
 Two more limits remain, both from reading. A node that has seen a commit which an interrupted recovery would drop cannot connect to the nodes
 that stored that recovery, so the operator must complete it. The map with which a node joins has no position, so a power cut within one
 heartbeat of a join can still make a harmless recovery be refused while that node runs.
+
+## A healthy status with a recovering voter
+
+`TestFailedSync/nodes=3` failed in CI, and 4 more times in at most 180 repetitions. It restarts a voter, waits for a healthy status, and
+fails the leader. The status relied on a heartbeat of the voter's previous process, which counts for 2 s. So the leader stopped before the
+restarted voter was admitted, and by the rule above the two survivors then wait for the third. A scripted rolling restart could do the same.
+
+| Option | Result |
+|---|---|
+| Report the recovery in heartbeats | Not built. The stale heartbeat precedes the restart |
+| Wait for a new heartbeat of every member | Not built. It adds 200 to 500 ms to every status |
+| The leader queries the other voters if it has found no other problem | Chosen. One round trip, or 1 s while a voter is silent but not yet down |
+
+With the query, 320 of 320 repetitions passed. A node that is no voter still counts as up for 2 s after it stops.

@@ -188,6 +188,14 @@ func (n *Node) queryPeers(ctx context.Context, ids []uint64, request *consensusp
 	return answers
 }
 
+// ListUnreadyVoters queries the other voters, and returns those that are recovering or do not answer
+// within queryTimeout. Such a voter may be unable to vote if the leader fails.
+func (n *Node) ListUnreadyVoters(ctx context.Context) []uint64 {
+	ids := slices.DeleteFunc(slices.Clone(n.GetStatus().Voters), func(id uint64) bool { return id == n.config.NodeID })
+	answers := n.queryPeers(ctx, ids, &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
+	return slices.DeleteFunc(ids, func(id uint64) bool { return answers[id] != nil && !answers[id].IsRecovering })
+}
+
 func (n *Node) handleQuery(ctx context.Context, request *consensuspb.QueryRequest) (*consensuspb.QueryResponse, error) {
 	var answer *consensuspb.QueryResponse
 	var round *readRound
@@ -222,7 +230,7 @@ func (n *Node) describeState() *consensuspb.QueryResponse {
 	position := n.getOwnPosition()
 	return &consensuspb.QueryResponse{
 		Incarnation: n.incarnation, Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
-		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0,
+		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(),
 	}
 }
 

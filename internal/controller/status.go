@@ -15,6 +15,10 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		return nil, err
 	}
 	clusterMap, assessment := input.Map, placement.AssessRedundancy(input)
+	if len(assessment.Problems) == 0 {
+		// The last heartbeat of a voter may come from a process that has since been restarted.
+		assessment.AddUnreadyVoters(c.config.Log.ListUnreadyVoters(ctx), len(input.RaftVoters))
+	}
 	shards, groups := assessment.Shards, assessment.Groups
 	response := &quirev1.GetClusterStatusResponse{
 		ClusterId:            clusterMap.ClusterId,

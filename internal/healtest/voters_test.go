@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -182,4 +183,23 @@ func TestRollingRestartCausesNoErrorAndNoRepair(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A rolling restart stops the next node once the status is healthy, which may be before the last
+// heartbeat of the previous node has expired.
+func TestStatusIsHealthyOnlyIfEveryVoterCanVote(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startUnrecorded(t, 3, 1)
+		leader := f.FindLeader()
+		follower := (leader + 1) % 3
+		f.CutPower(follower)
+		if status := f.WaitForStatus(failoverTimeout, func(*quire.ClusterStatus) bool { return true }); status.Healthy || status.ToleratedFailures != 0 {
+			t.Errorf("got healthy=%t and %d tolerated failures with a stopped voter, expected false and 0", status.Healthy, status.ToleratedFailures)
+		}
+		f.Restart(follower)
+		f.WaitUntilHealthy(repairTimeout)
+		f.CutPower(leader)
+		f.WaitForStatus(failoverTimeout, func(*quire.ClusterStatus) bool { return true })
+	})
 }

@@ -69,6 +69,14 @@ func AssessRedundancy(input Input) Assessment {
 	return a
 }
 
+// AddUnreadyVoters records that unreadyIDs, among voterCount voters that are up, cannot vote yet.
+func (a *Assessment) AddUnreadyVoters(unreadyIDs []topology.NodeID, voterCount int) {
+	if len(unreadyIDs) > 0 {
+		a.addProblem("voters %v do not answer, or are catching up after a start", unreadyIDs)
+		a.ToleratedFailures = min(a.ToleratedFailures, voterCount-len(unreadyIDs)-voterCount/2-1)
+	}
+}
+
 func (a *Assessment) addProblem(format string, arguments ...any) {
 	a.Problems = append(a.Problems, fmt.Sprintf(format, arguments...))
 }

@@ -532,7 +532,9 @@ type QueryResponse struct {
 	// Damage has removed entries from the node's log, and it has not received them again.
 	IsDamaged bool `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// The answer stands in for a voter that has lost its disk. No node sends this.
-	IsDiskLost    bool `protobuf:"varint,8,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
+	IsDiskLost bool `protobuf:"varint,8,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
+	// The node may still lack entries that it acknowledged before it started.
+	IsRecovering  bool `protobuf:"varint,9,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (x *QueryResponse) GetIsDamaged() bool {
 func (x *QueryResponse) GetIsDiskLost() bool {
 	if x != nil {
 		return x.IsDiskLost
+	}
+	return false
+}
+
+func (x *QueryResponse) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
 	}
 	return false
 }
@@ -804,7 +813,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05Empty\"e\n" +
 	"\fQueryRequest\x12:\n" +
 	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\x12\x19\n" +
-	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\"\xc3\x02\n" +
+	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\"\xe8\x02\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -816,7 +825,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18\a \x01(\bR\tisDamaged\x12 \n" +
 	"\fis_disk_lost\x18\b \x01(\bR\n" +
-	"isDiskLost\"\xd1\x01\n" +
+	"isDiskLost\x12#\n" +
+	"\ris_recovering\x18\t \x01(\bR\fisRecovering\"\xd1\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +
