@@ -66,7 +66,7 @@ So did `TestRandomFaults`, and the defect is now in `internal/plantedtest`.
 
 ## Findings
 
-1. **Wrong answers after `cluster recover`; fixed in c5efb4b for reachable nodes.** On 12 nodes, two voters were down,
+1. **Wrong answers after `cluster recover`; fixed in c5efb4b for reachable nodes, and since for all (finding 2).** On 12 nodes, two voters were down,
    one was on an old disk and two had missed six commits. The recovery dropped those, but the storage nodes had applied
    them. At version 17 one gateway then returned the old value of a key and another the dropped one. For the first
    seconds all agreed, because they read at an older equivalent version. The recovery now asks every member, and refuses
@@ -81,7 +81,7 @@ So did `TestRandomFaults`, and the defect is now in `internal/plantedtest`.
    the 13.6 s above, although the previous builder was running. The copy ran beside node 4's shard and blob group moves,
    which share its rate limit. The previous builder now answers until its successor is current: since 51b9878 after a
    move for balance (`TestRebalancingKeepsAnswering`), and later also during a drain (`TestDrainKeepsAnswering`).
-4. The message for a damaged majority of voters recommended `cluster recover`, which refuses unless a voter is missing.
+4. **Fixed.** The message for a damaged majority of voters recommended `cluster recover`, which refuses unless a voter is missing.
    It now names only the backup.
 5. Corrected statements: the exceptions to "never a wrong answer", the 2 s in which a minority with a quorum of voters
    still commits, the journal's bounds, why a page token expires, and how a transaction chooses its gateway.
@@ -126,8 +126,8 @@ all its fault kinds. `quire-chaos run` had kills, pauses, partitions and the thr
    router preferred that answer to the other replicas' silence, so a watch through that node ended instead of failing
    over. A watch now gets `unavailable`, unless its version is below the journal floor or every replica reports the
    truncation. `TestPartitionedReplicaWithAGapTruncatesNothing` fails without that. The cost: a watch that is past the
-   byte limit gets `unavailable` while a replica is down, at most until the retention ends. Index builders keep the old
-   rule, because they can recover by comparison. A second model read the fix and found no defect; it ran no faults against it.
+   byte limit gets `unavailable` while a replica is down, at most until the retention ends. Index builders kept the old
+   rule then; they now wait 10 s before they recover by comparison. A second model read the fix and found no defect; it ran no faults against it.
 7. **Found by reading; fixed.** If every assigned replica had failed to copy the journal because its former holder was
    unreachable, they all reported the truncation, and a watch still ended early. See
    [the change journal](range-transfer.md#the-change-journal) and `TestUnreachableFormerHolderTruncatesNothing`.
@@ -138,3 +138,97 @@ all its fault kinds. `quire-chaos run` had kills, pauses, partitions and the thr
 Reading gave no counterexample in the gateway read cache, local reads at an equivalent version, summaries and their size
 limit, witness rotation, the fence, the pre-vote tie-break, partition handover, forwarded pushes, the limits on proposals
 and feed reloads.
+
+## Third check, of the changes since 0.1.0
+
+A model-made check by a third model, which wrote none of the product before finding 9. It shared 32 cores, at load averages
+up to at least 93, so the counts are not performance figures. Findings 1 to 8 are fixed. The last runs are on 7d52c6c.
+
+### The ledger workload
+
+Each transaction lists a folder, moves, copies, overwrites, deletes and puts files with colliding names, and stores a description
+of itself. The program replays the descriptions in version order. It compares every listing, get and paged prefix search with that
+replay, and checks freshness, preconditions, `already_exists`, and that exactly the right transactions are stored. Up to half of
+the calls use a client with `DirectReads`, some read old versions, and one folder is hidden. It shares no code with the history checker, and is not in the repository.
+
+In the simulation, 48 writers keep syncs deferred on 3, 5, 12 and 8 nodes, the last with separate roles. Six faults a seed begin at
+an acknowledgement: partitions, pauses, power loss of any nodes, and a stall of all but f disks, then power loss and the destruction of those f.
+The resize form drains 6 nodes to 3 and grows to 5, with 11 power losses, so that blob groups are retired and added. Four seeds also passed under the race detector.
+
+| Planted defect | Seeds that reported it |
+|---|---|
+| A record is proposed before its destinations are checked | 5 of 6 |
+| The read cache ignores the start of a span | 5 of 6 |
+| A direct read ignores the equivalent version | 6 of 6 |
+| A voter acknowledges before its deferred sync | 2 of 6; 1 before the stall fault was added |
+| A holder does so | 3 of 6, as a cluster that never healed; 0 before the stall fault |
+
+### Simulation, with power loss
+
+The columns count seeds. After the first row, each seed ran on one cluster size. `TestRandomForcedRecoveries` passed its first 100 seeds on 8a1d757.
+
+| Commit | Seeds from | `TestRandomFaults` | `TestRandomIndexFaults` | Ledger | Resize | Ledger and resize commits | Violations |
+|---|---|---|---|---|---|---|---|
+| ffd0db3 | 7100000 | 305, each on 1, 3, 5 and 12 nodes | | | | | 0 |
+| b432794 | 7300000 | 1,000 | 40 | 160 | 20 | 155,526 | 0 |
+| 4e9912f | 7400000 | 290 | 16 | 48 | 6 | 49,830 | 0 |
+| 7d52c6c | 7500000 | 210 | 16 | 28 | 4 | 30,247 | 0 |
+
+### Real processes
+
+No run here lost unsynced writes or used TLS. `quire-chaos run` had kills, pauses, partitions and the three index faults.
+
+| Commit | Nodes | Seed | Faults | Operations | Commits | Violations |
+|---|---|---|---|---|---|---|
+| ffd0db3 | 3 | 770031 | 28 | 149,945 | 27,028 | 0 |
+| ffd0db3 | 5 | 770051 | 27 | 99,879 | 17,300 | 0 |
+| ffd0db3 | 12 | 770121 | 31 | 97,381 | 16,956 | 0 |
+| b432794 | 3 | 770032 | 36 | 238,875 | 43,788 | 0 |
+| b432794 | 5 | 770052 | 41 | 135,141 | 23,755 | 0 |
+| b432794 | 12 | 770122 | 39 | 96,419 | 16,810 | 0 |
+| 4e9912f | 3 | 770033 | 33 | 196,167 | 35,836 | 0 |
+| 4e9912f | 5 | 770053 | 37 | 34,567 | 5,845 | 0 |
+| 4e9912f | 12 | 770123 | 34 | 17,368 | 2,982 | 0 |
+| 7d52c6c | 3 | 770034 | 21 | 147,965 | 27,329 | 0 |
+| 7d52c6c | 5 | 770054 | 37 | 143,628 | 25,053 | 0 |
+| 7d52c6c | 12 | 770124 | 21 | 69,892 | 12,127 | 0 |
+
+The own workloads had all fault kinds of the first check. "Invariants" is its program, now also with `DirectReads`; its reads are register reads.
+
+| Commit | Workload | Nodes | Seed | Faults | Last version | Checked reads | Violations |
+|---|---|---|---|---|---|---|---|
+| ffd0db3 | Invariants | 5 | 7702 | 21 | 25,327 | 56,977 | 0 |
+| ffd0db3 | Ledger | 12 | 7701 | 21 | 13,861 | 64,593 | 0 |
+| b432794 | Invariants | 3 | 7714 | 21 | 35,544 | 67,653 | 0 |
+| b432794 | Invariants | 12 | 7711 | 21 | 18,194 | 44,255 | 0 |
+| b432794 | Ledger | 3 | 7712 | 22 | 26,923 | 93,199 | 0 |
+| b432794 | Ledger | 5 | 7713 | 20 | 24,755 | 89,610 | 0 |
+| 4e9912f | Invariants | 3 | 7724 | 18 | 6,962 | 17,441 | 0 |
+| 4e9912f | Invariants | 5 | 7722 | 17 | 5,281 | 14,241 | 0 |
+| 4e9912f | Invariants | 12 | 7726 | 20 | 19,550 | 45,801 | 0 |
+| 4e9912f | Ledger | 3 | 7723 | 19 | 25,167 | 85,722 | 0 |
+| 4e9912f | Ledger | 5 | 7725 | 18 | 3,454 | 22,186 | 0 |
+| 4e9912f | Ledger | 12 | 7721 | 18 | 1,838 | 14,094 | 0 |
+| 7d52c6c | Invariants | 3 | 7732 | 10 | 20,488 | 40,976 | 0 |
+| 7d52c6c | Invariants | 5 | 7733 | 10 | 10,406 | 22,619 | 0 |
+| 7d52c6c | Ledger | 3 | 7734 | 10 | 15,866 | 51,972 | 0 |
+| 7d52c6c | Ledger | 12 | 7731 | 11 | 7,411 | 33,418 | 0 |
+
+### Findings
+
+9. **Wrong answer inside a transaction; fixed in 980e035.** The Go client matched hidden keys with the empty prefix, which the server
+   does not. After `DeletePrefix("")` a transaction read a stored hidden key as absent, and `List("")` showed its own hidden puts.
+   A probe of tokens, caches, `DirectReads` and hidden keys found it, and no breach of a prefix. See `TestEmptyPrefixSelectsNoHiddenKeyInTheOverlay`.
+10. **A refusal that had an effect; fixed in e1ffe5b.** On 5 real processes with two voters cut off, `cluster recover` reported
+    `invalid_argument`, although three nodes had adopted the recovery. The fence makes the request last over 5.5 s, and the client hedged it
+    after 2 s. A cut-off voter refused the hedge, which cancelled the running request. The client now stays with the gateway that made
+    the plan, and reports `outcome_unknown` after an attempt without a reply. See `TestCutOffVoterDoesNotDecideAForcedRecovery`.
+11. **Availability only; open, and documented.** An interrupted recovery cannot be undone. If the voter with the lost commits then returns,
+    it stays fenced off, and there is no leader until the command is repeated and drops them. A simulation showed that for 2 minutes.
+12. **No test of `internal/blob` or `internal/consensus` failed when a deferred sync was acknowledged early.** The product was right.
+    `TestDeferredSyncsAcknowledgeNothingEarly` now catches both defects, each in 60 of 60 runs. A first form on the scenarios' slow disks caught them in 2 of 5.
+    Repeating the stall in one cluster did not help, because writers then avoid both holders for 1 s and defer nothing.
+
+Reading gave no counterexample in moves from a listing, the destination check, pooled commit memory, both caches, packed listings, direct reads,
+both deferrals, prepared entries, the record encoding, retired groups, map differences, the fence, the token rules, journal gaps and partition handover.
+No run exercised S3 multipart uploads, and none was built to reach the 20 KiB entries that are decoded in parallel; their unit tests cover them.
