@@ -51,3 +51,7 @@ five nodes, and lasted 45 and 42 s. Each cell is the median of the per-second p9
 
 The first run shows only the machine's other load. In its profile, repair took about 6% of a node's CPU, so the remaining
 peaks probably come from the size of its steps: 4 MiB of notes for a blob fetch, and 1 MiB for a shard page.
+
+Blob fetches now take 512 KiB. On an idle machine at 5,000/s, alternating, the median per-second p99 before and during the repair was
+177 and 79 (the host withheld CPU), 16.3 and 20.6, and 16.9 and 16.6 ms with 4 MiB; and 18.4 and 24.1, 17.8 and 16.1, and 20.9 and 18.4 ms
+with 512 KiB. The worst second of a repair fell from 43–45 to 27–36 ms; the medians do not differ beyond the noise.

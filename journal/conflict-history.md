@@ -84,6 +84,6 @@ in one run each at a load average over 50. The next cost was the feed's spans, s
 
 Decoding is a pure function of the entry, so it cannot change a result; `TestPrepareChangesNoResult` checks that with replaced
 entries. It applies from 20 KB per entry, about 50,000 commits/s through one gateway, so the standard run does not pay a wakeup for it.
-**Its gain has not been timed.** Decoding was 17% of the certifier's time in the profile of `BenchmarkLog` and 23% in `BenchmarkApply`,
-which bounds it. With the prefetching and the smaller records, and without this change, the log decided 92,000 records/s with 8
-entries in flight and 117,000 with 32, in one run at a load average near 45. The aim of 300,000 is missed on a busy machine.
+On an idle machine, alternating, `BenchmarkLog` with 8 entries in flight decided 109,973, 148,347 and 147,422 records/s without it,
+and 158,332, 162,762 and 152,947 with it: 7% at the median, for about 10% more CPU. It stays. With 32 entries in flight, one longer
+run was slower than with 8 (69,539 against 115,506), so more depth does not help. The aim of 300,000 is missed.

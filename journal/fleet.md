@@ -74,11 +74,11 @@ These are extrapolations, in the order in which the limits would be reached.
 
 | Limit | Evidence | Design change |
 |---|---|---|
-| Hot folders | They time out from 5,000/s on. Turns are local to a gateway, and inbound moves come through all others | Take the turn on the destination too; resolve moves from the cached listing to save a round trip |
+| Hot tenants | Their searches overload their builders from `peak` 15,000/s on, and their transactions sometimes time out | Let standbys answer searches; split index partitions by load; split shards within seconds |
 | The leader's network | Certifying takes 18 ms on a gateway and 7 ms on the leader. Summaries grow with gateways times commits | Learners that serve summaries, the feed and heartbeats, so that the leader only orders |
 | The feed | Every commit is tested against every replica: 18% of the first leader's CPU time, and a hundred times the work | Route each commit once by shard, into per-shard queues on those learners |
-| The cluster map | Every node fetches all of it on each change, and both factors grow | Send differences |
-| The certifier | 0.2 cores at 25,000/s on one goroutine, so about 125,000/s | Check conflicts in parallel by key range |
+| The cluster map | Changes travel as differences, but every node stores and indexes all of it | Store differences too; give storage nodes only their part |
+| The certifier | The log alone decides 116,000 to 163,000 records/s | Check conflicts in parallel by key range |
 
 ## The zone's return, with the fix
 
@@ -87,3 +87,37 @@ One run on 164 nodes (5 voters and 9 gateways with 8 cores, 150 storage nodes wi
 The cut stopped commits for 2.1 s and its backlog drained in 10 s. The return lowered the rate to 9,500/s for one second
 and raised the median to 0.7 s; it was back under 100 ms after about 6 s and normal after 8 s. The audit and a history of
 21,134 operations were clean. The unfixed code was not run at this size, so the run does not prove that it would have failed.
+
+## Second run at 300 nodes (8a1d757)
+
+**Before it**, 48 storage nodes and 4 gateways showed that the limit is packets per machine. At `peak` 5,000/s a gateway used
+2.8 of 8 cores with 42,000 packets/s each way; its stages took 12 ms and clients saw 770 ms. That led to paced writes, a body
+cache and [direct reads](direct-reads.md), and to 34 gateways. [Turns](hot-folders.md) and the sixth round trip came with them,
+so none has a figure of its own at this size.
+
+| Order | Run | Result |
+|---|---|---|
+| 1 | Load | One storage node with a stalled disk was killed at 7.9 GB; see [disk-faults.md](disk-faults.md) |
+| 2 | `transactions` 25,000/s, 12 s | One generator's share: p50 37 ms, p99 97 ms, 0.1% aborts. The first run had 71 and 2,679 ms |
+| 3 | `peak` 25,000/s through gateways | Saturated: the read stage took 206 ms. No report within the time allowed |
+| 4 | `peak` 15,000/s; 25,000/s with direct reads | p99 191 and 3,406 ms. The second was improving, which I took for a warm-up |
+| 5 | That run for 10 minutes, unattended | **Wrong guess.** About 20,500 versions/s. My script stopped the generators 87 s after the end, before they reported |
+| 6 | Six scripted runs | None ran: each waited for index partitions that were still `comparing`, until 6 minutes after run 5 |
+| 7 | Index drop at 25,000/s | 23,590/s, 136,634 failed. Most failed in the last 30 s, in which a storage node was silent |
+| 8 | 40,000, 60,000 and 80,000/s | Only the last reported |
+| 9 | Failures at 15,000/s | Nothing lost. The zone's return no longer stalls at this size |
+| 10 | 25,000/s, `old-snapshots`, `large-bodies`, 35,000/s | On the results page. 25,000/s was much slower than run 2, with 657 index partitions instead of 434 |
+
+Next, in this order, and on 48 nodes first:
+
+1. Find why 16% of the transactions timed out in seconds 0 to 60 of run 9, before any fault, and none afterwards. The hot
+   tenants are redrawn every 30 s and carry 8.3% each. Errors in `old-snapshots` said that no shard replica answered. A guess,
+   not checked: a small hot tenant lies in one shard, whose 2-core replicas saturate before it splits. Shards also merged from
+   1,075 to 911 between runs, which may undo such splits.
+2. Find why `comparing` takes minutes on an idle cluster, when a whole rebuild takes 42 s under load. Two members were
+   down, and the last partitions finished as they returned. Suspect the rule that a journal gap is `unavailable` until every member lacks it.
+3. Searches of the largest tenants wait over a second for a worker on their builders.
+4. Commits resumed only 25 s after the last restart in run 9. Deferred checkpoints lengthen the replay, but this was not profiled.
+5. Give a generator a deadline for resolving outcomes and auditing, after which it still reports its latencies. Never chain
+   unattended runs behind one that may overload.
+6. Still not run: 12, 48 and 192 nodes for capacity, holders destroyed at acknowledgement, an hour of memory figures.
