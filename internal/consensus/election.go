@@ -89,8 +89,7 @@ func (n *Node) shouldYieldTo(request *raftpb.Message) bool {
 	if n.role != raft.StatePreCandidate || request.GetTerm() != n.log.State.Term+1 {
 		return false
 	}
-	lastIndex := n.log.GetLastIndex()
-	own, other := LogPosition{n.log.GetTerm(lastIndex), lastIndex}, LogPosition{request.GetLogTerm(), request.GetIndex()}
+	own, other := n.getOwnPosition(), LogPosition{request.GetLogTerm(), request.GetIndex()}
 	return own.IsBefore(other) || own == other && request.GetFrom() < n.config.NodeID
 }
 

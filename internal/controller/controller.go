@@ -79,7 +79,7 @@ func (c *Controller) runPass(ctx context.Context) error {
 	if c.config.Heartbeats.CheckMajority() != nil {
 		c.nextPlanTime = time.Now().Add(settleDelay)
 	}
-	if !c.config.Log.GetStatus().IsLeader {
+	if !c.config.Log.IsLeader() {
 		// The list may be out of date by the time that this voter leads again.
 		c.config.Log.SetDesiredVoters(nil)
 		return nil

@@ -162,7 +162,7 @@ func (n *Node) Err() error { return context.Cause(n.failure) }
 
 // Close hands over the leadership if the node has it, and stops the node.
 func (n *Node) Close() error {
-	if voter := n.voter.Load(); voter != nil && n.Err() == nil && n.tasks.GetContext().Err() == nil && voter.log.GetStatus().IsLeader {
+	if voter := n.voter.Load(); voter != nil && n.Err() == nil && n.tasks.GetContext().Err() == nil && voter.log.IsLeader() {
 		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 		defer cancel()
 		if err := voter.log.TransferLeadership(ctx); err != nil {

@@ -99,7 +99,7 @@ func (s *Server) tickIfIdle(ctx context.Context) {
 	s.clockMutex.Lock()
 	isIdle := time.Since(s.clockTime) >= tickInterval
 	s.clockMutex.Unlock()
-	if isIdle && s.log.GetStatus().IsLeader {
+	if isIdle && s.log.IsLeader() {
 		// A lost tick only slows log time, which is safe.
 		_ = s.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_Tick{Tick: &certifierpb.Tick{}}})
 	}
