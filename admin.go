@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/api"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testcluster"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 func TestWriteTimeIsSetByPutsAndKeptByTransfers(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 	"io"
 	"sync/atomic"
 
-	"github.com/palisade-docs/quire/internal/api"
-	"github.com/palisade-docs/quire/internal/codec"
-	"github.com/palisade-docs/quire/internal/errcode"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

@@ -19,8 +19,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/auth"
-	"github.com/palisade-docs/quire/internal/testcluster"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 // runWithCluster runs test in a synctest bubble, with a client of a real cluster.

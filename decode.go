@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/base/object"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/api"
-	"github.com/palisade-docs/quire/internal/pacing"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

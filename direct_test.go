@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/placement"
-	"github.com/palisade-docs/quire/internal/testcluster"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 func TestDirectReadsIncludeEveryAcknowledgedCommit(t *testing.T) {

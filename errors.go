@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
 // Code is a string that names the cause of an Error, for example "not_found".

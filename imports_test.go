@@ -37,15 +37,15 @@ func compileTreePattern(expression string) *regexp.Regexp {
 }
 
 func TestImportRules(t *testing.T) {
-	const dataPackages = "internal/(blob|certifier|changejournal|collector|consensus|feed|sequencer|shard|wal)"
+	const dataPackages = "internal/(base|data|ordering|rpc|storage)"
 	dependencies := listDependencies(t)
 	for _, rule := range []struct{ description, importers, forbidden string }{
-		{"data packages are independent of their callers", dataPackages + "|internal/index", "internal/(gateway|controller|node)"},
+		{"data packages are independent of their callers", dataPackages + "|internal/index", "internal/(gateway|cluster/controller|node|tools)"},
 		{"the commit path is independent of the indexes", dataPackages + "|internal/gateway", "internal/index"},
-		{"the history checker shares no code with the system", "internal/history", "internal|proto"},
+		{"the history checker shares no code with the system", "internal/testing/history", "internal|proto"},
 		{
 			"the release binary has no test support", "cmd/quire",
-			"testing|pgregory.net/rapid|internal/(chaos|history|scenario|simnet|testcluster|workload)|internal/.*test",
+			"testing|pgregory.net/rapid|internal/(testing|tools/workload)|internal/.*test",
 		},
 	} {
 		importers, forbidden := compileTreePattern(rule.importers), compileTreePattern(rule.forbidden)

@@ -3,7 +3,7 @@ package quire
 import (
 	"context"
 
-	"github.com/palisade-docs/quire/internal/api"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

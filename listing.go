@@ -4,7 +4,7 @@ import (
 	"context"
 	"maps"
 
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

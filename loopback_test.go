@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
 // startLoopbackNode starts a cluster of one node in this process. key may be nil.

@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/palisade-docs/quire/internal/api"
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

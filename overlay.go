@@ -9,7 +9,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

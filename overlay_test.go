@@ -15,8 +15,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/testcluster"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

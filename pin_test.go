@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testcluster"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 // The pin request starts 100 ms after an old snapshot is opened. Each snapshot closes at another stage of it.

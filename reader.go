@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

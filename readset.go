@@ -3,7 +3,7 @@ package quire
 import (
 	"slices"
 
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

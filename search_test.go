@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testcluster"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 func TestWatchResumesAcrossFailover(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/base/codec"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

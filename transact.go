@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testcluster"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 func TestSlowClientCommitsOnAHotFolder(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // Version is a position in the commit order. Each committed transaction gets the next one.

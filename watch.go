@@ -5,7 +5,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/api"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

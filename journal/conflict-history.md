@@ -7,7 +7,7 @@ written after a snapshot, with 16 million keys of history, in 10 µs per record 
 
 ## Method
 
-`go test ./internal/certifier -run '^$' -bench Apply -benchtime 10000x` times the whole of `Apply`: decoding, conflict
+`go test ./internal/ordering/certifier -run '^$' -bench Apply -benchtime 10000x` times the whole of `Apply`: decoding, conflict
 check, insertion and the outcome store, with checkpoints running. A batch has 50 records. A record has one range, 13
 keys that it both reads and writes in two of 40,000 uniformly drawn folders, and 673 bytes. Timing starts when the
 history is at its key limit. All runs were on a busy 32-core AMD EPYC (load average 14 to 50), with the candidates
@@ -65,7 +65,7 @@ The profile suggested that the nil check also explained A's cost. It did not: A 
 
 ## The log alone
 
-`BenchmarkLog` in `internal/sequencer` runs three voters and four gateways in one process, over loopback TCP and on one disk,
+`BenchmarkLog` in `internal/ordering/sequencer` runs three voters and four gateways in one process, over loopback TCP and on one disk,
 with 64 records per entry from the standard namespace of 60 million objects (1.2 million folders). `BenchmarkApply` now uses
 the same records, so its figures are not comparable with those above.
 

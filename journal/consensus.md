@@ -26,7 +26,7 @@ ticks, so its own pause expires nothing. Heartbeat responses wait for no disk.
 ## Measurements
 
 Taken on a busy 32-core machine, as a guide only: three voters in one process on one disk, in-memory
-network, 2 KiB entries, two runs (`go test ./internal/consensus -run '^$' -bench . -benchtime 4000x`).
+network, 2 KiB entries, two runs (`go test ./internal/ordering/consensus -run '^$' -bench . -benchtime 4000x`).
 
 | Operation | Time per operation | Allocations on all three nodes |
 |---|---|---|

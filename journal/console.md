@@ -24,7 +24,7 @@ would show arbitrary folders with inflated counts.
 
 ## Cost
 
-`go test ./internal/statistics -bench .`, three runs on a busy machine. The aim for a whole commit is 120 to 240 µs of
+`go test ./internal/cluster/statistics -bench .`, three runs on a busy machine. The aim for a whole commit is 120 to 240 µs of
 CPU. No end-to-end comparison was run.
 
 | Call | ns |

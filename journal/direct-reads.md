@@ -84,5 +84,5 @@ works with prefix tokens, and does not connect 10,000 clients to 274 nodes each.
 can be added: by extrapolation, 25,000/s puts 32,000 to 44,000 packets/s each way on each of 17, which is their limit, so it
 needs about 30. `Config.DirectReads` stays as a switch for a cluster with few gateways and few, busy clients.
 
-With the switch forced on, `internal/faulttest` passed, and so did `internal/healtest` except one check of blob group shares in
+With the switch forced on, `internal/testing/faulttest` passed, and so did `internal/testing/healtest` except one check of blob group shares in
 `TestGrowthFromOneNode`, whose history was clean.

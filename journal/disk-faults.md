@@ -74,7 +74,7 @@ clips them, and the persisted bindings of a node's partitions are all in memory.
 ## Background rate
 
 Additive increase and multiplicative decrease, on the mean latency of four sources against a baseline each. A fixed
-target was rejected because disks differ a hundredfold. Only a model was measured (`go test -v ./internal/throttle`):
+target was rejected because disks differ a hundredfold. Only a model was measured (`go test -v ./internal/storage/throttle`):
 
 | Foreground, 2 ms alone | Background | Latency |
 |---|---|---|

@@ -1,12 +1,12 @@
 # Page store
 
 The Pebble store took over 40% of server CPU in the folder transaction, about 700 µs per commit over
-three nodes, and its serial apply limited the rate. `internal/shard/store/pagestore` replaces it.
+three nodes, and its serial apply limited the rate. `internal/data/shard/store/pagestore` replaces it.
 
 All times were taken on a busy 32-core virtual machine (load average 15 to 36), where repeated runs
 differed by up to 50%. They rank options; they are not capacity figures. The data is 2 million
 objects with the benchmark's names and descriptors, on real files:
-`go test -run '^$' -bench . -benchtime 50000x ./internal/shard/store/pagestore`.
+`go test -run '^$' -bench . -benchtime 50000x ./internal/data/shard/store/pagestore`.
 
 ## Result
 

@@ -24,7 +24,7 @@ Every move is in the map (joining nodes, leaving nodes, start epoch), so a new l
 
 ## Simulated time to full redundancy
 
-`go test ./internal/healtest -v`, one run. The network takes about 1 ms, disks take no time and there is little data, so
+`go test ./internal/testing/healtest -v`, one run. The network takes about 1 ms, disks take no time and there is little data, so
 these are the protocol's delays without the copying. The repair delay is 8 s.
 
 | Event | Time |
@@ -40,7 +40,7 @@ these are the protocol's delays without the copying. The repair delay is 8 s.
 
 ## Cost of a pass
 
-`go test ./internal/placement -run '^$' -bench PlanNextMap`, on a busy machine: 300 nodes, 5,906 shards, 447 groups and
+`go test ./internal/cluster/placement -run '^$' -bench PlanNextMap`, on a busy machine: 300 nodes, 5,906 shards, 447 groups and
 2,050 index partitions.
 
 | Version | Stable | A zone has failed |

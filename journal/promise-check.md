@@ -52,7 +52,7 @@ drain, during which another node restarts, and a removal.
 | e1c9e30 | 5 | 21 | 26,876 | 62,935 | 742 | 465 | 18 | 6 to 20 | 0 |
 
 With a planted defect, a gateway that keeps every speculative read, the program reported stale reads within seconds.
-So did `TestRandomFaults`, and the defect is now in `internal/plantedtest`.
+So did `TestRandomFaults`, and the defect is now in `internal/testing/plantedtest`.
 
 ## quire-chaos run
 
@@ -121,7 +121,7 @@ all its fault kinds. `quire-chaos run` had kills, pauses, partitions and the thr
 | 170b25a | 12 | 990122 | 19 | 80,211 | 13,326 | 0 |
 | aa8b4a1 | 12 | 990123 | 15 | 41,472 | 6,792 | 0 |
 
-6. **`journal_truncated` inside the retention; fixed in aa8b4a1.** Found by reading, and reproduced in `internal/shard`.
+6. **`journal_truncated` inside the retention; fixed in aa8b4a1.** Found by reading, and reproduced in `internal/data/shard`.
    A moved or damaged replica that is partitioned before it has copied its journal reports the gap as truncated. The
    router preferred that answer to the other replicas' silence, so a watch through that node ended instead of failing
    over. A watch now gets `unavailable`, unless its version is below the journal floor or every replica reports the
@@ -225,7 +225,7 @@ The own workloads had all fault kinds of the first check. "Invariants" is its pr
     the plan, and reports `outcome_unknown` after an attempt without a reply. See `TestCutOffVoterDoesNotDecideAForcedRecovery`.
 11. **Availability only; open, and documented.** An interrupted recovery cannot be undone. If the voter with the lost commits then returns,
     it stays fenced off, and there is no leader until the command is repeated and drops them. A simulation showed that for 2 minutes.
-12. **No test of `internal/blob` or `internal/consensus` failed when a deferred sync was acknowledged early.** The product was right.
+12. **No test of `internal/data/blob` or `internal/ordering/consensus` failed when a deferred sync was acknowledged early.** The product was right.
     `TestDeferredSyncsAcknowledgeNothingEarly` now catches both defects, each in 60 of 60 runs. A first form on the scenarios' slow disks caught them in 2 of 5.
     Repeating the stall in one cluster did not help, because writers then avoid both holders for 1 s and defer nothing.
 

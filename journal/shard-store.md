@@ -2,7 +2,7 @@
 
 All figures are microbenchmarks on an in-memory file system, taken on a busy 32-core machine (load
 average near 25), three runs unless stated. They rank options; they are not capacity figures.
-Commands: `go test -run '^$' -bench . ./internal/shard/store/pebblestore ./internal/changejournal`,
+Commands: `go test -run '^$' -bench . ./internal/data/shard/store/pebblestore ./internal/data/changejournal`,
 with `-benchtime 50000x` for the apply benchmark.
 
 The default store is now the one in [page-store.md](page-store.md). The Pebble store remains as the
@@ -26,7 +26,7 @@ Writes are blind, Pebble's log is off, and the change journal is replayed after 
 
 Apply and reclamation each run on one goroutine, so by these figures a node applies at most about
 55,000 transactions/s and reclaims about 12,000/s. Above that, dead versions accumulate on disk while
-reads stay exact. This store cannot meet the CPU target; the interface in `internal/shard/store` and
+reads stay exact. This store cannot meet the CPU target; the interface in `internal/data/shard/store` and
 its conformance suite exist so that a page store can replace it.
 
 Pebble flushes memtables when it likes, so after a crash the store can be ahead of its checkpoint

@@ -54,7 +54,7 @@ replicates to C and commits, counting B. B, D and E elect B.
 | The others first adopt a term above all that were heard | Chosen. It costs one more round of queries |
 
 A damaged voter and a lost one formed a majority with the third, although both faults were known. A lost disk now counts
-as damaged, so that cluster waits. `internal/consensus/lostdisk_test.go` has a test for each fix, which fails without it.
+as damaged, so that cluster waits. `internal/ordering/consensus/lostdisk_test.go` has a test for each fix, which fails without it.
 
 A lost disk and an old image on 3 voters still lose commits, as two old images do. The model has a fixed configuration. By
 argument, a removed voter whose address is reused also counts as lost for voters that missed its removal.
@@ -101,7 +101,7 @@ Another model, which wrote none of these changes, read them at 170b25a.
 | The fence | Accepted; no counterexample. The model raises later voters to the highest term heard, whereas the node sends a fixed term. Five voters with a lost disk are checked only with `-consensus.fullmodel`, and with one restart. The unsynced fence term still rests on the argument above |
 | `TestChangesComeFromAnyReplicaThatHasThem` | **Weaker than before.** The throttled replica answers `unavailable`, not `journal_truncated`. A router that stops at the first truncation passed every earlier test of the package. `TestPartitionedReplicaWithAGapTruncatesNothing` now fails for it |
 | `TestHotTenantSplitsByLoad` | As strict. The folders, request rate, timeout and assertion are unchanged, and reads that a gateway answers are no load on a shard |
-| The builder's three recovery tests with fixed placement | As strict. No assertion changed, and their premise is that the partition stays on its builder. `internal/indextest` covers outages with the real placement |
+| The builder's three recovery tests with fixed placement | As strict. No assertion changed, and their premise is that the partition stays on its builder. `internal/testing/indextest` covers outages with the real placement |
 | Resends stop at half the outcome retention | Right. Only retentions below 60 s are affected, and the guarantees let a later resend run again. The load does not resend in the second half of such a retention |
 
 ## Tests that changed after 0.1.0

@@ -21,7 +21,7 @@ everywhere. CPU is user plus system time of both ends. Each cell is the median (
 
 The streams carried one request per message, matched by id, with a goroutine per request and no cancellation.
 Many requests per message was not measured. It should narrow the gap at 256 callers; it cannot help a lone
-caller. The last row is `go test ./internal/transport -run '^$' -bench Call -cpu 4`.
+caller. The last row is `go test ./internal/rpc/transport -run '^$' -bench Call -cpu 4`.
 
 The framed protocol was chosen because it has:
 

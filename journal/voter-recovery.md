@@ -9,7 +9,7 @@ terms more than one above the highest heard, and only for a log at least as rece
 
 ## Check
 
-`internal/consensus/model_test.go` explores an abstract Raft exhaustively: one entry per leader, any
+`internal/ordering/consensus/model_test.go` explores an abstract Raft exhaustively: one entry per leader, any
 node may campaign at any time, any node may restart on any earlier image, and at most f nodes lack
 acknowledged state at once. It checks one leader per term, leader completeness, and that no superseded
 leader confirms a read.
@@ -43,7 +43,7 @@ Requiring a leader costs no liveness, because f+1 recovered voters elect one by 
 | 5 | 3 | 3 | 1 | 13,416,871 | none |
 | 5 | 2 | 2 | 2 | 17,998,553 | one, first misreported as none; see test-reviews.md for the corrected model |
 
-The last three rows need `go test ./internal/consensus -run RecoveryRule -consensus.fullmodel`.
+The last three rows need `go test ./internal/ordering/consensus -run RecoveryRule -consensus.fullmodel`.
 
 | Part removed | Shortest counterexample |
 |---|---|
@@ -120,7 +120,7 @@ three members, so the status rightly reported possible loss. The node's last mes
 
 ### Review (model-made)
 
-A second model, which had not written the fence, read it and reproduced four defects. Each has a test in `internal/healtest`.
+A second model, which had not written the fence, read it and reproduced four defects. Each has a test in `internal/testing/healtest`.
 
 | Defect | Fix |
 |---|---|

@@ -22,7 +22,7 @@ fi
 promtool check rules deploy/prometheus-alerts.yml
 promtool test rules deploy/prometheus-alerts.test.yml
 
-cd internal/console
+cd internal/tools/console
 npm ci --no-audit --no-fund --silent
 npm run --silent lint
 npm test --silent

@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/clientflags"
-	"github.com/palisade-docs/quire/internal/workload"
-	"github.com/palisade-docs/quire/internal/workload/command"
-	"github.com/palisade-docs/quire/internal/workload/quirebackend"
+	"github.com/palisade-docs/quire/internal/tools/clientflags"
+	"github.com/palisade-docs/quire/internal/tools/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload/command"
+	"github.com/palisade-docs/quire/internal/tools/workload/quirebackend"
 )
 
 func main() {

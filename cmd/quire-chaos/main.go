@@ -8,7 +8,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/palisade-docs/quire/internal/chaos/command"
+	"github.com/palisade-docs/quire/internal/testing/chaos/command"
 )
 
 func main() {

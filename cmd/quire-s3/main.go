@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/palisade-docs/quire/internal/s3gateway/command"
+	"github.com/palisade-docs/quire/internal/tools/s3gateway/command"
 )
 
 func main() {

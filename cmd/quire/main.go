@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"github.com/palisade-docs/quire/internal/cli"
+	"github.com/palisade-docs/quire/internal/tools/cli"
 )
 
 func main() {

@@ -4,11 +4,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/certifier"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/object"
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/turn"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/turn"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
 )
 
 const (

@@ -6,15 +6,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/blob"
-	"github.com/palisade-docs/quire/internal/certifier"
-	"github.com/palisade-docs/quire/internal/errcode"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/object"
-	"github.com/palisade-docs/quire/internal/pacing"
-	"github.com/palisade-docs/quire/internal/sequencer"
-	"github.com/palisade-docs/quire/internal/throttle"
-	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/base/object"
 )
 
 const (

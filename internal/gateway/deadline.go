@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

@@ -3,9 +3,9 @@ package gateway
 import (
 	"context"
 
-	"github.com/palisade-docs/quire/internal/api"
-	"github.com/palisade-docs/quire/internal/errcode"
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

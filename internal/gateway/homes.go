@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/transport"
-	"github.com/palisade-docs/quire/internal/turn"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/turn"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 // FindTransactionGateway returns the node at which all transactions start, or 0 if they are spread

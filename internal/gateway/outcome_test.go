@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/testcluster"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 func TestConcurrentResolvesShareLogEntries(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"unsafe"
 
-	"github.com/palisade-docs/quire/internal/errcode"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/object"
-	"github.com/palisade-docs/quire/internal/shard"
-	"github.com/palisade-docs/quire/internal/turn"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/data/turn"
 )
 
 // value is the state of a key inside a transaction. The zero value is an absent key.

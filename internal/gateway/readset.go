@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/palisade-docs/quire/internal/errcode"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/shard"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/shard"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

@@ -3,9 +3,9 @@ package gateway
 import (
 	"context"
 
-	"github.com/palisade-docs/quire/internal/codec"
-	"github.com/palisade-docs/quire/internal/errcode"
-	"github.com/palisade-docs/quire/internal/object"
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/object"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

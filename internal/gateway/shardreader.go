@@ -3,12 +3,12 @@ package gateway
 import (
 	"context"
 
-	"github.com/palisade-docs/quire/internal/errcode"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/object"
-	"github.com/palisade-docs/quire/internal/recency"
-	"github.com/palisade-docs/quire/internal/shard"
-	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/ordering/recency"
 )
 
 // shardReader reads at a snapshot by asking for an older version that is known to look the same,

@@ -13,12 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/placement"
-	"github.com/palisade-docs/quire/internal/testcluster"
-	"github.com/palisade-docs/quire/internal/workload"
-	"github.com/palisade-docs/quire/internal/workload/namespace"
-	"github.com/palisade-docs/quire/internal/workload/quirebackend"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	"github.com/palisade-docs/quire/internal/tools/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload/namespace"
+	"github.com/palisade-docs/quire/internal/tools/workload/quirebackend"
 )
 
 var (

@@ -3,10 +3,10 @@ package gateway
 import (
 	"slices"
 
-	"github.com/palisade-docs/quire/internal/disk"
-	"github.com/palisade-docs/quire/internal/errcode"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 // GarbageHints receives the events after which a chunk may be unreferenced. See collector.Collector.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/palisade-docs/quire/internal/certifier"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/turn"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/turn"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
 )
 
 // maxRegisteredFolderCount bounds the folders of one commit whose turns it respects.

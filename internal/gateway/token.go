@@ -5,10 +5,10 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 
-	"github.com/palisade-docs/quire/internal/codec"
-	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
-	"github.com/palisade-docs/quire/internal/object"
 )
 
 // A sealed token is its format version, the message, and an HMAC of those and of the principal.

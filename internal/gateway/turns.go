@@ -5,13 +5,13 @@ import (
 	"context"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/admission"
-	"github.com/palisade-docs/quire/internal/auth"
-	"github.com/palisade-docs/quire/internal/certifier"
-	"github.com/palisade-docs/quire/internal/errcode"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/shard"
-	"github.com/palisade-docs/quire/internal/turn"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/data/turn"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

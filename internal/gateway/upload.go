@@ -9,10 +9,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
-	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

@@ -3,7 +3,7 @@ package node
 import (
 	"net/http"
 
-	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
 // checkBrowserRequest refuses what a web page makes a browser send, unless the node served that page.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/palisade-docs/quire/internal/auth"
-	"github.com/palisade-docs/quire/internal/placement"
-	"github.com/palisade-docs/quire/internal/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
 // Config configures a node.

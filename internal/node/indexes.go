@@ -3,13 +3,13 @@ package node
 import (
 	"fmt"
 
-	"github.com/palisade-docs/quire/internal/blob"
-	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/index/builder"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query"
-	"github.com/palisade-docs/quire/internal/sequencer"
-	"github.com/palisade-docs/quire/internal/shard"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
 
 const indexDirectory = "index"

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/palisade-docs/quire/internal/controller"
+	"github.com/palisade-docs/quire/internal/cluster/controller"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

@@ -13,13 +13,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/palisade-docs/quire/internal/disk"
-	"github.com/palisade-docs/quire/internal/durable"
-	"github.com/palisade-docs/quire/internal/lifetime"
-	"github.com/palisade-docs/quire/internal/membership"
-	"github.com/palisade-docs/quire/internal/publicapi"
-	"github.com/palisade-docs/quire/internal/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/membership"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/gateway/publicapi"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 const handoverTimeout = time.Second

@@ -13,9 +13,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 	"github.com/palisade-docs/quire/proto/quire/v1/quirev1connect"
 )

@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/auth"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 func requireNoError(t *testing.T, err error) {

@@ -5,7 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/procfs"
 
-	"github.com/palisade-docs/quire/internal/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
 func newRegistry() *prometheus.Registry {

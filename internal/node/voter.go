@@ -5,15 +5,15 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/palisade-docs/quire/internal/certifier"
-	"github.com/palisade-docs/quire/internal/consensus"
-	"github.com/palisade-docs/quire/internal/controller"
-	"github.com/palisade-docs/quire/internal/environment"
-	"github.com/palisade-docs/quire/internal/feed"
-	"github.com/palisade-docs/quire/internal/heartbeat"
-	"github.com/palisade-docs/quire/internal/sequencer"
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/cluster/controller"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/consensus"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
 
 // voter holds the components of the voter role that the node refers to after starting them.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/palisade-docs/quire/internal/certifier"
-	"github.com/palisade-docs/quire/internal/durable"
-	"github.com/palisade-docs/quire/internal/environment"
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/wal"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
 // Subdirectories of voterDirectory.

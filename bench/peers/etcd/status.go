@@ -11,7 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/palisade-docs/quire/internal/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
 const logBytesMetric = "etcd_disk_wal_write_bytes_total"

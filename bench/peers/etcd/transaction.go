@@ -13,7 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/palisade-docs/quire/bench/peers/internal/driver"
-	"github.com/palisade-docs/quire/internal/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
 // TransactFolder takes one range read and one guarded Txn per attempt. Every change of a folder

@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/palisade-docs/quire/bench/peers/internal/driver"
-	"github.com/palisade-docs/quire/internal/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
 // pgx prepares each statement on its first use on a connection.

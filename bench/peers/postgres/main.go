@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/palisade-docs/quire/bench/peers/internal/driver"
-	"github.com/palisade-docs/quire/internal/workload"
-	"github.com/palisade-docs/quire/internal/workload/command"
+	"github.com/palisade-docs/quire/internal/tools/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload/command"
 )
 
 type options struct {

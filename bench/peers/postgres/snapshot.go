@@ -5,7 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/palisade-docs/quire/internal/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
 const selectKeys = `SELECT prefix || name FROM folders

@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/palisade-docs/quire/bench/peers/internal/driver"
-	"github.com/palisade-docs/quire/internal/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
 // With folder locks, a transaction locks the folder that it lists exclusively. It locks a folder

@@ -17,7 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/devcluster"
+	"github.com/palisade-docs/quire/internal/tools/devcluster"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"weak"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/glob"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/workload/namespace"
+	"github.com/palisade-docs/quire/internal/tools/workload/namespace"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/palisade-docs/quire/internal/codec"
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // An encoded Set is a header block (format version, version, count) and then blocks of bindings.

@@ -3,7 +3,7 @@ package bindings
 import (
 	"slices"
 
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 const (

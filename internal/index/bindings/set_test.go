@@ -15,9 +15,9 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/glob"
-	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 // model is the expected state at one version.

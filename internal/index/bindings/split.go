@@ -1,6 +1,6 @@
 package bindings
 
-import "github.com/palisade-docs/quire/internal/keyspace"
+import "github.com/palisade-docs/quire/internal/base/keyspace"
 
 // Split divides the view into partCount views with nearly equal numbers of keys, in key order. partCount
 // is at least 1, and at most the number of keys if that is higher. The last result is reused, together

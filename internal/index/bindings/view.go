@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/glob"
-	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 const (

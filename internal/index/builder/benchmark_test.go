@@ -14,16 +14,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/index/generation"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/object"
-	"github.com/palisade-docs/quire/internal/shard"
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 func getProcessCPUTime() time.Duration {

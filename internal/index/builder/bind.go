@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
-	"github.com/palisade-docs/quire/internal/object"
 )
 
 // bindGroupCount is the number of contents that are looked up together, under one lock.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/palisade-docs/quire/internal/blob"
-	"github.com/palisade-docs/quire/internal/object"
-	"github.com/palisade-docs/quire/internal/throttle"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 const (

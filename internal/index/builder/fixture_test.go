@@ -16,16 +16,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/certifier/certifierpb"
-	"github.com/palisade-docs/quire/internal/environment"
-	"github.com/palisade-docs/quire/internal/heartbeat/heartbeatpb"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/placement"
-	"github.com/palisade-docs/quire/internal/sequencer"
-	"github.com/palisade-docs/quire/internal/testcluster"
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 const (

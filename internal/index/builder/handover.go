@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
-	"github.com/palisade-docs/quire/internal/lifetime"
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 const (

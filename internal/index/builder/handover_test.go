@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testcluster"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 // TestRebalancingKeepsAnswering lets the controller split and move a partition that was never

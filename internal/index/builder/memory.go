@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/index/bindings"
-	"github.com/palisade-docs/quire/internal/lifetime"
 )
 
 // Splits and moves bound the size of a partition, and both wait for disks: a predecessor follows its

@@ -10,7 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/index/segment"
-	"github.com/palisade-docs/quire/internal/throttle"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 const (

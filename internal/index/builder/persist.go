@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
-	"github.com/palisade-docs/quire/internal/throttle"
-	"github.com/palisade-docs/quire/internal/topology"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 const (

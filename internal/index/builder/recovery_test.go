@@ -17,13 +17,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/testcluster"
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 // changeFirstTenant adds two bodies, and moves and deletes others.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/index/bindings"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/object"
-	"github.com/palisade-docs/quire/internal/shard"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/bindings"
-	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
-	"github.com/palisade-docs/quire/internal/lifetime"
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 const standbyPollInterval = 5 * time.Second

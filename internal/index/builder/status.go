@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/index/generation"
-	"github.com/palisade-docs/quire/internal/topology/topologypb"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

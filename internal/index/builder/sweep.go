@@ -3,8 +3,8 @@ package builder
 import (
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
-	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 const (

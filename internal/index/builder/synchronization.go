@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/lifetime"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 const (

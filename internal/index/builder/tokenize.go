@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/index/segment"
-	"github.com/palisade-docs/quire/internal/object"
-	"github.com/palisade-docs/quire/internal/throttle"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/keyspace"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // Catalog holds the generations of one node. It is safe for concurrent use.

@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/segment"
-	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 var testSelector = Selector{PartitionID: 1, Kind: KindText, Range: keyspace.FullRange}

@@ -1,9 +1,9 @@
 package generation
 
 import (
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/segment"
-	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 // Kind names the queries that a generation answers.

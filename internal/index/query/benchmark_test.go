@@ -6,13 +6,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/segment"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/workload/namespace"
+	"github.com/palisade-docs/quire/internal/tools/workload/namespace"
 )
 
 // BenchmarkTextQuery measures first pages in a partition of 1 million objects. "rare" is in one

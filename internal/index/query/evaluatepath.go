@@ -3,10 +3,10 @@ package query
 import (
 	"context"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/glob"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
-	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 // needsFullScan reports whether request visits every key in its range. A path query does so only for

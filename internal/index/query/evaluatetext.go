@@ -8,13 +8,13 @@ import (
 	"strings"
 	"weak"
 
-	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/segment"
 	"github.com/palisade-docs/quire/internal/index/textquery"
-	"github.com/palisade-docs/quire/internal/topology"
 )
 
 // textMatches is the result of a text query in one partition, before ranking. It is immutable.

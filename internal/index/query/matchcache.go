@@ -4,8 +4,8 @@ import (
 	"sync"
 	"weak"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/bindings"
-	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 const matchCacheSlotCount = 64

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/glob"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/textquery"
-	"github.com/palisade-docs/quire/internal/keyspace"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/index/textquery"
-	"github.com/palisade-docs/quire/internal/object"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 

@@ -5,8 +5,8 @@ import (
 	"crypto/sha256"
 	"math"
 
-	"github.com/palisade-docs/quire/internal/codec"
-	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 )
 

@@ -3,7 +3,7 @@ package segment
 import (
 	"slices"
 
-	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/base/codec"
 )
 
 // maxReadaheadBytes bounds how far a bodyReader reads past a request.

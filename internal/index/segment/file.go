@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/base/codec"
 )
 
 // ErrCorrupt reports a segment file that is damaged or has another format version.

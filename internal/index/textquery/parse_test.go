@@ -7,7 +7,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/palisade-docs/quire/internal/errcode"
+	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
 const exampleBody = "The quick brown fox and an e-mail: Straße, Müller, Привет. 東京都のファイルシステム"

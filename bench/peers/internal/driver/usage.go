@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
-	"github.com/palisade-docs/quire/internal/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
 const (

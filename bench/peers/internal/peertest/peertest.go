@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/palisade-docs/quire/internal/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
 const (

@@ -7,7 +7,7 @@
 package builderpb
 
 import (
-	topologypb "github.com/palisade-docs/quire/internal/topology/topologypb"
+	topologypb "github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -705,7 +705,7 @@ var File_internal_index_builder_builderpb_builder_proto protoreflect.FileDescrip
 
 const file_internal_index_builder_builderpb_builder_proto_rawDesc = "" +
 	"\n" +
-	".internal/index/builder/builderpb/builder.proto\x12\x1cquire.internal.index.builder\x1a+internal/topology/topologypb/topology.proto\"\xaf\x03\n" +
+	".internal/index/builder/builderpb/builder.proto\x12\x1cquire.internal.index.builder\x1a3internal/cluster/topology/topologypb/topology.proto\"\xaf\x03\n" +
 	"\bManifest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +

@@ -6,7 +6,7 @@ package builderpb
 
 import (
 	fmt "fmt"
-	topologypb "github.com/palisade-docs/quire/internal/topology/topologypb"
+	topologypb "github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"

@@ -8,9 +8,9 @@ import (
 	"math/rand/v2"
 	"unsafe"
 
-	"github.com/palisade-docs/quire/internal/codec"
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/index/analysis"
-	"github.com/palisade-docs/quire/internal/object"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"pgregory.net/rapid"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
-	"github.com/palisade-docs/quire/internal/keyspace"
 )
 
 // simulation interleaves the steps of a follower, tokenizers, a backfill, sweeps and merges.

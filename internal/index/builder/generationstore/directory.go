@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/palisade-docs/quire/internal/codec"
-	"github.com/palisade-docs/quire/internal/durable"
+	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
-	"github.com/palisade-docs/quire/internal/throttle"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 const (

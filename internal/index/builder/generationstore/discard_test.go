@@ -12,8 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/palisade-docs/quire/internal/environment"
-	"github.com/palisade-docs/quire/internal/throttle"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 func TestDiscardedFileShrinksGradually(t *testing.T) {

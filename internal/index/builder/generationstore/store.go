@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/palisade-docs/quire/internal/environment"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
-	"github.com/palisade-docs/quire/internal/keyspace"
-	"github.com/palisade-docs/quire/internal/topology"
-	"github.com/palisade-docs/quire/internal/transport"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 const directoryNameFormat = "drop%d-partition%d-lineage%d"

@@ -7,7 +7,7 @@
 package querypb
 
 import (
-	topologypb "github.com/palisade-docs/quire/internal/topology/topologypb"
+	topologypb "github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -582,7 +582,7 @@ var File_internal_index_query_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_index_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/index/query/querypb/query.proto\x12\x14quire.internal.query\x1a+internal/topology/topologypb/topology.proto\"\x80\x04\n" +
+	"(internal/index/query/querypb/query.proto\x12\x14quire.internal.query\x1a3internal/cluster/topology/topologypb/topology.proto\"\x80\x04\n" +
 	"\x10PartitionRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12.\n" +

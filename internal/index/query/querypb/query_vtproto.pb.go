@@ -7,7 +7,7 @@ package querypb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	topologypb "github.com/palisade-docs/quire/internal/topology/topologypb"
+	topologypb "github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"

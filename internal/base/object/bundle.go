@@ -1,0 +1,101 @@
+package object
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+const bundleFormatVersion = 1
+
+// Mutation is the write of one key.
+type Mutation struct {
+	Key string
+	// Descriptor is an encoded Descriptor, or empty for a delete.
+	Descriptor []byte
+}
+
+// IsDelete reports whether m removes its key.
+func (m Mutation) IsDelete() bool { return len(m.Descriptor) == 0 }
+
+// Commit is the mutations of one committed transaction, sorted by key.
+type Commit struct {
+	Version   keyspace.Version
+	Mutations []Mutation
+}
+
+// Entry is the state of one key at a snapshot.
+type Entry struct {
+	Key string
+	// Version is the commit that last wrote Key, or 0 if Key is absent.
+	Version keyspace.Version
+	// Descriptor is an encoded Descriptor, or empty if Key is absent.
+	Descriptor []byte
+}
+
+// Exists reports whether the key is present.
+func (e Entry) Exists() bool { return len(e.Descriptor) > 0 }
+
+// BundleHash is the SHA-256 of an encoded bundle.
+type BundleHash = [sha256.Size]byte
+
+// BatchRef locates a batch of bundles.
+type BatchRef struct {
+	GroupID uint64
+	BatchID uint64
+}
+
+// BundleRef locates and authenticates one bundle.
+type BundleRef struct {
+	Batch BatchRef
+	// Index is the position of the bundle in its batch.
+	Index uint32
+	Hash  BundleHash
+}
+
+// HashBundle returns the hash that a commit record carries for bundle.
+func HashBundle(bundle []byte) BundleHash { return sha256.Sum256(bundle) }
+
+// AppendBundle appends the encoding of mutations, which are sorted by key and have distinct keys.
+func AppendBundle(buffer []byte, mutations []Mutation) []byte {
+	keyBytes := 0
+	for _, mutation := range mutations {
+		keyBytes += len(mutation.Key)
+	}
+	buffer = binary.AppendUvarint(append(buffer, bundleFormatVersion), uint64(len(mutations)))
+	buffer = binary.AppendUvarint(buffer, uint64(keyBytes))
+	previous := ""
+	for _, mutation := range mutations {
+		buffer = codec.AppendBytes(codec.AppendKey(buffer, previous, mutation.Key), mutation.Descriptor)
+		previous = mutation.Key
+	}
+	return buffer
+}
+
+// DecodeBundle appends the mutations of bundle to mutations. Their descriptors alias bundle, and
+// their keys share one allocation.
+func DecodeBundle(mutations []Mutation, bundle []byte) ([]Mutation, error) {
+	reader := codec.NewReader(bundle)
+	if version := reader.ReadUint8(); version != bundleFormatVersion {
+		return nil, fmt.Errorf("bundle has format version %d, expected %d: %w", version, bundleFormatVersion, codec.ErrMalformed)
+	}
+	mutationCount := reader.ReadCount()
+	var keys strings.Builder
+	keys.Grow(int(min(reader.ReadUvarint(), uint64(mutationCount)*keyspace.MaxKeyBytes)))
+	var keyBuffer [keyspace.MaxKeyBytes + 1]byte
+	key := keyBuffer[:0]
+	for range mutationCount {
+		key = reader.ReadKey(key)
+		offset := keys.Len()
+		keys.Write(key)
+		mutations = append(mutations, Mutation{Key: keys.String()[offset:], Descriptor: reader.ReadBytes()})
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("bundle of %d bytes: %w", len(bundle), err)
+	}
+	return mutations, nil
+}

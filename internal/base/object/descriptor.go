@@ -1,0 +1,180 @@
+package object
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+)
+
+// MaxWriteTimeMs is the end of the year 9999, the last that HTTP and RFC 3339 dates can express.
+const MaxWriteTimeMs = 253_402_300_799_999
+
+const descriptorFormatVersion = 1
+
+const (
+	flagText = 1 << iota
+	flagInline
+	flagMetadata
+	flagWriteTime
+)
+
+// commonContentTypes are encoded as their index plus one. The list is part of the stored format:
+// entries may only be appended.
+var commonContentTypes = []string{
+	"application/octet-stream", "text/plain; charset=utf-8", "text/plain", "application/json",
+}
+
+// ChunkID identifies a chunk within its blob group.
+type ChunkID struct {
+	// LeaseEpoch is the log time, in seconds, at which the upload began. A transaction can
+	// reference a new chunk only while the lease floor is at or below this value.
+	LeaseEpoch uint64
+	// Sequence distinguishes the chunks of one lease epoch.
+	Sequence uint64
+}
+
+// ChunkRef locates and authenticates one chunk of a body.
+type ChunkRef struct {
+	GroupID uint64
+	ID      ChunkID
+	Size    uint32
+	// Checksum is the CRC-32C of the chunk's bytes.
+	Checksum uint32
+}
+
+// Descriptor describes one object. The body is Inline if Chunks is empty.
+type Descriptor struct {
+	Size        uint64
+	SHA256      [sha256.Size]byte
+	ContentType string
+	// IsText is fixed when the body is written, and selects it for the full-text index.
+	IsText   bool
+	Metadata map[string]string
+	// WriteTimeMs is the Unix time that the put stated, or that of its gateway's clock. No decision depends on it.
+	WriteTimeMs uint64
+	Inline      []byte
+	Chunks      []ChunkRef
+}
+
+// Append appends the encoding of d to buffer.
+func (d *Descriptor) Append(buffer []byte) []byte {
+	var flags byte
+	if d.IsText {
+		flags |= flagText
+	}
+	if len(d.Chunks) == 0 {
+		flags |= flagInline
+	}
+	if len(d.Metadata) > 0 {
+		flags |= flagMetadata
+	}
+	if d.WriteTimeMs != 0 {
+		flags |= flagWriteTime
+	}
+	buffer = binary.AppendUvarint(append(buffer, descriptorFormatVersion, flags), d.Size)
+	buffer = append(buffer, d.SHA256[:]...)
+	typeCode := slices.Index(commonContentTypes, d.ContentType) + 1
+	buffer = append(buffer, byte(typeCode))
+	if typeCode == 0 {
+		buffer = codec.AppendBytes(buffer, d.ContentType)
+	}
+	if flags&flagWriteTime != 0 {
+		buffer = binary.AppendUvarint(buffer, d.WriteTimeMs)
+	}
+	if flags&flagMetadata != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(len(d.Metadata)))
+		for _, name := range slices.Sorted(maps.Keys(d.Metadata)) {
+			buffer = codec.AppendBytes(codec.AppendBytes(buffer, name), d.Metadata[name])
+		}
+	}
+	buffer = append(buffer, d.Inline...)
+	for _, chunk := range d.Chunks {
+		buffer = chunk.Append(buffer)
+	}
+	return buffer
+}
+
+// DecodeHeader sets every field of d except Inline and Chunks, which it clears.
+func (d *Descriptor) DecodeHeader(encoded []byte) error {
+	reader := codec.NewReader(encoded)
+	_, err := d.readHeader(&reader)
+	return err
+}
+
+// Decode sets every field of d. Inline aliases encoded.
+func (d *Descriptor) Decode(encoded []byte) error {
+	reader := codec.NewReader(encoded)
+	flags, err := d.readHeader(&reader)
+	if err != nil {
+		return err
+	}
+	var bodySize uint64
+	if flags&flagInline != 0 {
+		d.Inline = reader.GetRemaining()
+		bodySize = uint64(len(d.Inline))
+	} else {
+		for len(reader.GetRemaining()) > 0 {
+			chunk := ReadChunkRef(&reader)
+			d.Chunks = append(d.Chunks, chunk)
+			bodySize += uint64(chunk.Size)
+		}
+	}
+	if reader.Err() != nil || bodySize != d.Size {
+		return fmt.Errorf("descriptor of size %d has %d body bytes: %w", d.Size, bodySize, codec.ErrMalformed)
+	}
+	return nil
+}
+
+func (d *Descriptor) readHeader(reader *codec.Reader) (flags byte, err error) {
+	if version := reader.ReadUint8(); version != descriptorFormatVersion {
+		return 0, fmt.Errorf("descriptor has format version %d, expected %d: %w", version, descriptorFormatVersion, codec.ErrMalformed)
+	}
+	flags = reader.ReadUint8()
+	*d = Descriptor{IsText: flags&flagText != 0, Size: reader.ReadUvarint()}
+	copy(d.SHA256[:], reader.ReadFixed(sha256.Size))
+	switch typeCode := int(reader.ReadUint8()); {
+	case typeCode == 0:
+		d.ContentType = string(reader.ReadBytes())
+	case typeCode <= len(commonContentTypes):
+		d.ContentType = commonContentTypes[typeCode-1]
+	default:
+		reader.Fail()
+	}
+	if flags&flagWriteTime != 0 {
+		d.WriteTimeMs = reader.ReadUvarint()
+	}
+	if flags&flagMetadata != 0 {
+		d.Metadata = map[string]string{}
+		for range reader.ReadCount() {
+			name := string(reader.ReadBytes())
+			d.Metadata[name] = string(reader.ReadBytes())
+		}
+	}
+	if err := reader.Err(); err != nil {
+		return 0, fmt.Errorf("descriptor header: %w", err)
+	}
+	return flags, nil
+}
+
+// Append appends the encoding of r to buffer.
+func (r ChunkRef) Append(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, r.GroupID)
+	buffer = binary.AppendUvarint(buffer, r.ID.LeaseEpoch)
+	buffer = binary.LittleEndian.AppendUint64(buffer, r.ID.Sequence)
+	buffer = binary.AppendUvarint(buffer, uint64(r.Size))
+	return binary.LittleEndian.AppendUint32(buffer, r.Checksum)
+}
+
+// ReadChunkRef reads a value written by ChunkRef.Append.
+func ReadChunkRef(reader *codec.Reader) ChunkRef {
+	return ChunkRef{
+		GroupID:  reader.ReadUvarint(),
+		ID:       ChunkID{LeaseEpoch: reader.ReadUvarint(), Sequence: reader.ReadUint64()},
+		Size:     uint32(reader.ReadUvarint()),
+		Checksum: reader.ReadUint32(),
+	}
+}

@@ -1,0 +1,179 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/ordering/consensus"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+)
+
+const (
+	passInterval = time.Second
+	passTimeout  = 5 * time.Second
+	// settleDelay is the wait after a voter has regained a majority of the members. The others may be
+	// about to report too, and their silence was no fault of theirs.
+	settleDelay = 3 * time.Second
+	// maxMapBytesPerSecond spaces the planner's changes, since every node stores and indexes each whole map.
+	maxMapBytesPerSecond = 100 << 20
+)
+
+// Config holds the parts of the voter on which a Controller runs.
+type Config struct {
+	environment.Environment
+	Log        *consensus.Node
+	Machine    *certifier.Machine
+	Sequencer  *sequencer.Server
+	Heartbeats *heartbeat.Tracker
+	// PlanNextMap defaults to placement.PlanNextMap.
+	PlanNextMap func(placement.Input) *topologypb.ClusterMap
+}
+
+// Controller runs on every voter, and acts while that voter leads.
+type Controller struct {
+	config Config
+	tasks  *lifetime.Group
+	// mapSlot serializes this leader's map changes, which would otherwise invalidate each other.
+	mapSlot chan struct{}
+	// nextPlanTime is the earliest time of the next call of the planner. It belongs to the passes.
+	nextPlanTime time.Time
+}
+
+// Start registers the controller's calls and starts its passes.
+func Start(config Config) *Controller {
+	if config.PlanNextMap == nil {
+		config.PlanNextMap = placement.PlanNextMap
+	}
+	c := &Controller{config: config, tasks: lifetime.NewGroup(), mapSlot: make(chan struct{}, 1)}
+	admitMethod.Handle(config.Server, c.admitNode)
+	getStatusMethod.Handle(config.Server, c.getStatus)
+	configureMethod.Handle(config.Server, c.configureCluster)
+	drainMethod.Handle(config.Server, c.drainNode)
+	removeMethod.Handle(config.Server, c.removeNode)
+	describeVoterMethod.Handle(config.Server, c.describeVoter)
+	tokenregistry.Leader{ReadIndex: config.Log.ReadIndex, GetMap: config.Machine.GetMap, ChangeMap: c.editMap}.Serve(config.Server)
+	c.tasks.StartPeriodic(passInterval, func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, passTimeout)
+		defer cancel()
+		if err := c.runPass(ctx); err != nil {
+			config.Logger.Debug("controller pass failed", "error", err)
+		}
+	})
+	return c
+}
+
+// Close stops the passes.
+func (c *Controller) Close() { c.tasks.Stop() }
+
+func (c *Controller) runPass(ctx context.Context) error {
+	if c.config.Heartbeats.CheckMajority() != nil {
+		c.nextPlanTime = time.Now().Add(settleDelay)
+	}
+	if !c.config.Log.IsLeader() {
+		// The list may be out of date by the time that this voter leads again.
+		c.config.Log.SetDesiredVoters(nil)
+		return nil
+	}
+	var floorCommand *certifierpb.Command
+	_, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
+		next := input.Map
+		if !time.Now().Before(c.nextPlanTime) {
+			if next = c.config.PlanNextMap(input); next != input.Map {
+				c.nextPlanTime = time.Now().Add(time.Duration(next.SizeVT()*len(next.Nodes)) * time.Second / maxMapBytesPerSecond)
+			}
+		}
+		// The floor must suit the replicas of the map that is in force when it applies.
+		if floor := placement.ComputeFeedFloor(next, input.Watermarks, input.Health); floor != input.Watermarks.FeedFloor {
+			floorCommand = &certifierpb.Command{Kind: &certifierpb.Command_SetFeedFloor{SetFeedFloor: &certifierpb.SetFeedFloor{Version: floor}}}
+		}
+		return next, nil
+	})
+	if err != nil || floorCommand == nil {
+		return err
+	}
+	return c.config.Sequencer.ApplyCommand(ctx, floorCommand)
+}
+
+// readInput returns the state after every entry that was committed before the call. A new leader may
+// still be applying old entries, and must not act on an old map.
+func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
+	if err := c.config.Log.ReadIndex(ctx); err != nil {
+		return placement.Input{}, err
+	}
+	status := c.config.Log.GetStatus()
+	input := placement.Input{
+		Map: c.config.Machine.GetMap(), Watermarks: c.config.Machine.GetWatermarks(), Health: placement.Health{},
+		RaftVoters: status.Voters, RaftLearners: status.Learners, LeaderID: c.config.NodeID,
+	}
+	for id, observation := range c.config.Heartbeats.ObserveMembers(input.Map) {
+		input.Health[id] = placement.NodeHealth{
+			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report,
+			HeldRanges: topology.DecodeRangeSet(observation.Report.GetHeldRanges()),
+		}
+	}
+	return input, nil
+}
+
+// changeMap proposes the map that change derives from the current one, and returns the map that is
+// then in force. change returns input.Map to leave the map as it is.
+func (c *Controller) changeMap(ctx context.Context, change func(placement.Input) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
+	select {
+	case c.mapSlot <- struct{}{}:
+		defer func() { <-c.mapSlot }()
+	case <-ctx.Done():
+		return nil, errcode.New(errcode.Unavailable, "another map change is in progress")
+	}
+	input, err := c.readInput(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next, err := change(input)
+	if err != nil {
+		return nil, err
+	}
+	if next != input.Map {
+		difference, edits := topology.DiffMaps(input.Map, next)
+		err = c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_SetMap{SetMap: &certifierpb.SetMap{Map: difference, Edits: edits}}})
+		if errcode.Has(err, errcode.InvalidArgument) {
+			return nil, errcode.New(errcode.Unavailable, "another map change came first: %s", errcode.From(err).Message)
+		} else if err != nil {
+			return nil, err
+		}
+		c.logChanges(input.Map, next)
+	}
+	c.config.Log.SetDesiredVoters(placement.GetDesiredVoters(next))
+	return next, nil
+}
+
+// editMap is changeMap for a change that depends on nothing but the map.
+func (c *Controller) editMap(ctx context.Context, change func(*topologypb.ClusterMap) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
+	return c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) { return change(input.Map) })
+}
+
+// logChanges logs the changes of membership and fault tolerance. Moves are routine.
+func (c *Controller) logChanges(previous, next *topologypb.ClusterMap) {
+	previousMap, nextMap := topology.NewMap(previous), topology.NewMap(next)
+	for _, node := range previous.Nodes {
+		if nextMap.FindNode(node.Id) == nil {
+			c.config.Logger.Info("retired a member", "id", node.Id, "address", node.Address)
+		}
+	}
+	for _, node := range next.Nodes {
+		if previousMap.FindNode(node.Id) == nil {
+			c.config.Logger.Info("admitted a member", "id", node.Id, "address", node.Address)
+		}
+	}
+	if previous.FaultTolerance != next.FaultTolerance {
+		c.config.Logger.Info("the fault tolerance has changed", "from", previous.FaultTolerance, "to", next.FaultTolerance)
+	}
+}

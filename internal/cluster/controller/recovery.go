@@ -1,0 +1,128 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
+	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
+	"github.com/palisade-docs/quire/internal/cluster/membership"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/ordering/consensus"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	replayPollDelay   = 10 * time.Millisecond
+	fenceWaitDuration = sequencer.ConfirmationLifetime + sequencer.ConfirmationLifetime/10
+)
+
+func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.DescribeVoterRequest) (*controllerpb.DescribeVoterResponse, error) {
+	log := c.config.Log
+	if retained := request.Retained; retained != nil {
+		if err := log.ForceRecovery(consensus.LogPosition{Term: retained.Term, Index: retained.LogIndex}); err != nil {
+			return nil, err
+		}
+	}
+	for _, commitIndex := log.GetCommitPosition(); log.GetStatus().AppliedIndex < commitIndex; {
+		if !lifetime.Sleep(ctx, replayPollDelay) {
+			return nil, errcode.New(errcode.Unavailable, "voter %d is still replaying its log", c.config.NodeID)
+		}
+	}
+	status, report := log.GetStatus(), log.GetRecoveryReport()
+	response := &controllerpb.DescribeVoterResponse{
+		LeaderId: status.LeaderID, Voters: status.Voters, WaitReason: status.WaitReason, Applied: heartbeat.GetAppliedPosition(c.config.Machine, log).Encode(),
+		MissingVoters: report.MissingVoters, RetainedLogIndex: report.RetainedPosition.Index,
+	}
+	for _, replica := range report.Replicas {
+		if replica.NodeID == c.config.NodeID {
+			response.LastLogTerm, response.LastLogIndex = replica.LastPosition.Term, replica.LastPosition.Index
+		}
+	}
+	return response, nil
+}
+
+// ServeRecoveries makes the node report the newest committed state that it has seen, which a forced
+// recovery must retain, and starts fence. getAppliedVersion returns the version of the node's shard replica.
+func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func() keyspace.Version, hasHeardLeader func() bool) {
+	c.fence = fence
+	getSeenState := func(ctx context.Context) (membership.SeenState, error) {
+		view := c.env.View
+		voter, err := describeVoterMethod.Call(ctx, c.env.Peers.GetPeer(c.env.NodeID), &controllerpb.DescribeVoterRequest{})
+		if err != nil && !errcode.Has(err, errcode.UnknownEndpoint) {
+			return membership.SeenState{}, err
+		}
+		view.Observed.Observe(topology.DecodeCommitPosition(voter.GetApplied()))
+		state, appliedVersion, position := view.GetState(), getAppliedVersion(), view.Observed.GetPosition()
+		return membership.SeenState{
+			Version: max(appliedVersion, position.Version), MapEpoch: max(state.Map.Epoch, position.MapEpoch),
+			WatermarkIndex: state.Watermarks.LogIndex, Position: position,
+		}, nil
+	}
+	describeMemberMethod.Handle(c.env.Server, func(ctx context.Context, _ *controllerpb.DescribeMemberRequest) (*controllerpb.DescribeMemberResponse, error) {
+		seen, err := getSeenState(ctx)
+		return &controllerpb.DescribeMemberResponse{Version: seen.Version, MapEpoch: seen.MapEpoch, LogIndex: seen.WatermarkIndex, Position: seen.Position.Encode()}, err
+	})
+	fence.Start(membership.Observer{GetSeenState: getSeenState, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
+		_, err := c.leader.BeginReadVersion().WaitForVersion(ctx)
+		return err
+	}})
+}
+
+// RecoverCluster describes the voters, and forces their recovery if request abandons every voter that
+// they wait for.
+func (c *Client) RecoverCluster(ctx context.Context, request *quirev1.RecoverClusterRequest) (*quirev1.RecoverClusterResponse, error) {
+	plan := c.planRecovery(ctx)
+	if len(request.AbandonedVoters) == 0 || plan.Leader != 0 {
+		return plan.RecoverClusterResponse, nil
+	}
+	if plan.Obstacle != "" {
+		return nil, errcode.New(errcode.InvalidArgument, "cannot force a recovery: %s", plan.Obstacle)
+	}
+	if slices.ContainsFunc(plan.MissingVoters, func(id uint64) bool { return !slices.Contains(request.AbandonedVoters, id) }) {
+		return nil, errcode.New(errcode.InvalidArgument, "voters %v are missing now, but the request abandons only %v", plan.MissingVoters, request.AbandonedVoters)
+	}
+	if err := c.forceRecovery(ctx, plan); err != nil {
+		return nil, errcode.New(errcode.OutcomeUnknown, "the forced recovery was interrupted: %s", errcode.From(err).Message)
+	}
+	return plan.RecoverClusterResponse, nil
+}
+
+// forceRecovery fences off the nodes that did not answer, waits until they no longer serve the versions
+// that they know, and only then lets the voters elect a leader.
+func (c *Client) forceRecovery(ctx context.Context, plan *recoveryPlan) error {
+	recoveryID, err := c.fence.AddRecovery(ctx, plan.retained)
+	if err != nil {
+		return err
+	}
+	shareRecovery := func(ctx context.Context, id topology.NodeID) error { return c.fence.ShareRecovery(ctx, recoveryID, id) }
+	if err := callEach(ctx, plan.memberIDs, shareRecovery); err != nil {
+		return err
+	}
+	if !lifetime.Sleep(ctx, fenceWaitDuration) {
+		return ctx.Err()
+	}
+	// A voter discards the recovery if a leader without it was elected meanwhile.
+	if err := callEach(ctx, plan.voterIDs, shareRecovery); err != nil {
+		return err
+	}
+	return callEach(ctx, plan.voterIDs, func(ctx context.Context, id topology.NodeID) error {
+		_, err := describeVoterMethod.Call(ctx, c.env.Peers.GetPeer(id), &controllerpb.DescribeVoterRequest{Retained: plan.retained.Encode()})
+		return err
+	})
+}
+
+func callEach(ctx context.Context, ids []topology.NodeID, call func(context.Context, topology.NodeID) error) error {
+	var group errgroup.Group
+	for _, id := range ids {
+		group.Go(func() error { return call(ctx, id) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,145 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
+	"github.com/palisade-docs/quire/internal/cluster/membership"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/ordering/consensus"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// describeTimeout is short, since the voters that matter here are those that do not answer.
+const describeTimeout = time.Second
+
+// recoveryPlan is what the answers of the members say about a forced recovery.
+type recoveryPlan struct {
+	*quirev1.RecoverClusterResponse
+	// retained has the end of the most recent reachable log, and what that log is known to produce.
+	retained topology.CommitPosition
+	// memberIDs and voterIDs have answered.
+	memberIDs, voterIDs []topology.NodeID
+}
+
+// describeMembers returns the answers of the voters and of the members, by node id.
+func (c *Client) describeMembers(ctx context.Context, clusterMap *topology.Map) (map[topology.NodeID]*controllerpb.DescribeVoterResponse, map[topology.NodeID]membership.SeenState) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	voters, members := map[topology.NodeID]*controllerpb.DescribeVoterResponse{}, map[topology.NodeID]membership.SeenState{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, member := range clusterMap.Nodes {
+		calls.Go(func() {
+			peer := c.env.Peers.GetPeer(member.Id)
+			state, err := describeMemberMethod.Call(ctx, peer, &controllerpb.DescribeMemberRequest{})
+			var voter *controllerpb.DescribeVoterResponse
+			if err == nil && member.IsVoter {
+				voter, _ = describeVoterMethod.Call(ctx, peer, &controllerpb.DescribeVoterRequest{})
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				voters[member.Id] = voter
+				members[member.Id] = membership.SeenState{
+					Version: state.Version, MapEpoch: state.MapEpoch, WatermarkIndex: state.LogIndex, Position: topology.DecodeCommitPosition(state.Position),
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return voters, members
+}
+
+func getLastPosition(answer *controllerpb.DescribeVoterResponse) consensus.LogPosition {
+	return consensus.LogPosition{Term: answer.GetLastLogTerm(), Index: answer.GetLastLogIndex()}
+}
+
+func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
+	clusterMap := c.env.View.GetState().Map
+	voters, members := c.describeMembers(ctx, clusterMap)
+	plan := &recoveryPlan{RecoverClusterResponse: &quirev1.RecoverClusterResponse{}, memberIDs: slices.Sorted(maps.Keys(members))}
+	configuration := clusterMap.GetVoterIDs()
+	var newest *controllerpb.DescribeVoterResponse
+	for _, id := range configuration {
+		answer := voters[id]
+		plan.Voters = append(plan.Voters, &quirev1.VoterStatus{
+			Id: id, Endpoint: clusterMap.FindNode(id).Address, IsReachable: answer != nil, WaitReason: answer.GetWaitReason(), LastLogIndex: answer.GetLastLogIndex(),
+		})
+		if answer == nil {
+			continue
+		}
+		plan.voterIDs = append(plan.voterIDs, id)
+		if answer.LeaderId == id {
+			plan.Leader = id
+		}
+		if newest == nil || getLastPosition(newest).IsBefore(getLastPosition(answer)) {
+			newest = answer
+		}
+		if answer.WaitReason != "" {
+			plan.MissingVoters = append(plan.MissingVoters, answer.MissingVoters...)
+			plan.RetainedLogIndex = max(plan.RetainedLogIndex, answer.RetainedLogIndex)
+		}
+	}
+	slices.Sort(plan.MissingVoters)
+	plan.MissingVoters = slices.Compact(plan.MissingVoters)
+	if newest != nil {
+		configuration = newest.Voters
+	}
+	if plan.Obstacle = findRecoveryObstacle(plan.RecoverClusterResponse, configuration, slices.Clone(plan.voterIDs)); plan.Obstacle != "" {
+		return plan
+	}
+	// A learner cannot be elected, so its log is not retained.
+	var last consensus.LogPosition
+	for _, id := range configuration {
+		if position := getLastPosition(voters[id]); last.IsBefore(position) {
+			last = position
+		}
+	}
+	plan.retained = describeRetainedLog(last, voters, members)
+	// A member that has seen a dropped entry holds the only trace of it, and would have to be emptied.
+	divergentIDs := slices.DeleteFunc(slices.Clone(plan.memberIDs), func(id topology.NodeID) bool { return members[id].IsRetainedBy(plan.retained) })
+	if len(divergentIDs) > 0 {
+		plan.Obstacle = fmt.Sprintf("nodes %v have seen committed entries that no reachable voter has, and would give wrong answers; "+
+			"start the voters %v, or restore a backup into a new cluster", divergentIDs, plan.MissingVoters)
+	}
+	return plan
+}
+
+// describeRetainedLog returns the highest version and map epoch that the log which ends at last is known
+// to produce. Its unapplied entries count only as far as a member has seen them committed.
+func describeRetainedLog(last consensus.LogPosition, voters map[topology.NodeID]*controllerpb.DescribeVoterResponse, members map[topology.NodeID]membership.SeenState) topology.CommitPosition {
+	retained := topology.CommitPosition{Term: last.Term, LogIndex: last.Index}
+	include := func(position topology.CommitPosition) {
+		retained.Version, retained.MapEpoch = max(retained.Version, position.Version), max(retained.MapEpoch, position.MapEpoch)
+	}
+	for id, seen := range members {
+		if seen.Position.IsInLog(last.Term, last.Index) {
+			include(seen.Position)
+		}
+		// A log that ends in the same term is a prefix.
+		if voter := voters[id]; voter.GetLastLogTerm() == last.Term && voter.GetApplied().GetLogIndex() <= last.Index {
+			include(topology.DecodeCommitPosition(voter.GetApplied()))
+		}
+	}
+	return retained
+}
+
+// findRecoveryObstacle returns "" if a forced recovery would give the Raft configuration voters a leader.
+func findRecoveryObstacle(response *quirev1.RecoverClusterResponse, voters, reachableIDs []topology.NodeID) string {
+	reachableIDs = slices.DeleteFunc(reachableIDs, func(id topology.NodeID) bool { return !slices.Contains(voters, id) })
+	switch {
+	case response.Leader != 0:
+		return fmt.Sprintf("node %d is the leader, so there is nothing to recover", response.Leader)
+	case 2*len(reachableIDs) <= len(voters):
+		return fmt.Sprintf("only %d of the voters %v answer, and a leader needs %d; start or reconnect the others", len(reachableIDs), voters, len(voters)/2+1)
+	case len(response.MissingVoters) == 0:
+		return "no voter waits for a missing one; if no election succeeds within seconds, check the network between the voters"
+	}
+	return ""
+}

@@ -1,0 +1,78 @@
+package controller
+
+import (
+	"context"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusRequest) (*quirev1.GetClusterStatusResponse, error) {
+	input, err := c.readInput(ctx)
+	if err != nil {
+		return nil, err
+	}
+	clusterMap, assessment := input.Map, placement.AssessRedundancy(input)
+	if len(assessment.Problems) == 0 {
+		// The last heartbeat of a voter may come from a process that has since been restarted.
+		assessment.AddUnreadyVoters(c.config.Log.ListUnreadyVoters(ctx), len(input.RaftVoters))
+	}
+	shards, groups := assessment.Shards, assessment.Groups
+	response := &quirev1.GetClusterStatusResponse{
+		ClusterId:            clusterMap.ClusterId,
+		Version:              input.Watermarks.Version,
+		Leader:               c.config.NodeID,
+		FaultTolerance:       clusterMap.FaultTolerance,
+		TargetFaultTolerance: assessment.TargetTolerance,
+		Healthy:              len(assessment.Problems) == 0,
+		ToleratedFailures:    int32(assessment.ToleratedFailures),
+		Problems:             assessment.Problems,
+		Notices:              assessment.Notices,
+		ShardCount:           uint64(len(clusterMap.Shards)),
+		BlobGroupCount:       uint64(len(clusterMap.BlobGroups)),
+		IndexPartitionCount:  uint64(len(clusterMap.IndexPartitions)),
+		Settings:             placement.DescribeSettings(clusterMap),
+		MapEpoch:             clusterMap.Epoch,
+		LogTimeMs:            input.Watermarks.LogTimeMs,
+		Repair: &quirev1.RepairStatus{
+			DegradedShardCount: uint64(shards.DegradedCount), DegradedBlobGroupCount: uint64(groups.DegradedCount),
+			UnavailableShardCount: uint64(shards.UnavailableCount), UnavailableBlobGroupCount: uint64(groups.UnavailableCount),
+			MoveCount: uint64(shards.MovingCount + groups.MovingCount),
+		},
+	}
+	for _, node := range clusterMap.Nodes {
+		response.Nodes = append(response.Nodes, describeNode(node, input.Health[node.Id], assessment.Assignments[node.Id], slices.Contains(input.RaftVoters, node.Id)))
+	}
+	return response, nil
+}
+
+func describeNode(node *topologypb.Node, health placement.NodeHealth, assignment *placement.Assignment, isRaftVoter bool) *quirev1.NodeStatus {
+	report := health.Report
+	status := &quirev1.NodeStatus{
+		Id: node.Id, Endpoint: node.Address, State: "up", Host: node.Host, Zone: node.Zone,
+		AppliedVersion: report.GetAppliedVersion(), CpuSeconds: report.GetCpuSeconds(), DiskWriteBytes: report.GetDiskWriteBytes(),
+		LogBytes: report.GetLogBytes(), ResidentBytes: report.GetResidentBytes(),
+		ShardCount: uint64(assignment.ShardCount), BlobGroupCount: uint64(assignment.GroupCount), IndexPartitionCount: uint64(assignment.IndexPartitionCount),
+	}
+	switch {
+	case node.IsDraining && assignment.IsEmpty:
+		status.State = "drained"
+	case !health.IsUp:
+		status.State = "down"
+	case node.IsDraining:
+		status.State = "draining"
+	}
+	addRole := func(role string, hasRole bool) {
+		if hasRole {
+			status.Roles = append(status.Roles, role)
+		}
+	}
+	addRole("voter", isRaftVoter)
+	addRole("gateway", node.IsCommitGateway)
+	addRole("shard", assignment.ShardCount > 0)
+	addRole("blob", assignment.GroupCount > 0)
+	addRole("index", assignment.IndexPartitionCount > 0)
+	return status
+}

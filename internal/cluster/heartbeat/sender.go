@@ -1,0 +1,155 @@
+package heartbeat
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+)
+
+const (
+	// The interval grows with the member count between these bounds, which caps a voter's load.
+	minInterval       = 200 * time.Millisecond
+	maxInterval       = 500 * time.Millisecond
+	intervalPerMember = 2 * time.Millisecond
+	callTimeout       = 2 * time.Second
+	// shardReportInterval is the period of the heartbeats that carry NodeReport.Shards.
+	shardReportInterval = time.Second
+)
+
+// Sender is every node's side of the heartbeats.
+type Sender struct {
+	env        environment.Environment
+	fillReport func(*topologypb.NodeReport)
+	saveMap    func(*topologypb.ClusterMap, topology.CommitPosition) error
+	tasks      *lifetime.Group
+	// mapFetchSlot admits one map fetch at a time.
+	mapFetchSlot chan struct{}
+	// shardsReportedAt belongs to the goroutine of sendRound.
+	shardsReportedAt time.Time
+
+	mutex sync.Mutex
+	// busyVoters have a heartbeat in flight, and get no second one.
+	busyVoters    map[topology.NodeID]bool
+	leaderHeardAt time.Time
+}
+
+// StartSender starts reporting. saveMap must make a map and its position durable before it returns.
+func StartSender(env environment.Environment, fillReport func(*topologypb.NodeReport), saveMap func(*topologypb.ClusterMap, topology.CommitPosition) error) *Sender {
+	s := &Sender{
+		env: env, fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(),
+		mapFetchSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
+	}
+	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
+	s.tasks.Start(func(ctx context.Context) {
+		for {
+			memberCount := s.sendRound()
+			if !lifetime.Sleep(ctx, min(max(minInterval, time.Duration(memberCount)*intervalPerMember), maxInterval)) {
+				return
+			}
+		}
+	})
+	return s
+}
+
+// HasHeardLeader reports whether a leader has answered a heartbeat recently, or the node has just started.
+func (s *Sender) HasHeardLeader() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.leaderHeardAt) <= silenceLimit
+}
+
+// Close stops reporting.
+func (s *Sender) Close() { s.tasks.Stop() }
+
+func (s *Sender) sendRound() (memberCount int) {
+	state := s.env.View.GetState()
+	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: state.Map.Epoch}
+	s.fillReport(report)
+	if time.Since(s.shardsReportedAt) < shardReportInterval {
+		report.Shards = nil
+	} else {
+		s.shardsReportedAt = time.Now()
+	}
+	request := &heartbeatpb.BeatRequest{Report: report, LogIndex: state.Watermarks.LogIndex}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, voter := range state.Map.GetVoterIDs() {
+		if !s.busyVoters[voter] {
+			s.busyVoters[voter] = true
+			s.tasks.Start(func(ctx context.Context) { s.sendBeat(ctx, voter, request) })
+		}
+	}
+	if time.Since(s.leaderHeardAt) > silenceLimit {
+		// The voters of this node's map may all have been replaced, and any member may know that.
+		// The old leader's opinion of who is down has expired too.
+		s.env.View.SetDownNodes(nil)
+		s.startMapFetch(getMapMethod, state.Map.Nodes[rand.IntN(len(state.Map.Nodes))].Id)
+	}
+	return len(state.Map.Nodes)
+}
+
+func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *heartbeatpb.BeatRequest) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := beatMethod.Call(ctx, s.env.Peers.GetPeer(voter), request)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.busyVoters, voter)
+	if err != nil {
+		return
+	}
+	s.env.View.Observed.Observe(topology.DecodeCommitPosition(response.Position))
+	if response.MapEpoch > s.env.View.GetState().Map.Epoch {
+		s.startMapFetch(getLogMapMethod, voter)
+	}
+	if response.Watermarks != nil {
+		s.env.View.SetWatermarks(response.Watermarks)
+	}
+	if response.IsLeader {
+		s.leaderHeardAt = time.Now()
+		s.env.View.SetDownNodes(response.DownNodes)
+		levels := make(map[topology.NodeID]disk.SpaceLevel, len(response.FullNodes))
+		for id, level := range response.FullNodes {
+			levels[id] = disk.SpaceLevel(level)
+		}
+		s.env.View.SetFullNodes(levels)
+		s.env.View.SetLeader(voter)
+	}
+}
+
+func (s *Sender) startMapFetch(method mapMethod, source topology.NodeID) {
+	select {
+	case s.mapFetchSlot <- struct{}{}:
+	default:
+		return
+	}
+	s.tasks.Start(func(ctx context.Context) {
+		defer func() { <-s.mapFetchSlot }()
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		known := s.env.View.GetState().Map
+		response, err := method.Call(ctx, s.env.Peers.GetPeer(source), &heartbeatpb.GetMapRequest{KnownEpoch: known.Epoch})
+		if err != nil || response.Map == nil {
+			return
+		}
+		next, err := topology.ApplyMapEdits(known.ClusterMap, response.Map, response.Edits)
+		if err == nil {
+			s.env.View.Observed.Observe(topology.DecodeCommitPosition(response.Position))
+			err = s.saveMap(next, s.env.View.Observed.GetPosition())
+		}
+		if err != nil {
+			s.env.OnFatal(err)
+			return
+		}
+		s.env.View.SetMap(topology.NewMap(next))
+	})
+}

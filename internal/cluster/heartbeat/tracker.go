@@ -1,0 +1,170 @@
+package heartbeat
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+)
+
+const (
+	// silenceLimit is how long a node may be silent before it counts as down.
+	silenceLimit = 2 * time.Second
+	// livenessCacheDuration bounds how often the reports of all nodes are walked.
+	livenessCacheDuration = 25 * time.Millisecond
+)
+
+var (
+	beatMethod      = transport.NewMethod[heartbeatpb.BeatRequest, heartbeatpb.BeatResponse]("heartbeat.Beat", transport.LaneCommit)
+	getLogMapMethod = transport.NewMethod[heartbeatpb.GetMapRequest, heartbeatpb.GetMapResponse]("heartbeat.GetLogMap", transport.LaneRead)
+	getMapMethod    = transport.NewMethod[heartbeatpb.GetMapRequest, heartbeatpb.GetMapResponse]("heartbeat.GetMap", transport.LaneRead)
+)
+
+// ReplicatedState is the voter's copy of the state that heartbeats distribute.
+type ReplicatedState interface {
+	GetMap() *topologypb.ClusterMap
+	GetWatermarks() *topologypb.Watermarks
+}
+
+// Log is the voter's part in consensus.
+type Log interface {
+	IsLeader() bool
+	GetCommitPosition() (term, index uint64)
+}
+
+// GetAppliedPosition returns the position of what state has applied from log.
+func GetAppliedPosition(state ReplicatedState, log Log) topology.CommitPosition {
+	position := topology.CommitPosition{Version: state.GetWatermarks().Version, MapEpoch: state.GetMap().Epoch}
+	position.Term, position.LogIndex = log.GetCommitPosition()
+	return position
+}
+
+// Observation is what a voter knows about one member.
+type Observation struct {
+	// Report is the latest one, or nil.
+	Report *topologypb.NodeReport
+	// Silence is the time since that report, or else since the voter learned of the member.
+	Silence time.Duration
+}
+
+// IsUp reports whether the member has reported recently.
+func (o Observation) IsUp() bool { return o.Report != nil && o.Silence < silenceLimit }
+
+type lastBeat struct {
+	report *topologypb.NodeReport
+	at     time.Time
+}
+
+// Tracker is a voter's side of the heartbeats.
+type Tracker struct {
+	state ReplicatedState
+	log   Log
+	maps  *mapServer
+
+	mutex sync.Mutex
+	beats map[topology.NodeID]lastBeat
+	// The liveness of the members, as of countedAt.
+	countedAt            time.Time
+	downNodes            []topology.NodeID
+	fullNodes            map[topology.NodeID]uint32
+	upCount, memberCount int
+}
+
+// NewTracker registers the voter's heartbeat calls.
+func NewTracker(env environment.Environment, state ReplicatedState, log Log) *Tracker {
+	tracker := &Tracker{state: state, log: log, beats: map[topology.NodeID]lastBeat{}}
+	tracker.maps = serveMaps(env.Server, getLogMapMethod, state.GetMap, func() topology.CommitPosition { return GetAppliedPosition(state, log) })
+	beatMethod.Handle(env.Server, tracker.receiveBeat)
+	return tracker
+}
+
+func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatRequest) (*heartbeatpb.BeatResponse, error) {
+	response := &heartbeatpb.BeatResponse{MapEpoch: t.maps.refreshMap().Epoch, IsLeader: t.log.IsLeader()}
+	if watermarks := t.state.GetWatermarks(); watermarks.LogIndex > request.LogIndex {
+		response.Watermarks = watermarks
+	}
+	response.Position = GetAppliedPosition(t.state, t.log).Encode()
+	report := request.Report.CloneVT()
+	if report == nil {
+		return nil, errcode.New(errcode.InvalidArgument, "the heartbeat has no report")
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	report.Shards = cmp.Or(report.Shards, t.beats[report.NodeId].report.GetShards())
+	t.beats[report.NodeId] = lastBeat{report: report, at: time.Now()}
+	if response.IsLeader {
+		t.countLiveness()
+		response.DownNodes, response.FullNodes = t.downNodes, t.fullNodes
+	}
+	return response, nil
+}
+
+// observeMember requires the mutex.
+func (t *Tracker) observeMember(id topology.NodeID, now time.Time) Observation {
+	beat, isKnown := t.beats[id]
+	if !isKnown {
+		beat.at = now
+		t.beats[id] = beat
+	}
+	return Observation{Report: beat.report, Silence: now.Sub(beat.at)}
+}
+
+// countLiveness requires the mutex.
+func (t *Tracker) countLiveness() {
+	now := time.Now()
+	if now.Sub(t.countedAt) < livenessCacheDuration {
+		return
+	}
+	members := t.state.GetMap().Nodes
+	t.countedAt, t.downNodes, t.upCount, t.memberCount = now, nil, 0, len(members)
+	t.fullNodes = map[topology.NodeID]uint32{}
+	for _, member := range members {
+		if observation := t.observeMember(member.Id, now); observation.IsUp() {
+			t.upCount++
+			usage := vfs.DiskUsage{AvailBytes: observation.Report.DiskFreeBytes, TotalBytes: observation.Report.DiskTotalBytes}
+			if level := disk.GetSpaceLevel(usage); level != disk.SpaceAvailable {
+				t.fullNodes[member.Id] = uint32(level)
+			}
+		} else if observation.Silence >= silenceLimit {
+			t.downNodes = append(t.downNodes, member.Id)
+		}
+	}
+}
+
+// CheckMajority returns Unavailable unless a majority of all members has reported recently.
+func (t *Tracker) CheckMajority() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.countLiveness()
+	if 2*t.upCount <= t.memberCount {
+		return errcode.New(errcode.Unavailable, "only %d of %d nodes have reported in the last %v", t.upCount, t.memberCount, silenceLimit)
+	}
+	return nil
+}
+
+// ObserveMembers returns an Observation for each member of clusterMap, and forgets retired ids.
+func (t *Tracker) ObserveMembers(clusterMap *topologypb.ClusterMap) map[topology.NodeID]Observation {
+	now := time.Now()
+	observations := make(map[topology.NodeID]Observation, len(clusterMap.Nodes))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, member := range clusterMap.Nodes {
+		observations[member.Id] = t.observeMember(member.Id, now)
+	}
+	maps.DeleteFunc(t.beats, func(id topology.NodeID, _ lastBeat) bool {
+		_, isMember := observations[id]
+		return !isMember && id < clusterMap.NextNodeId
+	})
+	return observations
+}

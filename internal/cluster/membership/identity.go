@@ -1,0 +1,63 @@
+package membership
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+// directoryFormatVersion is the format of the identity file and of the data directory's layout.
+const directoryFormatVersion = 1
+
+// The identity is stored twice, because no peer can restore it. The copies are written in this
+// order and the first readable one counts, so a crash between the writes leaves the newer map.
+var identityFileNames = []string{"identity", "identity.copy"}
+
+// readIdentity returns nil if directory has no identity.
+func readIdentity(fileSystem vfs.FS, directory string) (*membershippb.Identity, error) {
+	var failures []error
+	for _, name := range identityFileNames {
+		path := fileSystem.PathJoin(directory, name)
+		identity := &membershippb.Identity{}
+		payload, err := durable.ReadFile(fileSystem, path, directoryFormatVersion)
+		if err == nil {
+			err = identity.UnmarshalVT(payload)
+		}
+		if err == nil {
+			return identity, nil
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			failures = append(failures, fmt.Errorf("read %s: %w", path, err))
+		}
+	}
+	return nil, errors.Join(failures...)
+}
+
+// verifyIdentityCopies returns an error unless both copies are intact and equal.
+func verifyIdentityCopies(fileSystem vfs.FS, directory string) error {
+	first, firstErr := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, identityFileNames[0]), directoryFormatVersion)
+	second, secondErr := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, identityFileNames[1]), directoryFormatVersion)
+	if err := errors.Join(firstErr, secondErr); err != nil || bytes.Equal(first, second) {
+		return err
+	}
+	return errors.New("the copies of the identity differ")
+}
+
+func writeIdentity(fileSystem vfs.FS, directory string, identity *membershippb.Identity) error {
+	payload, err := identity.MarshalVT()
+	if err != nil {
+		return err
+	}
+	for _, name := range identityFileNames {
+		if err := durable.WriteFile(fileSystem, fileSystem.PathJoin(directory, name), directoryFormatVersion, payload); err != nil {
+			return fmt.Errorf("write the node's identity: %w", err)
+		}
+	}
+	return nil
+}

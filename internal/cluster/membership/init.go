@@ -1,0 +1,91 @@
+package membership
+
+import (
+	"context"
+	"crypto/rand"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const maxInitialNodeCount = 1000
+
+// InitCluster makes a new cluster from the nodes at request.Endpoints. It changes nothing unless
+// all of them answer and none has an identity.
+func (m *Member) InitCluster(ctx context.Context, request *quirev1.InitClusterRequest) (*quirev1.InitClusterResponse, error) {
+	if len(request.Endpoints) > maxInitialNodeCount {
+		return nil, errcode.New(errcode.TooLarge, "there are %d endpoints; the limit is %d", len(request.Endpoints), maxInitialNodeCount)
+	}
+	if clusterID := m.getIdentity().GetMap().GetClusterId(); clusterID != "" {
+		return nil, newAlreadyMemberError(m.config.Node.Address, clusterID)
+	}
+	settings := topology.NewDefaultSettings()
+	if err := placement.ApplySettings(settings, request.Settings); err != nil {
+		return nil, err
+	}
+	nodes, err := m.describeNodes(ctx, request.Endpoints)
+	if err != nil {
+		return nil, err
+	}
+	initialMap, err := placement.NewInitialMap(strings.ToLower(rand.Text()), nodes, request.FaultTolerance, settings)
+	if err != nil {
+		return nil, err
+	}
+	offer := &membershippb.Identity{InitialMap: initialMap, Map: initialMap}
+	err = m.callEach(context.WithoutCancel(ctx), request.Endpoints, func(ctx context.Context, _ int, peer *transport.Peer) error {
+		_, err := adoptMethod.Call(ctx, peer, offer)
+		return err
+	})
+	if err != nil {
+		return nil, errcode.New(errcode.Internal, "the cluster was created on only some nodes (%v); restart the others with --join, or empty all data directories and repeat", err)
+	}
+	return &quirev1.InitClusterResponse{ClusterId: initialMap.ClusterId, FaultTolerance: initialMap.FaultTolerance}, nil
+}
+
+func newAlreadyMemberError(address, clusterID string) error {
+	return errcode.New(errcode.AlreadyExists, "node %s already belongs to cluster %s", address, clusterID)
+}
+
+func (m *Member) describeNodes(ctx context.Context, endpoints []string) ([]*topologypb.Node, error) {
+	nodes := make([]*topologypb.Node, len(endpoints))
+	err := m.callEach(ctx, endpoints, func(ctx context.Context, index int, peer *transport.Peer) error {
+		response, err := describeMethod.Call(ctx, peer, &membershippb.DescribeRequest{})
+		if err != nil {
+			return errcode.New(errcode.Unavailable, "node %s does not answer: %s", endpoints[index], errcode.From(err).Message)
+		}
+		if response.ClusterId != "" {
+			return newAlreadyMemberError(endpoints[index], response.ClusterId)
+		}
+		nodes[index] = response.Node
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	endpointByAddress := map[string]string{}
+	for index, node := range nodes {
+		if other, isDuplicate := endpointByAddress[node.GetAddress()]; isDuplicate {
+			return nil, errcode.New(errcode.InvalidArgument, "endpoints %s and %s both advertise %s", other, endpoints[index], node.Address)
+		}
+		endpointByAddress[node.GetAddress()] = endpoints[index]
+	}
+	return nodes, nil
+}
+
+func (m *Member) callEach(ctx context.Context, endpoints []string, call func(context.Context, int, *transport.Peer) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for index, endpoint := range endpoints {
+		group.Go(func() error { return call(ctx, index, m.config.Pool.GetPeer(transport.Target{Address: endpoint})) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,232 @@
+package membership
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+const (
+	joinInterval = 500 * time.Millisecond
+	callTimeout  = 5 * time.Second
+)
+
+var (
+	describeMethod = transport.NewMethod[membershippb.DescribeRequest, membershippb.DescribeResponse]("membership.Describe", transport.LaneRead)
+	adoptMethod    = transport.NewMethod[membershippb.Identity, membershippb.Empty]("membership.Adopt", transport.LaneRead)
+	joinMethod     = transport.NewMethod[membershippb.JoinRequest, membershippb.Identity]("membership.Join", transport.LaneRead)
+)
+
+// Config describes the node and its data directory.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// Node has the address, host, zone and declared role.
+	Node *topologypb.Node
+	// Seeds are the addresses that a node without an identity asks for admission.
+	Seeds  []string
+	Server *transport.Server
+	// Pool must have no cluster id, since its calls cross the cluster's boundary.
+	Pool   *transport.Pool
+	Logger *slog.Logger
+}
+
+// Member is one node's membership.
+type Member struct {
+	config Config
+	// IsFirstStart reports that the data directory had no identity when it was opened.
+	IsFirstStart bool
+	// adopted is closed once identity is set.
+	adopted chan struct{}
+	// updateSlot admits one call of updateIdentity at a time.
+	updateSlot chan struct{}
+
+	mutex    sync.Mutex
+	identity *membershippb.Identity
+}
+
+// Open reads the identity of the data directory, if any, and registers the calls that assign one.
+func Open(config Config) (*Member, error) {
+	identity, err := readIdentity(config.FS, config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("%w; empty the data directory to let this node join as a new member", err)
+	}
+	m := &Member{config: config, IsFirstStart: identity == nil, adopted: make(chan struct{}), updateSlot: make(chan struct{}, 1)}
+	if identity == nil {
+		m.config.Node = config.Node.CloneVT()
+		m.config.Node.DiskId = rand.Text()
+	} else {
+		if node := findNode(identity); node != nil && node.Address != config.Node.Address {
+			return nil, fmt.Errorf("data directory %s belongs to node %d at %s, but this node advertises %s",
+				config.Directory, identity.NodeId, node.Address, config.Node.Address)
+		}
+		if err := m.repairIdentity(identity); err != nil {
+			return nil, err
+		}
+		close(m.adopted)
+	}
+	describeMethod.Handle(config.Server, func(context.Context, *membershippb.DescribeRequest) (*membershippb.DescribeResponse, error) {
+		identity := m.getIdentity()
+		return &membershippb.DescribeResponse{Node: m.config.Node, ClusterId: identity.GetMap().GetClusterId(), NodeId: identity.GetNodeId()}, nil
+	})
+	adoptMethod.Handle(config.Server, func(_ context.Context, identity *membershippb.Identity) (*membershippb.Empty, error) {
+		return &membershippb.Empty{}, m.adoptIdentity(identity)
+	})
+	return m, nil
+}
+
+// repairIdentity adopts a stored identity. It writes nothing if both copies are intact, so that a
+// node starts on a full disk.
+func (m *Member) repairIdentity(identity *membershippb.Identity) error {
+	err := verifyIdentityCopies(m.config.FS, m.config.Directory)
+	if err == nil {
+		m.identity = identity
+		// A process that crashed may have renamed the files without a sync.
+		return durable.SyncDirectory(m.config.FS, m.config.Directory)
+	}
+	if errors.Is(err, durable.ErrCorrupt) {
+		m.config.Logger.Error("a copy of the identity is damaged; restoring it from the other", "error", err)
+	}
+	return m.storeIdentity(identity)
+}
+
+func findNode(identity *membershippb.Identity) *topologypb.Node {
+	for _, node := range identity.Map.GetNodes() {
+		if node.Id == identity.NodeId {
+			return node
+		}
+	}
+	return nil
+}
+
+func (m *Member) getIdentity() *membershippb.Identity {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.identity
+}
+
+// storeIdentity requires the mutex once the Member is shared.
+func (m *Member) storeIdentity(identity *membershippb.Identity) error {
+	err := writeIdentity(m.config.FS, m.config.Directory, identity)
+	if err == nil {
+		m.identity = identity
+	}
+	return err
+}
+
+// adoptIdentity takes the node id that offer.Map gives to this process's disk id.
+func (m *Member) adoptIdentity(offer *membershippb.Identity) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.identity != nil {
+		if m.identity.Map.ClusterId == offer.Map.GetClusterId() {
+			return nil
+		}
+		return newAlreadyMemberError(m.config.Node.Address, m.identity.Map.ClusterId)
+	}
+	node := placement.FindNodeByDisk(offer.Map, m.config.Node.DiskId)
+	if node == nil || offer.InitialMap == nil {
+		return errcode.New(errcode.InvalidArgument, "node %s restarted during the initialization", m.config.Node.Address)
+	}
+	if err := m.storeIdentity(&membershippb.Identity{NodeId: node.Id, InitialMap: offer.InitialMap, Map: offer.Map, Recoveries: offer.Recoveries}); err != nil {
+		return err
+	}
+	close(m.adopted)
+	return nil
+}
+
+// WaitForIdentity returns the node's identity. Without one it waits for InitCluster, and asks the
+// seeds for admission meanwhile.
+func (m *Member) WaitForIdentity(ctx context.Context) (*membershippb.Identity, error) {
+	tasks := lifetime.NewGroup()
+	defer tasks.Stop()
+	if m.IsFirstStart && len(m.config.Seeds) > 0 {
+		attemptCount, lastMessage := 0, ""
+		tasks.StartPeriodic(joinInterval, func(ctx context.Context) {
+			seed := m.config.Seeds[attemptCount%len(m.config.Seeds)]
+			attemptCount++
+			// A seed that is down or has no cluster yet is normal while a cluster forms.
+			err := errcode.From(m.requestAdmission(ctx, seed))
+			if err != nil && err.Code != errcode.Unavailable && err.Code != errcode.UnknownEndpoint && err.Message != lastMessage {
+				lastMessage = err.Message
+				m.config.Logger.Warn("the seed refused to admit this node", "seed", seed, "error", err)
+			}
+		})
+	}
+	select {
+	case <-m.adopted:
+		return m.getIdentity(), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (m *Member) requestAdmission(ctx context.Context, seed string) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	offer, err := joinMethod.Call(ctx, m.config.Pool.GetPeer(transport.Target{Address: seed}), &membershippb.JoinRequest{Node: m.config.Node})
+	if err != nil {
+		return err
+	}
+	return m.adoptIdentity(offer)
+}
+
+// ServeJoins lets other nodes use this one as a seed. admit adds a node to the cluster map.
+func (m *Member) ServeJoins(admit func(context.Context, *topologypb.Node) (*topologypb.ClusterMap, error)) {
+	joinMethod.Handle(m.config.Server, func(ctx context.Context, request *membershippb.JoinRequest) (*membershippb.Identity, error) {
+		if request.Node.GetDiskId() == "" {
+			return nil, errcode.New(errcode.InvalidArgument, "the joining node has no disk id")
+		}
+		clusterMap, err := admit(ctx, request.Node)
+		own := m.getIdentity()
+		return &membershippb.Identity{InitialMap: own.InitialMap, Map: clusterMap, Recoveries: own.Recoveries}, err
+	})
+}
+
+// SaveMap makes clusterMap durable as the newest map that this node has seen, with a position that covers it.
+func (m *Member) SaveMap(clusterMap *topologypb.ClusterMap, position topology.CommitPosition) error {
+	return m.updateIdentity(func(next *membershippb.Identity) { next.Map, next.MapPosition = clusterMap, position.Encode() })
+}
+
+// updateIdentity does not hold the mutex while it writes, since the disk may be stalled.
+func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
+	m.updateSlot <- struct{}{}
+	defer func() { <-m.updateSlot }()
+	previous := m.getIdentity()
+	next := &membershippb.Identity{NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: previous.Map, MapPosition: previous.MapPosition, Recoveries: previous.Recoveries}
+	change(next)
+	if err := writeIdentity(m.config.FS, m.config.Directory, next); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.identity = next
+	return nil
+}
+
+// IsDiskLost reports whether the node with the given id will not run again: its id is retired, or the
+// process at its address has another data directory. A node that does not answer may still return.
+func (m *Member) IsDiskLost(ctx context.Context, id uint64) bool {
+	clusterMap := m.getIdentity().Map
+	node := findNode(&membershippb.Identity{NodeId: id, Map: clusterMap})
+	if node == nil {
+		return id < clusterMap.NextNodeId
+	}
+	response, err := describeMethod.Call(ctx, m.config.Pool.GetPeer(transport.Target{Address: node.Address}), &membershippb.DescribeRequest{})
+	return err == nil && (response.ClusterId != clusterMap.ClusterId || response.NodeId != id)
+}

@@ -1,0 +1,159 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+)
+
+// maxListedNodes bounds the nodes that get a sentence of their own in an Assessment.
+const maxListedNodes = 10
+
+// Assessment says how far the cluster is from full redundancy.
+type Assessment struct {
+	// ToleratedFailures is how many more nodes may be destroyed without a loss of data or service.
+	ToleratedFailures int
+	TargetTolerance   uint32
+	// Problems is empty at full redundancy. Notices need an operator, and do not reduce redundancy.
+	Problems, Notices []string
+	Shards, Groups    SetCounts
+	// Assignments has an entry for each member.
+	Assignments map[topology.NodeID]*Assignment
+}
+
+// SetCounts counts the shards, or the blob groups, in each state.
+type SetCounts struct {
+	// DegradedCount includes UnavailableCount.
+	DegradedCount, UnavailableCount, MovingCount int
+}
+
+// Assignment counts what a node holds or is copying.
+type Assignment struct {
+	ShardCount, GroupCount, IndexPartitionCount int
+	// IsEmpty means that the node has neither data nor a vote.
+	IsEmpty bool
+}
+
+// newObserver returns a planner with the sets of input.Map. Its caller must change nothing.
+func newObserver(input Input) *planner {
+	p := newPlanner(input, input.Map)
+	p.createPools()
+	p.collectSets(shardLimits{})
+	return p
+}
+
+// AssessRedundancy compares the map with the members' reports.
+func AssessRedundancy(input Input) Assessment {
+	p := newObserver(input)
+	a := Assessment{TargetTolerance: p.targetTolerance, Assignments: p.countAssignments()}
+	upCount, upVoterCount := countIf(p.members, (*member).isUp), p.Health.countUp(p.RaftVoters)
+	a.ToleratedFailures = min(upCount-len(p.members)/2-1, upVoterCount-len(p.RaftVoters)/2-1)
+	if !p.Health.HasMajority() {
+		a.addProblem("only %d of %d nodes are up, so commits are refused and nothing is repaired; start nodes, or replace or remove dead ones", upCount, len(p.members))
+	}
+	p.assessNodes(&a)
+	if expected := GetDesiredVoters(p.Map); !slices.Equal(expected, p.RaftVoters) {
+		a.addProblem("the voters are changing from %v to %v", p.RaftVoters, expected)
+	}
+	a.Shards, a.Groups = p.assessSets(&a, p.shards, "shards"), p.assessSets(&a, p.groups, "blob groups")
+	if tolerance := p.Map.FaultTolerance; tolerance < p.targetTolerance {
+		a.addProblem("the fault tolerance rises from %d to %d once the copies are made", tolerance, p.targetTolerance)
+	} else if len(a.Problems) == 0 && a.ToleratedFailures < int(tolerance) {
+		a.addProblem("only %d of %d nodes and %d of %d voters are up; replace or remove the dead nodes", upCount, len(p.members), upVoterCount, len(p.RaftVoters))
+	}
+	if stated := p.Map.GetStatedFaultTolerance(); stated > p.targetTolerance {
+		a.Notices = append(a.Notices, fmt.Sprintf("too few nodes are available for the stated fault tolerance %d", stated))
+	}
+	return a
+}
+
+// AddUnreadyVoters records that unreadyIDs, among voterCount voters that are up, cannot vote yet.
+func (a *Assessment) AddUnreadyVoters(unreadyIDs []topology.NodeID, voterCount int) {
+	if len(unreadyIDs) > 0 {
+		a.addProblem("voters %v do not answer, or are catching up after a start", unreadyIDs)
+		a.ToleratedFailures = min(a.ToleratedFailures, voterCount-len(unreadyIDs)-voterCount/2-1)
+	}
+}
+
+func (a *Assessment) addProblem(format string, arguments ...any) {
+	a.Problems = append(a.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
+	counts := make([]Assignment, len(p.members)+1)
+	for _, set := range slices.Concat(p.shards, p.groups) {
+		for _, m := range slices.Concat(set.members, set.joining) {
+			counts[m.index].ShardCount += convertBool(set.shard != nil)
+			counts[m.index].GroupCount += convertBool(set.group != nil)
+		}
+	}
+	for _, partition := range p.Map.IndexPartitions {
+		counts[p.getMember(partition.Builder).index].IndexPartitionCount++
+		for _, predecessor := range partition.Predecessors {
+			counts[p.getMember(predecessor.Builder).index].IndexPartitionCount += convertBool(predecessor.Builder != partition.Builder)
+		}
+	}
+	assignments := make(map[topology.NodeID]*Assignment, len(p.members))
+	for _, m := range p.members {
+		assignment := &counts[m.index]
+		assignment.IsEmpty = *assignment == Assignment{} && !m.IsVoter
+		assignments[m.Id] = assignment
+	}
+	return assignments
+}
+
+func (p *planner) assessNodes(a *Assessment) {
+	repairDelay := time.Duration(getSettings(p.Map).RepairDelayMs) * time.Millisecond
+	var problems, notices []string
+	for _, m := range p.members {
+		name, silence := fmt.Sprintf("node %d at %s", m.Id, m.Address), m.Silence.Round(time.Second)
+		switch isEmpty := a.Assignments[m.Id].IsEmpty; {
+		case isEmpty && (m.isFailed || m.IsDraining):
+			notices = append(notices, fmt.Sprintf("%s is down or drained, and holds nothing; `quire cluster remove %d` ends its membership", name, m.Id))
+		case m.isFailed:
+			problems = append(problems, fmt.Sprintf("%s has not reported for %v; its roles and data move to other nodes, as far as there are any", name, silence))
+		case !m.IsUp:
+			problems = append(problems, fmt.Sprintf("%s has not reported for %v; repair starts in %v", name, silence, repairDelay-silence))
+		case len(m.Report.IncompleteGroups) > 0:
+			problems = append(problems, fmt.Sprintf("%s is checking or copying the data of %d blob groups", name, len(m.Report.IncompleteGroups)))
+		}
+		if m.IsUp && m.isFull {
+			notices = append(notices, fmt.Sprintf("%s has only %d bytes of free disk space, and receives no further shards or blob groups", name, m.Report.DiskFreeBytes))
+		}
+	}
+	a.Problems, a.Notices = append(a.Problems, truncateSentences(problems)...), append(a.Notices, truncateSentences(notices)...)
+}
+
+func truncateSentences(sentences []string) []string {
+	if len(sentences) <= maxListedNodes {
+		return sentences
+	}
+	return append(sentences[:maxListedNodes], fmt.Sprintf("and %d more nodes", len(sentences)-maxListedNodes))
+}
+
+func (p *planner) assessSets(a *Assessment, sets []*replicaSet, noun string) (counts SetCounts) {
+	repairingCount, firstUnavailable := 0, ""
+	for _, set := range sets {
+		margin := set.getMargin(set.members)
+		isDegraded := margin < 0 || !p.isAtTarget(set)
+		a.ToleratedFailures = min(a.ToleratedFailures, margin)
+		counts.MovingCount += convertBool(set.isMoving())
+		counts.DegradedCount += convertBool(isDegraded)
+		repairingCount += convertBool(isDegraded && set.isMoving())
+		if counts.UnavailableCount += convertBool(margin < 0); margin < 0 && firstUnavailable == "" {
+			if firstUnavailable = fmt.Sprintf("group %d", set.id); set.shard != nil {
+				firstUnavailable = "range " + set.keyRange.String()
+			}
+			firstUnavailable += fmt.Sprintf(" on nodes %v", getSortedIDs(set.members))
+		}
+	}
+	if counts.UnavailableCount > 0 {
+		a.addProblem("%d of %d %s have data that no running node can supply, such as %s", counts.UnavailableCount, len(sets), noun, firstUnavailable)
+	}
+	if counts.DegradedCount > 0 {
+		a.addProblem("%d of %d %s lack a copy; %d of them are being repaired", counts.DegradedCount, len(sets), noun, repairingCount)
+	}
+	return counts
+}

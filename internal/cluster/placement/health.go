@@ -1,0 +1,36 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+// NodeHealth is what the leader knows about one member.
+type NodeHealth struct {
+	IsUp bool
+	// Silence is the time since the member's last report.
+	Silence time.Duration
+	// Report is the member's last report. It is nil only if the member is not up.
+	Report *topologypb.NodeReport
+	// HeldRanges is Report.HeldRanges, decoded.
+	HeldRanges keyspace.RangeSet
+}
+
+// Health has an entry for each member. An id that has left the cluster yields the zero NodeHealth.
+type Health map[topology.NodeID]NodeHealth
+
+// HasMajority reports whether more than half of the members are up.
+func (h Health) HasMajority() bool {
+	upCount := 0
+	for _, health := range h {
+		upCount += convertBool(health.IsUp)
+	}
+	return 2*upCount > len(h)
+}
+
+func (h Health) countUp(ids []topology.NodeID) int {
+	return countIf(ids, func(id topology.NodeID) bool { return h[id].IsUp })
+}

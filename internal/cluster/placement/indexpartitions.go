@@ -1,0 +1,302 @@
+package placement
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+const (
+	// builderFailoverDelay is the silence after which a partition gets another builder. It is short,
+	// because a partition answers no query without one.
+	builderFailoverDelay = 4 * time.Second
+	// A partition may split for balance above a node's share of the objects divided by
+	// indexPartitionsPerNode, but not below the maximum size divided by indexSplitRatio.
+	indexPartitionsPerNode = 2
+	indexSplitRatio        = 100
+	// Splits for balance happen only while some node is outside these multiples of the mean object count.
+	minIndexLoadRatio, maxIndexLoadRatio = 0.6, 1.3
+	// While reports show growth above the total divided by indexGrowthDivisor, the final distribution is
+	// unknown. A node is then relieved only if it exceeds the mean by the maximum size divided by
+	// urgentExcessDivisor.
+	indexGrowthDivisor  = 50
+	urgentExcessDivisor = 4
+	// These replace minImbalance and minGainFactor, and are lower because object counts have no noise.
+	minIndexImbalance  = 0.15
+	minIndexGainFactor = 1.2
+)
+
+// partitionState is an index partition of the next map with its builder's report.
+type partitionState struct {
+	*topologypb.IndexPartition
+	builder     *member
+	objectCount uint64
+	splitKey    []byte
+	// isCurrent means that the builder is up and has caught up.
+	isCurrent bool
+}
+
+// indexPlanner places index partitions. A failover takes effect at once, and the new builder loads the
+// standby's copy or rebuilds. A split, a merge or a move from a running builder creates partitions with
+// new ids, whose predecessors answer until they have caught up.
+type indexPlanner struct {
+	*planner
+	partitions []*partitionState
+	// builders are the storage nodes that are up.
+	builders []*member
+	// objectCounts and standbyCounts are by member index.
+	objectCounts  []uint64
+	standbyCounts []int
+	// A partition always splits above maxCount objects, and for balance above splitCount.
+	maxCount, splitCount uint64
+	// addedCount is the recent growth of totalCount.
+	totalCount, addedCount uint64
+}
+
+func (p *planner) planIndexPartitions() {
+	ip := &indexPlanner{
+		planner: p, builders: filterItems(p.shardPool.candidates, (*member).isUp),
+		objectCounts: make([]uint64, len(p.members)+1), standbyCounts: make([]int, len(p.members)+1),
+	}
+	if len(ip.builders) == 0 {
+		return
+	}
+	ip.collectPartitions()
+	ip.replaceBuilders()
+	ip.resizePartitions()
+	ip.balancePartitions()
+	ip.assignStandbys()
+	p.next.IndexPartitions = nil
+	for _, partition := range ip.partitions {
+		p.next.IndexPartitions = append(p.next.IndexPartitions, partition.IndexPartition)
+	}
+}
+
+func (p *indexPlanner) collectPartitions() {
+	for _, partition := range p.next.IndexPartitions {
+		state := &partitionState{IndexPartition: partition, builder: p.getMember(partition.Builder), objectCount: partition.InheritedObjectCount}
+		report := p.findReport(partition)
+		if state.isCurrent = report.GetIsCurrent() && state.builder.IsUp; report.GetIsCurrent() || report.GetObjectCount() >= state.objectCount {
+			state.objectCount, state.splitKey = report.GetObjectCount(), report.GetSplitKey()
+		}
+		if state.builder.IsUp {
+			p.addedCount += report.GetAddedObjectCount()
+		}
+		if state.isCurrent || !p.needsPredecessors(partition, report) {
+			partition.Predecessors = nil
+		}
+		p.partitions = append(p.partitions, state)
+		p.objectCounts[state.builder.index] += state.objectCount + 1
+		p.totalCount += state.objectCount
+	}
+	p.maxCount = getSettings(p.next).MaxIndexPartitionObjects
+	p.splitCount = p.maxCount
+	if p.storageCount > 1 {
+		p.splitCount = min(p.maxCount, max(p.maxCount/indexSplitRatio, p.totalCount/uint64(indexPartitionsPerNode*p.storageCount)))
+	}
+}
+
+// findReport returns the last report of partition from its builder, or nil.
+func (p *indexPlanner) findReport(partition *topologypb.IndexPartition) *topologypb.IndexPartitionReport {
+	for _, report := range p.getMember(partition.Builder).Report.GetIndexPartitions() {
+		if report.Id == partition.Id {
+			return report
+		}
+	}
+	return nil
+}
+
+// needsPredecessors reports whether the predecessors of a partition that is not current answer better
+// than it does: all are available, and they are current unless it has not loaded its keys yet.
+func (p *indexPlanner) needsPredecessors(partition *topologypb.IndexPartition, report *topologypb.IndexPartitionReport) bool {
+	return isEvery(partition.Predecessors, func(predecessor *topologypb.IndexPartition) bool {
+		return p.getMember(predecessor.Builder).IsUp && (report.GetObjectCount() == 0 || p.findReport(predecessor).GetIsCurrent())
+	})
+}
+
+func (p *indexPlanner) getMeanCount() float64 {
+	return float64(p.totalCount) / float64(len(p.builders))
+}
+
+// canRebalance reports whether partition may be split or moved for balance now.
+func (p *indexPlanner) canRebalance(partition *partitionState) bool {
+	excessCount := float64(p.objectCounts[partition.builder.index]) - p.getMeanCount()
+	return partition.isCurrent && p.addedCount <= p.totalCount/indexGrowthDivisor || excessCount > float64(p.maxCount/urgentExcessDivisor)
+}
+
+func (p *indexPlanner) shouldSplit(partition *partitionState) bool {
+	if partition.objectCount <= p.splitCount || !partition.builder.IsUp || len(partition.Predecessors) > 0 ||
+		bytes.Compare(partition.Range.Start, partition.splitKey) >= 0 || bytes.Compare(partition.splitKey, partition.Range.End) >= 0 {
+		return false
+	}
+	if partition.objectCount > p.maxCount {
+		return true
+	}
+	getLoadRatio := func(builder *member) float64 { return float64(p.objectCounts[builder.index]) / p.getMeanCount() }
+	ratio := getLoadRatio(partition.builder)
+	// Only the most loaded node splits for an underloaded one, since one split may be enough.
+	return p.canRebalance(partition) && (ratio > maxIndexLoadRatio ||
+		ratio >= getLoadRatio(slices.MaxFunc(p.builders, p.compareLoads)) && getLoadRatio(slices.MinFunc(p.builders, p.compareLoads)) < minIndexLoadRatio)
+}
+
+func (p *indexPlanner) compareLoads(a, b *member) int {
+	return cmp.Compare(p.objectCounts[a.index], p.objectCounts[b.index])
+}
+
+// setBuilder makes the previous builder the standby, since it has the newest generation.
+func (p *indexPlanner) setBuilder(partition *partitionState, builder *member) {
+	if builder == partition.builder {
+		return
+	}
+	p.objectCounts[partition.builder.index] -= partition.objectCount + 1
+	p.objectCounts[builder.index] += partition.objectCount + 1
+	if partition.builder.IsUp || partition.Standby == builder.Id {
+		partition.Standby = partition.Builder
+	}
+	partition.Builder, partition.InheritedObjectCount = builder.Id, partition.objectCount
+	partition.builder, partition.isCurrent, partition.splitKey = builder, false, nil
+}
+
+// replaceBuilders moves the partitions of nodes that are down or no longer store data.
+func (p *indexPlanner) replaceBuilders() {
+	for _, partition := range p.partitions {
+		if builder := partition.builder; p.shardPool.hasCandidate(builder) && builder.Silence < builderFailoverDelay {
+			continue
+		}
+		successor := p.getMember(partition.Standby)
+		if !slices.Contains(p.builders, successor) {
+			successor = slices.MinFunc(p.builders, p.compareLoads)
+		}
+		if partition.builder.IsUp && len(partition.Predecessors) == 0 {
+			p.handOverPartition(partition, successor)
+		} else {
+			p.setBuilder(partition, successor)
+		}
+	}
+}
+
+// handOverPartition replaces partition, which has no predecessors, with a successor on builder.
+func (p *indexPlanner) handOverPartition(partition *partitionState, builder *member) {
+	partition.Predecessors = []*topologypb.IndexPartition{describePredecessor(partition)}
+	partition.Id = p.next.NextIndexPartitionId
+	p.next.NextIndexPartitionId++
+	p.setBuilder(partition, builder)
+}
+
+func (p *indexPlanner) resizePartitions() {
+	var resized []*partitionState
+	surplusCount := len(p.partitions) - p.storageCount
+	for _, partition := range p.partitions {
+		keyRange, last := partition.Range, len(resized)-1
+		switch {
+		case p.shouldSplit(partition):
+			p.objectCounts[partition.builder.index] -= partition.objectCount + 1
+			lower := p.derivePartition(partition, keyRange.Start, partition.splitKey, partition.objectCount/2)
+			upper := p.derivePartition(partition, partition.splitKey, keyRange.End, partition.objectCount/2)
+			p.offloadPartition(upper, slices.MinFunc(p.builders, p.compareLoads))
+			resized = append(resized, lower, upper)
+		case last >= 0 && surplusCount > 0 && p.shouldMerge(resized[last], partition):
+			lower, larger := resized[last], partition
+			if lower.objectCount > larger.objectCount {
+				larger = lower
+			}
+			p.objectCounts[lower.builder.index] -= lower.objectCount + 1
+			p.objectCounts[partition.builder.index] -= partition.objectCount + 1
+			resized[last] = p.derivePartition(larger, lower.Range.Start, keyRange.End, lower.objectCount+partition.objectCount)
+			resized[last].Predecessors = []*topologypb.IndexPartition{describePredecessor(lower), describePredecessor(partition)}
+			surplusCount--
+		default:
+			resized = append(resized, partition)
+		}
+	}
+	p.partitions = resized
+}
+
+// shouldMerge reports whether two adjacent partitions are both small. A large partition does not
+// absorb an empty one, because a merged partition scans all of its keys.
+func (p *indexPlanner) shouldMerge(lower, upper *partitionState) bool {
+	return lower.isCurrent && upper.isCurrent && lower.objectCount+upper.objectCount <= p.splitCount/mergeRatio
+}
+
+func describePredecessor(partition *partitionState) *topologypb.IndexPartition {
+	return &topologypb.IndexPartition{Id: partition.Id, Range: partition.Range.CloneVT(), Builder: partition.Builder}
+}
+
+// derivePartition returns a successor of parent with a new id, on the same nodes.
+func (p *indexPlanner) derivePartition(parent *partitionState, start, end []byte, objectCount uint64) *partitionState {
+	p.next.NextIndexPartitionId++
+	p.objectCounts[parent.builder.index] += objectCount + 1
+	return &partitionState{builder: parent.builder, objectCount: objectCount, IndexPartition: &topologypb.IndexPartition{
+		Id: p.next.NextIndexPartitionId - 1, Range: &topologypb.KeyRange{Start: start, End: end},
+		Builder: parent.Builder, Standby: parent.Standby, InheritedObjectCount: objectCount,
+		Predecessors: []*topologypb.IndexPartition{describePredecessor(parent)},
+	}}
+}
+
+// getGain returns how much the move of partition to target lowers the variance of the object counts,
+// or 0 if that is not worth a move.
+func (p *indexPlanner) getGain(partition *partitionState, target *member) float64 {
+	gap, weight := float64(p.objectCounts[partition.builder.index])-float64(p.objectCounts[target.index]), float64(partition.objectCount+1)
+	minGap := max(minIndexImbalance*p.getMeanCount(), float64(p.splitCount)/mergeRatio, minIndexGainFactor*weight)
+	if gap <= minGap || target.isFull || partition.objectCount == 0 {
+		return 0
+	}
+	return weight * (gap - weight)
+}
+
+func (p *indexPlanner) offloadPartition(partition *partitionState, target *member) {
+	if p.getGain(partition, target) > 0 {
+		p.setBuilder(partition, target)
+	}
+}
+
+// balancePartitions gives each node that has caught up at most one more partition.
+func (p *indexPlanner) balancePartitions() {
+	isBuilding := make([]bool, len(p.objectCounts))
+	for _, partition := range p.partitions {
+		isBuilding[partition.builder.index] = isBuilding[partition.builder.index] || !partition.isCurrent
+	}
+	targets := filterItems(p.builders, func(m *member) bool { return !isBuilding[m.index] })
+	slices.SortStableFunc(targets, p.compareLoads)
+	for _, target := range targets[:min(len(targets), maxTargetCount)] {
+		var best *partitionState
+		bestGain := 0.0
+		for _, partition := range p.partitions {
+			// The standby has a copy already.
+			if gain := p.getGain(partition, target) * float64(1+convertBool(partition.Standby == target.Id)); gain > bestGain && partition.isCurrent && p.canRebalance(partition) {
+				best, bestGain = partition, gain
+			}
+		}
+		if best != nil {
+			p.handOverPartition(best, target)
+		}
+	}
+}
+
+// assignStandbys keeps a standby that no longer stores data until the builder has loaded its copy.
+func (p *indexPlanner) assignStandbys() {
+	var orphans []*partitionState
+	for _, partition := range p.partitions {
+		standby := p.getMember(partition.Standby)
+		if standby != partition.builder && (p.shardPool.hasCandidate(standby) || standby.IsUp && !partition.isCurrent) {
+			p.standbyCounts[standby.index]++
+		} else {
+			orphans = append(orphans, partition)
+		}
+	}
+	for _, partition := range orphans {
+		partition.Standby = 0
+		builders := []*member{partition.builder}
+		if candidates := subtractItems(p.builders, builders...); len(candidates) > 0 {
+			standby := slices.MinFunc(candidates, func(a, b *member) int {
+				return cmp.Or(countConflicts(a, builders)-countConflicts(b, builders), p.standbyCounts[a.index]-p.standbyCounts[b.index],
+					cmp.Compare(hashNodeID(a.Id, partition.Id), hashNodeID(b.Id, partition.Id)))
+			})
+			partition.Standby = standby.Id
+			p.standbyCounts[standby.index]++
+		}
+	}
+}

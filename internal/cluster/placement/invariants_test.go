@@ -1,0 +1,131 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+// checkStep checks the change that the planner made to previous.Map.
+func (m *model) checkStep(previous Input) {
+	before, next := topology.NewMap(previous.Map), m.input.Map
+	if !previous.Health.HasMajority() || next.Epoch != before.Epoch+1 || len(next.Nodes) != len(before.Nodes) {
+		m.t.Fatalf("the planner changed the members, skipped an epoch or had no majority: %v", next)
+	}
+	for _, id := range previous.RaftVoters {
+		if node := topology.NewMap(next).FindNode(id); node != nil && before.FindNode(id).IsVoter && !node.IsVoter {
+			m.t.Fatalf("Raft voter %d no longer receives heartbeats", id)
+		}
+	}
+	if next.FaultTolerance > before.FaultTolerance && len(previous.RaftVoters) < 2*int(next.FaultTolerance)+1 {
+		m.t.Fatalf("fault tolerance %d is reported with voters %v", next.FaultTolerance, previous.RaftVoters)
+	}
+	m.checkShards()
+	m.checkGroups(before)
+	checkTiling(m, next.IndexPartitions, (*topologypb.IndexPartition).GetRange)
+	for _, partition := range next.IndexPartitions {
+		if partition.Builder == partition.Standby {
+			m.t.Fatalf("partition %v has its builder as its standby", partition)
+		}
+	}
+}
+
+func checkTiling[T any](m *model, items []T, getRange func(T) *topologypb.KeyRange) {
+	end := ""
+	for _, item := range items {
+		keyRange := topology.DecodeRange(getRange(item))
+		if keyRange.Start != end || keyRange.IsEmpty() {
+			m.t.Fatalf("range %v does not follow bound %q", keyRange, end)
+		}
+		end = keyRange.End
+	}
+	if end != keyspace.MaxBound {
+		m.t.Fatalf("the ranges end at %q", end)
+	}
+}
+
+func (m *model) checkMembers(members, joining, leaving []topology.NodeID, moveCounts map[topology.NodeID]int, maxMoveCount int) {
+	all := slices.Sorted(slices.Values(slices.Concat(members, joining)))
+	if len(members) <= int(m.input.Map.FaultTolerance) || len(slices.Compact(all)) != len(members)+len(joining) || len(subtractItems(leaving, members...)) > 0 {
+		m.t.Fatalf("members %v, joining %v and leaving %v are invalid at fault tolerance %d", members, joining, leaving, m.input.Map.FaultTolerance)
+	}
+	for _, id := range joining {
+		if moveCounts[id]++; moveCounts[id] > maxMoveCount {
+			m.t.Fatalf("node %d is the target of more than %d moves", id, maxMoveCount)
+		}
+	}
+}
+
+func (m *model) checkShards() {
+	checkTiling(m, m.input.Map.Shards, (*topologypb.Shard).GetRange)
+	moveCounts := map[topology.NodeID]int{}
+	for _, shard := range m.input.Map.Shards {
+		m.checkMembers(shard.Replicas, shard.Joining, shard.Leaving, moveCounts, maxShardMovesPerNode)
+		survivors := filterItems(shard.Replicas, func(id topology.NodeID) bool { return !m.nodes[id].isDestroyed })
+		if len(survivors) == 0 || !isEvery(survivors, func(id topology.NodeID) bool { return m.nodes[id].held.Covers(topology.DecodeRange(shard.Range)) }) {
+			m.t.Fatalf("shard %v is lost, or has a replica without its data", shard)
+		}
+	}
+}
+
+func (m *model) checkGroups(before *topology.Map) {
+	next, moveCounts := m.input.Map, map[bool]map[topology.NodeID]int{false: {}, true: {}}
+	for _, group := range before.BlobGroups {
+		if len(m.items[group.Id]) > 0 && topology.NewMap(next).FindBlobGroup(group.Id) == nil {
+			m.t.Fatalf("group %v was removed with items %v", group, m.items[group.Id])
+		}
+	}
+	hasWritableGroup := false
+	for _, group := range next.BlobGroups {
+		m.checkMembers(group.Members, group.Joining, group.Leaving, moveCounts[group.IsForBundles], maxGroupMovesPerNode)
+		if group.WriteQuorum <= next.FaultTolerance || int(group.WriteQuorum) > len(group.Members) {
+			m.t.Fatalf("group %v has a wrong write quorum for fault tolerance %d", group, next.FaultTolerance)
+		}
+		if old := before.FindBlobGroup(group.Id); old != nil && old.Epoch == group.Epoch && old.String() != group.String() {
+			m.t.Fatalf("group %v changed to %v within one epoch", old, group)
+		}
+		for _, item := range m.items[group.Id] {
+			copyCount := countIf(group.Members, func(id topology.NodeID) bool { return m.nodes[id].items[group.Id][item] })
+			destroyedCount := countIf(group.Members, func(id topology.NodeID) bool { return m.nodes[id].isDestroyed })
+			if copyCount == 0 || copyCount+destroyedCount < int(group.WriteQuorum) {
+				m.t.Fatalf("item %d has %d copies in group %v, of which %d members are destroyed", item, copyCount, group, destroyedCount)
+			}
+		}
+		availableCount := countIf(group.Members, func(id topology.NodeID) bool {
+			health, isMember := m.input.Health[id]
+			return health.IsUp || isMember && health.Report == nil
+		})
+		hasWritableGroup = hasWritableGroup || !group.IsForBundles && !topology.IsGroupFenced(group) && availableCount >= int(group.WriteQuorum)
+	}
+	storageNodes := filterItems(next.Nodes, (*topologypb.Node).GetIsStorage)
+	upCount := countIf(storageNodes, func(node *topologypb.Node) bool { return m.input.Health[node.Id].IsUp })
+	if !hasWritableGroup && upCount >= GetWriteQuorum(next.FaultTolerance, len(storageNodes)) {
+		m.t.Fatalf("no group is writable although %d storage nodes are up: %v", upCount, next.BlobGroups)
+	}
+}
+
+// checkSettled checks a cluster whose members are all running.
+func (m *model) checkSettled() {
+	clusterMap, assessment := m.input.Map, AssessRedundancy(m.input)
+	if len(assessment.Problems) > 0 || assessment.Shards.MovingCount+assessment.Groups.MovingCount > 0 ||
+		clusterMap.FaultTolerance != GetTargetTolerance(clusterMap) || assessment.ToleratedFailures < int(clusterMap.FaultTolerance) {
+		m.t.Fatalf("the settled cluster has assessment %+v: %v", assessment, clusterMap)
+	}
+	for _, node := range clusterMap.Nodes {
+		assignment := assessment.Assignments[node.Id]
+		if node.IsDraining && !assignment.IsEmpty || !node.IsStorage && assignment.ShardCount+assignment.IndexPartitionCount > 0 {
+			m.t.Fatalf("node %v has %+v", node, assignment)
+		}
+	}
+	if voters := GetDesiredVoters(clusterMap); len(voters) != 2*int(clusterMap.FaultTolerance)+1 {
+		m.t.Fatalf("fault tolerance %d has voters %v", clusterMap.FaultTolerance, voters)
+	}
+	p := newObserver(m.input)
+	for _, set := range slices.Concat(p.shards, p.groups) {
+		if len(set.members) != set.pool.copyCount {
+			m.t.Fatalf("%v%v should have %d members", set.shard, set.group, set.pool.copyCount)
+		}
+	}
+}

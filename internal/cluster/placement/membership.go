@@ -1,0 +1,119 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+// The functions in this file are an operator's changes. Each returns the next map, or the current one
+// if the change is in effect already. None needs a majority of the members.
+
+// FindNodeByDisk returns the member that owns the data directory with the given id, or nil.
+func FindNodeByDisk(clusterMap *topologypb.ClusterMap, diskID string) *topologypb.Node {
+	for _, node := range clusterMap.GetNodes() {
+		if node.DiskId == diskID {
+			return node
+		}
+	}
+	return nil
+}
+
+func beginNextMap(current *topologypb.ClusterMap) *topologypb.ClusterMap {
+	next := current.CloneVT()
+	next.Epoch++
+	return next
+}
+
+func findNodeIndex(clusterMap *topologypb.ClusterMap, id topology.NodeID) (int, error) {
+	index := slices.IndexFunc(clusterMap.Nodes, func(node *topologypb.Node) bool { return node.Id == id })
+	if index < 0 {
+		return 0, errcode.New(errcode.NotFound, "node %d is not a member", id)
+	}
+	return index, nil
+}
+
+// explainRefusal adds the refused action and the operator's next step to the message of err.
+func explainRefusal(err error, action, nextStep string) error {
+	return errcode.New(errcode.InvalidArgument, "cannot %s: %s; %s", action, errcode.From(err).Message, nextStep)
+}
+
+// AdmitNode makes node a member with a new id. A member at the same address has lost its disk: its id
+// is retired, and the new member takes over its roles.
+func AdmitNode(current *topologypb.ClusterMap, node *topologypb.Node) (*topologypb.ClusterMap, error) {
+	if FindNodeByDisk(current, node.GetDiskId()) != nil {
+		return current, nil
+	}
+	if err := ValidateRole(node.GetDeclaredRole()); err != nil {
+		return nil, err
+	}
+	next, retired := beginNextMap(current), &topologypb.Node{}
+	if index := slices.IndexFunc(next.Nodes, func(member *topologypb.Node) bool { return member.Address == node.Address }); index >= 0 {
+		retired = next.Nodes[index]
+		next.Nodes = slices.Delete(next.Nodes, index, index+1)
+	}
+	member := appendNode(next, node)
+	member.IsVoter = retired.IsVoter && !retired.IsLeavingVoter && canTakeRole(member, RoleVoter)
+	member.IsCommitGateway = retired.IsCommitGateway && node.DeclaredRole != RoleStorage
+	member.IsStorage = retired.IsStorage && canTakeRole(member, RoleStorage)
+	// A cluster that a forced removal has left too small may grow again.
+	if err := validateCapacity(next); err != nil && validateCapacity(current) == nil {
+		return nil, explainRefusal(err, "admit "+node.Address, "run `quire cluster configure --fault-tolerance F`, or drain or remove another node")
+	}
+	return next, nil
+}
+
+// SetDraining starts or cancels the move of every role and all data off a node.
+func SetDraining(current *topologypb.ClusterMap, id topology.NodeID, isDraining bool) (*topologypb.ClusterMap, error) {
+	index, err := findNodeIndex(current, id)
+	if err != nil || current.Nodes[index].IsDraining == isDraining {
+		return current, err
+	}
+	next := beginNextMap(current)
+	next.Nodes[index].IsDraining = isDraining
+	switch err := validateCapacity(next); {
+	case err != nil && isDraining:
+		return nil, explainRefusal(err, "drain "+next.Nodes[index].Address, "add a node or lower the fault tolerance first")
+	case err != nil && validateCapacity(current) == nil:
+		return nil, explainRefusal(err, "cancel the drain", "run `quire cluster configure --fault-tolerance F` first")
+	}
+	return next, nil
+}
+
+// RemoveNode retires a node's id. Unless isForced, it refuses if the node may have the only copy of
+// some data, or if the stated fault tolerance needs it.
+func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.ClusterMap, error) {
+	index, err := findNodeIndex(input.Map, id)
+	if err != nil && id > 0 && id < input.Map.NextNodeId {
+		return input.Map, nil
+	} else if err != nil {
+		return nil, err
+	}
+	next, action := beginNextMap(input.Map), "remove "+input.Map.Nodes[index].Address
+	next.Nodes = slices.Delete(next.Nodes, index, index+1)
+	if c := countCapacity(next.Nodes); c.voterCount == 0 || c.storageCount == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "cannot %s: no node that can vote, or none that can store data, would remain", action)
+	}
+	if upCount := input.Health.countUp(subtractItems(input.RaftVoters, id)); 2*upCount <= len(input.RaftVoters) || len(GetDesiredVoters(next)) == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "cannot %s: the other voters that are up (%d of %d) are not a quorum; drain the node first",
+			action, upCount, len(input.RaftVoters))
+	}
+	if isForced {
+		return next, nil
+	}
+	p := newObserver(input)
+	removed := p.getMember(id)
+	isLost := func(set *replicaSet) bool {
+		return slices.Contains(set.members, removed) && set.getMargin(subtractItems(set.members, removed)) < 0
+	}
+	if shardCount, groupCount := countIf(p.shards, isLost), countIf(p.groups, isLost); shardCount+groupCount > 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "cannot %s: data would be lost, because the other nodes that are up lack data of %d shards and %d blob groups; "+
+			"start the nodes that are down and drain this one, or pass --force if its disk is gone", action, shardCount, groupCount)
+	}
+	if err := validateCapacity(next); err != nil && validateCapacity(input.Map) == nil {
+		return nil, explainRefusal(err, action, "add a node or lower the fault tolerance first")
+	}
+	return next, nil
+}

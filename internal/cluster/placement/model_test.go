@@ -1,0 +1,290 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+const modelRepairDelay = 15 * time.Second
+
+// modelNode follows the contracts of a blob holder, a shard replica and an index builder.
+type modelNode struct {
+	isRunning, isDestroyed bool
+	health                 NodeHealth
+	held                   keyspace.RangeSet
+	// items has the written items by group id, and comparedEpochs the epoch of the last comparison.
+	items          map[uint64]map[int]bool
+	comparedEpochs map[uint64]uint64
+}
+
+// modelFolder is a unit of data and of load that cannot be split.
+type modelFolder struct {
+	key                          string
+	byteCount, load, objectCount uint64
+}
+
+// model is a cluster that advances in steps of one second.
+type model struct {
+	t      rapid.TB
+	random *rand.Rand
+	input  Input
+	nodes  map[topology.NodeID]*modelNode
+	// folders is sorted by key.
+	folders []modelFolder
+	// items has the acknowledged items by group id.
+	items                map[uint64][]int
+	itemCount, diskCount int
+	zoneCount            int
+	// progressPercent is the chance that a node finishes one copy in one step.
+	progressPercent int
+}
+
+func newModel(t rapid.TB, seed uint64, nodeCount, zoneCount int, faultTolerance *uint32) *model {
+	m := &model{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), nodes: map[topology.NodeID]*modelNode{}, items: map[uint64][]int{},
+		zoneCount: zoneCount, progressPercent: 60,
+	}
+	var nodes []*topologypb.Node
+	for range nodeCount {
+		nodes = append(nodes, m.describeNewNode())
+	}
+	settings := topology.NewDefaultSettings()
+	settings.RepairDelayMs = uint64(modelRepairDelay.Milliseconds())
+	clusterMap, err := NewInitialMap("model", nodes, faultTolerance, settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.input = Input{Map: clusterMap, Watermarks: &topologypb.Watermarks{Version: 1, FeedFloor: 1}, RaftVoters: GetDesiredVoters(clusterMap)}
+	m.setMap(clusterMap, nil)
+	for id, node := range m.nodes {
+		node.held = topology.NewMap(clusterMap).GetAssignedRanges(id)
+	}
+	m.runSteps(10)
+	return m
+}
+
+func (m *model) describeNewNode() *topologypb.Node {
+	name := fmt.Sprint("node", m.diskCount)
+	m.diskCount++
+	return &topologypb.Node{Address: name, Host: name, DiskId: name, Zone: fmt.Sprint("zone", m.diskCount%m.zoneCount)}
+}
+
+// setMap applies an operator's change unless it was refused.
+func (m *model) setMap(next *topologypb.ClusterMap, err error) {
+	if err != nil {
+		return
+	}
+	m.input.Map, m.input.Health = next, Health{}
+	for _, node := range next.Nodes {
+		if m.nodes[node.Id] == nil {
+			m.nodes[node.Id] = &modelNode{isRunning: true, items: map[uint64]map[int]bool{}, comparedEpochs: map[uint64]uint64{}}
+		}
+		m.input.Health[node.Id] = m.nodes[node.Id].health
+	}
+	for id := range m.nodes {
+		if _, isMember := m.input.Health[id]; !isMember {
+			m.destroyNode(id)
+		}
+	}
+}
+
+func (m *model) destroyNode(id topology.NodeID) {
+	node := m.nodes[id]
+	node.isRunning, node.isDestroyed, node.held, node.items = false, true, nil, nil
+}
+
+func (m *model) replaceNode(node *topologypb.Node) {
+	replacement := node.CloneVT()
+	replacement.DiskId += "+"
+	m.setMap(AdmitNode(m.input.Map, replacement))
+}
+
+func (m *model) filterRunning(ids []topology.NodeID) []topology.NodeID {
+	return filterItems(ids, func(id topology.NodeID) bool { return m.nodes[id].isRunning })
+}
+
+func (m *model) drawProgress() bool { return m.random.IntN(100) < m.progressPercent }
+
+// runSteps returns the number of steps that changed the map.
+func (m *model) runSteps(count int) (changeCount int) {
+	for range count {
+		m.input.Watermarks.LogTimeMs += 1000
+		m.input.Watermarks.Version++
+		m.writeItem()
+		clusterMap := topology.NewMap(m.input.Map)
+		for _, member := range clusterMap.Nodes {
+			m.advanceNode(clusterMap, member.Id)
+		}
+		m.setMap(m.input.Map, nil)
+		if 2*len(m.filterRunning(m.input.RaftVoters)) <= len(m.input.RaftVoters) {
+			continue
+		}
+		m.input.LeaderID = m.filterRunning(m.input.RaftVoters)[0]
+		m.advanceRaft()
+		previous := m.input
+		if next := PlanNextMap(previous); next != previous.Map {
+			changeCount++
+			m.setMap(next, nil)
+			m.checkStep(previous)
+		}
+		m.input.Watermarks.FeedFloor = ComputeFeedFloor(m.input.Map, m.input.Watermarks, m.input.Health)
+	}
+	return changeCount
+}
+
+// writeItem stores an item on no more members than the write quorum demands.
+func (m *model) writeItem() {
+	group := m.input.Map.BlobGroups[m.random.IntN(len(m.input.Map.BlobGroups))]
+	holders := m.filterRunning(group.Members)
+	if topology.IsGroupFenced(group) || len(holders) < int(group.WriteQuorum) {
+		return
+	}
+	m.itemCount++
+	m.items[group.Id] = append(m.items[group.Id], m.itemCount)
+	for _, index := range m.random.Perm(len(holders))[:group.WriteQuorum] {
+		m.nodes[holders[index]].getItems(group.Id)[m.itemCount] = true
+	}
+}
+
+// collectItems deletes every item.
+func (m *model) collectItems() {
+	clear(m.items)
+	for _, node := range m.nodes {
+		clear(node.items)
+	}
+}
+
+func (n *modelNode) getItems(groupID uint64) map[int]bool {
+	if n.items[groupID] == nil {
+		n.items[groupID] = map[int]bool{}
+	}
+	return n.items[groupID]
+}
+
+func (m *model) advanceNode(clusterMap *topology.Map, id topology.NodeID) {
+	node := m.nodes[id]
+	if !node.isRunning {
+		node.health.Silence += time.Second
+		node.health.IsUp = node.health.Report != nil && node.health.Silence < 2*time.Second
+		return
+	}
+	report := &topologypb.NodeReport{NodeId: id, MapEpoch: clusterMap.Epoch, DurableVersion: m.input.Watermarks.Version, Shards: &topologypb.ShardReports{}}
+	for _, group := range clusterMap.BlobGroups {
+		m.advanceGroup(id, group, report)
+	}
+	node.held = node.held.Intersect(clusterMap.GetAssignedRanges(id))
+	for _, shard := range clusterMap.Shards {
+		keyRange := topology.DecodeRange(shard.Range)
+		if slices.Contains(shard.Joining, id) && m.drawProgress() && len(m.filterRunning(shard.Replicas)) > 0 {
+			node.held = node.held.Union(keyspace.RangeSet{keyRange})
+		}
+		if slices.Contains(shard.Replicas, id) {
+			entry := &topologypb.ShardReport{Id: shard.Id}
+			entry.ByteCount, entry.SizeSplitKey = m.sumFolders(keyRange, func(folder modelFolder) uint64 { return folder.byteCount })
+			entry.Load, entry.LoadSplitKey = m.sumFolders(keyRange, func(folder modelFolder) uint64 { return folder.load })
+			entry.Load = entry.Load * uint64(95+m.random.IntN(11)) / 100
+			report.Shards.Reports = append(report.Shards.Reports, entry)
+		}
+	}
+	for _, partition := range clusterMap.IndexPartitions {
+		if partition.Builder == id {
+			entry := &topologypb.IndexPartitionReport{Id: partition.Id, IsCurrent: true}
+			entry.ObjectCount, entry.SplitKey = m.sumFolders(topology.DecodeRange(partition.Range), func(folder modelFolder) uint64 { return folder.objectCount })
+			report.IndexPartitions = append(report.IndexPartitions, entry)
+		}
+	}
+	node.health = NodeHealth{IsUp: true, Report: report, HeldRanges: node.held}
+}
+
+func (m *model) advanceGroup(id topology.NodeID, group *topologypb.BlobGroup, report *topologypb.NodeReport) {
+	node, isMember := m.nodes[id], slices.Contains(group.Members, id)
+	if !isMember && !slices.Contains(group.Joining, id) {
+		delete(node.items, group.Id)
+		return
+	}
+	if sources := m.filterRunning(group.Members); node.comparedEpochs[group.Id] != group.Epoch && len(sources) > len(group.Members)-int(group.WriteQuorum) && m.drawProgress() {
+		for _, source := range sources {
+			maps.Copy(node.getItems(group.Id), m.nodes[source].items[group.Id])
+		}
+		node.comparedEpochs[group.Id] = group.Epoch
+	}
+	if isComplete := node.comparedEpochs[group.Id] == group.Epoch; isMember && !isComplete {
+		report.IncompleteGroups = append(report.IncompleteGroups, group.Id)
+	} else if !isMember && isComplete {
+		report.CopiedGroups = append(report.CopiedGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
+	} else if isComplete && group.IsSealed && len(node.items[group.Id]) == 0 {
+		report.EmptyGroups = append(report.EmptyGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
+	}
+}
+
+// sumFolders returns the total weight of the folders in keyRange, and the key that divides it best.
+func (m *model) sumFolders(keyRange keyspace.Range, getWeight func(modelFolder) uint64) (total uint64, splitKey []byte) {
+	findIndex := func(key string) int {
+		return sort.Search(len(m.folders), func(index int) bool { return m.folders[index].key >= key })
+	}
+	folders := m.folders[findIndex(keyRange.Start):findIndex(keyRange.End)]
+	for _, folder := range folders {
+		total += getWeight(folder)
+	}
+	var lowerWeight uint64
+	for _, folder := range folders {
+		if weight := getWeight(folder); weight > 0 {
+			if lowerWeight > 0 && (splitKey == nil || 2*lowerWeight <= total) {
+				splitKey = []byte(folder.key)
+			}
+			lowerWeight += weight
+		}
+	}
+	return total, splitKey
+}
+
+// setFolders replaces the data with count equal folders under prefix.
+func (m *model) setFolders(prefix string, count int, byteCount uint64) {
+	m.folders = nil
+	for index := range count {
+		m.folders = append(m.folders, modelFolder{key: fmt.Sprintf("%s%06d/", prefix, index), byteCount: byteCount, objectCount: byteCount / 200})
+	}
+}
+
+// advanceRaft adds one running voter, or else removes a surplus one.
+func (m *model) advanceRaft() {
+	desired, voters := GetDesiredVoters(m.input.Map), m.input.RaftVoters
+	surplus := subtractItems(voters, desired...)
+	if len(surplus) > 0 && len(voters) > len(desired) {
+		removed := slices.MinFunc(surplus, func(a, b topology.NodeID) int {
+			return convertBool(m.nodes[a].isRunning) - convertBool(m.nodes[b].isRunning)
+		})
+		if rest := subtractItems(voters, removed); 2*len(m.filterRunning(rest)) > len(rest) {
+			m.input.RaftVoters = rest
+			return
+		}
+	}
+	if missing := m.filterRunning(subtractItems(desired, voters...)); len(missing) > 0 {
+		m.input.RaftVoters = slices.Sorted(slices.Values(append(slices.Clone(voters), missing[0])))
+	}
+}
+
+// settle runs until the map has not changed for longer than every delay, and returns the number of
+// steps until the last change.
+func (m *model) settle() (stepCount int) {
+	const quietStepCount, maxStepCount = 25, 2000
+	for quietCount := 0; quietCount < quietStepCount; stepCount++ {
+		if quietCount++; m.runSteps(1) > 0 {
+			quietCount = 0
+		}
+		if stepCount > maxStepCount {
+			m.t.Fatalf("the map still changes after %d steps: %v", maxStepCount, m.input.Map)
+		}
+	}
+	return stepCount - quietStepCount
+}

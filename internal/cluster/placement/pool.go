@@ -1,0 +1,155 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+)
+
+// Costs of two members of one set that share a failure domain.
+const (
+	sharedHostCost = 1000
+	sharedZoneCost = 2
+)
+
+// Moves in which one node copies data at once. A node is a source in sourceMoveFactor times as many.
+const (
+	maxShardMovesPerNode = 4
+	maxGroupMovesPerNode = 8
+	sourceMoveFactor     = 4
+)
+
+// pool is the set of nodes for one kind of data, and what is assigned to each of them.
+type pool struct {
+	// candidates have the role for the data and have not failed. isCandidate is by member index.
+	candidates  []*member
+	isCandidate []bool
+	// copyCount is the target number of members of each set.
+	copyCount int
+	// minConflicts is the cost of the best spread that the candidates allow.
+	minConflicts int
+	// maxMoveCount applies to each node, and totalTargetCount is the sum of targetCounts.
+	maxMoveCount, totalTargetCount int
+	// These are by member index. loads is the weight that a node has once all moves have finished.
+	loads                      []float64
+	targetCounts, sourceCounts []int
+	// combinationCounts is set if the pool should have a set on every combination of its nodes. It
+	// counts the sets by getCombination.
+	combinationCounts map[uint64]int
+}
+
+func (p *planner) createPools() {
+	p.storageCount = countIf(p.members, func(m *member) bool { return m.IsStorage })
+	isStorage := func(m *member) bool { return m.IsStorage }
+	p.shardPool, p.chunkPool = p.newPool(isStorage, maxShardMovesPerNode), p.newPool(isStorage, maxGroupMovesPerNode)
+	if p.storageCount <= MaxSmallClusterNodes && int(p.targetTolerance) >= (p.storageCount-1)/2 {
+		// Every combination has an open group, so the writes are even without a separate balance.
+		p.chunkPool.combinationCounts, p.sealedPool = map[uint64]int{}, p.chunkPool
+	} else {
+		// Open and sealed groups share the limits on moves. Each kind is balanced by itself, so that every
+		// node has its share of both the writes and the stored data.
+		p.sealedPool = new(*p.chunkPool)
+		p.sealedPool.loads = slices.Clone(p.chunkPool.loads)
+	}
+	p.bundlePool = p.newPool(func(m *member) bool { return m.IsCommitGateway }, maxGroupMovesPerNode)
+	if len(p.bundlePool.candidates) < p.bundlePool.copyCount || p.bundlePool.minConflicts > p.chunkPool.minConflicts {
+		p.bundlePool = p.newPool(isStorage, maxGroupMovesPerNode)
+	}
+}
+
+func (p *planner) newPool(hasRole func(*member) bool, maxMoveCount int) *pool {
+	size := len(p.members) + 1
+	pl := &pool{
+		candidates: filterItems(p.members, func(m *member) bool { return hasRole(m) && !m.isFailed }), isCandidate: make([]bool, size),
+		copyCount: GetCopyCount(p.targetTolerance, p.storageCount), maxMoveCount: maxMoveCount,
+		loads: make([]float64, size), targetCounts: make([]int, size), sourceCounts: make([]int, size),
+	}
+	for _, m := range pl.candidates {
+		pl.isCandidate[m.index] = true
+	}
+	var spread []*member
+	for len(spread) < min(pl.copyCount, len(pl.candidates)) {
+		best := slices.MinFunc(subtractItems(pl.candidates, spread...), func(a, b *member) int { return countConflicts(a, spread) - countConflicts(b, spread) })
+		pl.minConflicts += countConflicts(best, spread)
+		spread = append(spread, best)
+	}
+	return pl
+}
+
+func (pl *pool) hasCandidate(m *member) bool { return pl.isCandidate[m.index] }
+
+// isSaturated reports whether every candidate is the target of as many moves as it may be.
+func (pl *pool) isSaturated() bool {
+	return pl.totalTargetCount >= max(1, pl.maxMoveCount*len(pl.candidates))
+}
+
+// countConflicts returns the cost of the failure domains that m shares with the others of members.
+func countConflicts(m *member, members []*member) (cost int) {
+	for _, other := range members {
+		if other != m {
+			cost += sharedHostCost*convertBool(other.host == m.host) + sharedZoneCost*convertBool(other.zone == m.zone)
+		}
+	}
+	return cost
+}
+
+// getCombination returns a hash of members that does not depend on their order.
+func getCombination(members []*member) (hash uint64) {
+	for _, m := range members {
+		hash += hashNodeID(m.Id, 0)
+	}
+	return hash
+}
+
+func hashNodeID(id topology.NodeID, salt uint64) uint64 {
+	mixed := (id ^ salt<<32) * 0x9e3779b97f4a7c15
+	mixed = (mixed ^ mixed>>29) * 0xbf58476d1ce4e5b9
+	return mixed ^ mixed>>32
+}
+
+// targetRank orders the candidates for a new copy.
+type targetRank struct {
+	conflicts           int
+	isDuplicate, isBusy bool
+	load                float64
+	hash                uint64
+}
+
+func (r targetRank) isBetterThan(other targetRank) bool {
+	return cmp.Or(r.conflicts-other.conflicts, convertBool(r.isDuplicate)-convertBool(other.isDuplicate),
+		convertBool(r.isBusy)-convertBool(other.isBusy), cmp.Compare(r.load, other.load), cmp.Compare(r.hash, other.hash)) < 0
+}
+
+// chooseTarget returns the best node for one more copy of set beside the nodes in kept, or nil.
+// isBusy says that the caller should wait for it instead of starting a move.
+func (set *replicaSet) chooseTarget(kept []*member) (best *member, isBusy bool) {
+	pl, keptCombination := set.pool, getCombination(kept)
+	var bestRank targetRank
+	for _, m := range pl.candidates {
+		if !m.IsUp && !m.isStarting || m.isFull || slices.Contains(kept, m) || slices.Contains(set.members, m) {
+			continue
+		}
+		rank := targetRank{
+			conflicts: set.countConflicts(m, kept), load: pl.loads[m.index], hash: hashNodeID(m.Id, set.id),
+			isDuplicate: pl.combinationCounts != nil && pl.combinationCounts[keptCombination+hashNodeID(m.Id, 0)] > 0,
+			isBusy:      !m.IsUp || len(set.members) > 0 && pl.targetCounts[m.index] >= pl.maxMoveCount,
+		}
+		if best == nil || rank.isBetterThan(bestRank) {
+			best, bestRank = m, rank
+		}
+	}
+	return best, bestRank.isBusy
+}
+
+// chooseMembers returns up to copyCount nodes for a set that has no members yet.
+func (set *replicaSet) chooseMembers() (members []*member) {
+	for len(members) < set.pool.copyCount {
+		target, _ := set.chooseTarget(members)
+		if target == nil {
+			break
+		}
+		members = append(members, target)
+	}
+	return members
+}

@@ -1,0 +1,159 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+// replicaSet is a shard or a blob group of the next map. Exactly one of shard and group is set.
+type replicaSet struct {
+	shard    *topologypb.Shard
+	keyRange keyspace.Range
+	// feedFloor is the version below which a replica cannot catch up by itself.
+	feedFloor keyspace.Version
+	group     *topologypb.BlobGroup
+
+	id                        uint64
+	pool                      *pool
+	members, joining, leaving []*member
+	weight                    float64
+	// A member in avoidedZone has the cost avoidedZoneCost.
+	avoidedZone, avoidedZoneCost int
+	// isReserved excludes the set from balancing in this pass.
+	isReserved bool
+}
+
+func (p *planner) newShardSet(shard *topologypb.Shard) *replicaSet {
+	return &replicaSet{
+		shard: shard, keyRange: topology.DecodeRange(shard.Range), feedFloor: p.Watermarks.GetFeedFloor(), id: shard.Id, pool: p.shardPool, weight: 1,
+		members: p.getMembers(shard.Replicas), joining: p.getMembers(shard.Joining), leaving: p.getMembers(shard.Leaving),
+	}
+}
+
+func (p *planner) newGroupSet(group *topologypb.BlobGroup) *replicaSet {
+	set := &replicaSet{
+		group: group, id: group.Id, pool: p.getGroupPool(group), weight: 1,
+		members: p.getMembers(group.Members), joining: p.getMembers(group.Joining), leaving: p.getMembers(group.Leaving),
+	}
+	if group.AvoidedZone != "" {
+		// The avoided zone is better than a whole write quorum in one zone, and worse than anything else.
+		quorum := GetWriteQuorum(p.targetTolerance, set.pool.copyCount)
+		set.avoidedZone, set.avoidedZoneCost = p.zoneIndexes[group.AvoidedZone], sharedZoneCost*(quorum-1)-1
+		set.weight = spareGroupWeight
+	}
+	return set
+}
+
+func (p *planner) getGroupPool(group *topologypb.BlobGroup) *pool {
+	switch {
+	case group.IsForBundles:
+		return p.bundlePool
+	case group.IsSealed:
+		return p.sealedPool
+	}
+	return p.chunkPool
+}
+
+// collectSets creates the sets of all shards and groups, and accounts for them in their pools.
+func (p *planner) collectSets(limits shardLimits) {
+	for _, shard := range p.next.Shards {
+		set := p.newShardSet(shard)
+		set.weight = limits.getWeight(shard)
+		p.shards = append(p.shards, set)
+		p.accountSet(set, 1)
+	}
+	for _, group := range p.next.BlobGroups {
+		set := p.newGroupSet(group)
+		p.groups = append(p.groups, set)
+		p.accountSet(set, 1)
+	}
+}
+
+// accountSet adds set to the counters of its pool and of p for sign 1, and removes it for sign -1.
+func (p *planner) accountSet(set *replicaSet, sign int) {
+	pl, final := set.pool, set.getFinalMembers()
+	for _, m := range final {
+		pl.loads[m.index] += float64(sign) * set.weight
+	}
+	for _, m := range set.joining {
+		pl.targetCounts[m.index] += sign
+		pl.totalTargetCount += sign
+	}
+	for _, m := range set.members {
+		pl.sourceCounts[m.index] += sign * len(set.joining)
+	}
+	if pl.combinationCounts != nil {
+		pl.combinationCounts[getCombination(final)] += sign
+	}
+	p.writableCount += sign * convertBool(set.acceptsChunks())
+	p.movingGroupCount += sign * convertBool(set.group != nil && set.isMoving())
+}
+
+func (set *replicaSet) isMoving() bool {
+	return set.shard.GetMoveEpoch() != 0 || set.group.GetMoveEpoch() != 0
+}
+
+// getFinalMembers returns the members after the move in progress. The caller must not modify them.
+func (set *replicaSet) getFinalMembers() []*member {
+	if len(set.joining) == 0 && len(set.leaving) == 0 {
+		return set.members
+	}
+	return append(subtractItems(set.members, set.leaving...), set.joining...)
+}
+
+func (set *replicaSet) acceptsChunks() bool { return set.canStoreChunks() && !set.group.IsSealed }
+
+// canStoreChunks is acceptsChunks without regard to a seal.
+func (set *replicaSet) canStoreChunks() bool {
+	return set.group != nil && !set.group.IsForBundles && !set.isMoving() &&
+		countIf(set.members, func(m *member) bool { return m.IsUp && !m.isFull || m.isStarting }) >= int(set.group.WriteQuorum)
+}
+
+// countConflicts is the function of that name, plus the cost of the avoided zone.
+func (set *replicaSet) countConflicts(m *member, members []*member) int {
+	return countConflicts(m, members) + set.avoidedZoneCost*convertBool(m.zone == set.avoidedZone)
+}
+
+// isServedBy reports whether m is up and, for a shard, has its data. The held ranges alone do not prove
+// that, because an empty replica at the initial version reports every assigned range as held.
+func (set *replicaSet) isServedBy(m *member) bool {
+	return m.IsUp && (set.shard == nil || m.Report.DurableVersion >= set.feedFloor && m.HeldRanges.Covers(set.keyRange))
+}
+
+// getMargin returns how many of members can fail before some data of set is unavailable. It is
+// negative if some is unavailable now.
+func (set *replicaSet) getMargin(members []*member) int {
+	servingCount := countIf(members, set.isServedBy)
+	if set.shard != nil {
+		return servingCount - 1
+	}
+	// Any acknowledged write may have all of its missing copies on the members that serve.
+	return int(set.group.WriteQuorum) - (len(set.members) - servingCount) - 1
+}
+
+// hasCopy reports whether m has a current copy of set that survives a power loss.
+func (set *replicaSet) hasCopy(m *member) bool {
+	if !set.isServedBy(m) || m.Report.MapEpoch < max(set.shard.GetMoveEpoch(), set.group.GetMoveEpoch()) {
+		return false
+	}
+	isJoining := slices.Contains(set.joining, m)
+	switch {
+	case set.shard != nil:
+		return !isJoining || m.Report.DurableVersion >= set.shard.MoveVersion
+	case isJoining:
+		return set.isListedIn(m.Report.CopiedGroups)
+	}
+	return !slices.Contains(m.Report.IncompleteGroups, set.id)
+}
+
+// isAtTarget reports whether set has the copies for targetTolerance.
+func (p *planner) isAtTarget(set *replicaSet) bool {
+	copyCount := set.pool.copyCount
+	if set.shard != nil {
+		return countIf(set.members, set.isServedBy) >= copyCount
+	}
+	return len(set.members) >= copyCount && isEvery(set.members, (*member).isUp) && int(set.group.WriteQuorum) >= GetWriteQuorum(p.targetTolerance, copyCount)
+}

@@ -1,0 +1,124 @@
+package statistics
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/statistics/statisticspb"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	reportInterval = time.Second
+	callTimeout    = 2 * time.Second
+)
+
+var (
+	reportMethod     = transport.NewMethod[statisticspb.Report, statisticspb.ReportResponse]("statistics.Report", transport.LaneRead)
+	getHistoryMethod = transport.NewMethod[quirev1.GetStatisticsRequest, quirev1.GetStatisticsResponse]("statistics.GetHistory", transport.LaneRead)
+)
+
+// Aggregator runs on every node. It sends the node's reports, and sums those that the node receives.
+type Aggregator struct {
+	env       environment.Environment
+	tasks     *lifetime.Group
+	startTime time.Time
+
+	mutex   sync.Mutex
+	history history
+}
+
+// Start registers the calls of other nodes and starts reporting the counts of recorder.
+func Start(env environment.Environment, recorder *Recorder) *Aggregator {
+	a := &Aggregator{env: env, tasks: lifetime.NewGroup(), startTime: time.Now()}
+	reportMethod.Handle(env.Server, a.receiveReport)
+	getHistoryMethod.Handle(env.Server, a.getHistory)
+	previousTime := a.startTime
+	a.tasks.StartPeriodic(reportInterval, func(context.Context) {
+		now := time.Now()
+		if report := recorder.takeReport(now.Sub(previousTime)); report != nil {
+			a.sendReport(report)
+		}
+		previousTime = now
+	})
+	return a
+}
+
+// Close stops reporting.
+func (a *Aggregator) Close() { a.tasks.Stop() }
+
+func (a *Aggregator) sendReport(report *statisticspb.Report) {
+	for _, voter := range a.env.View.GetState().Map.GetVoterIDs() {
+		a.tasks.Start(func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			// If the call fails, GetStatistics prefers another voter.
+			_, _ = reportMethod.Call(ctx, a.env.Peers.GetPeer(voter), report)
+		})
+	}
+}
+
+func (a *Aggregator) receiveReport(_ context.Context, report *statisticspb.Report) (*statisticspb.ReportResponse, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.history.addReport(report, time.Since(a.startTime))
+	return &statisticspb.ReportResponse{}, nil
+}
+
+func (a *Aggregator) getHistory(context.Context, *quirev1.GetStatisticsRequest) (*quirev1.GetStatisticsResponse, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.history.buildResponse(a.startTime, time.Since(a.startTime)), nil
+}
+
+// GetStatistics returns the history of the reachable voter that has counted the most requests,
+// without the names that the caller may not read.
+func (a *Aggregator) GetStatistics(ctx context.Context, request *quirev1.GetStatisticsRequest) (*quirev1.GetStatisticsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	state := a.env.View.GetState()
+	voters := state.Map.GetVoterIDs()
+	responses := make([]*quirev1.GetStatisticsResponse, len(voters))
+	var calls sync.WaitGroup
+	for index, voter := range voters {
+		if !state.IsDown(voter) {
+			calls.Go(func() {
+				if response, err := getHistoryMethod.Call(ctx, a.env.Peers.GetPeer(voter), request); err == nil {
+					responses[index] = response
+				}
+			})
+		}
+	}
+	calls.Wait()
+	var best *quirev1.GetStatisticsResponse
+	for _, response := range responses {
+		if response != nil && (best == nil || sumRequestRates(response) > sumRequestRates(best)) {
+			best = response
+		}
+	}
+	if best == nil {
+		return nil, errcode.New(errcode.Unavailable, "none of the voters %v answered within %v", voters, callTimeout)
+	}
+	principal, _ := auth.GetPrincipal(ctx)
+	for _, contended := range best.ContendedNames {
+		if !principal.Rights.Has(auth.RightRead) || !strings.HasPrefix(contended.GetName(), principal.Prefix) || keyspace.IsHidden(contended.GetName()) {
+			contended.Name = nil
+		}
+	}
+	return best, nil
+}
+
+func sumRequestRates(response *quirev1.GetStatisticsResponse) (sum float32) {
+	for _, sample := range response.Samples {
+		sum += sample.CommitsPerSecond + sample.AbortsPerSecond + sample.ErrorsPerSecond
+	}
+	return sum
+}

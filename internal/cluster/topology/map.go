@@ -1,0 +1,134 @@
+package topology
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+// NodeID identifies a member. An id is never reused, and 0 is no node.
+type NodeID = uint64
+
+// Map is a cluster map with lookup tables. Neither it nor the embedded message may be modified.
+type Map struct {
+	*topologypb.ClusterMap
+	shardRanges  []keyspace.Range
+	nodesByID    map[NodeID]*topologypb.Node
+	groupsByID   map[uint64]*topologypb.BlobGroup
+	gatewayCount int
+	// recoveryDigest is set by a View.
+	recoveryDigest uint64
+}
+
+// NewMap indexes message.
+func NewMap(message *topologypb.ClusterMap) *Map {
+	m := &Map{
+		ClusterMap: message,
+		nodesByID:  make(map[NodeID]*topologypb.Node, len(message.Nodes)),
+		groupsByID: make(map[uint64]*topologypb.BlobGroup, len(message.BlobGroups)),
+	}
+	for _, node := range message.Nodes {
+		m.nodesByID[node.Id] = node
+		if node.IsCommitGateway {
+			m.gatewayCount++
+		}
+	}
+	for _, group := range message.BlobGroups {
+		m.groupsByID[group.Id] = group
+	}
+	for _, shard := range message.Shards {
+		m.shardRanges = append(m.shardRanges, DecodeRange(shard.Range))
+	}
+	return m
+}
+
+func (m *Map) withRecoveryDigest(digest uint64) *Map {
+	if digest == m.recoveryDigest {
+		return m
+	}
+	changed := *m
+	changed.recoveryDigest = digest
+	return &changed
+}
+
+// GetIndexDropID returns a value that changes whenever all indexes are dropped. It is IndexDropCount plus
+// the digest of the forced recoveries, so only equality is meaningful. A recovery drops the indexes, since a
+// builder may have read lost commits from another node.
+func (m *Map) GetIndexDropID() uint64 { return m.IndexDropCount + m.recoveryDigest }
+
+// FindNode returns the member with the given id, or nil.
+func (m *Map) FindNode(id NodeID) *topologypb.Node { return m.nodesByID[id] }
+
+// GetCommitGatewayCount returns the number of members that take commits.
+func (m *Map) GetCommitGatewayCount() int { return m.gatewayCount }
+
+// FindBlobGroup returns the group with the given id, or nil.
+func (m *Map) FindBlobGroup(id uint64) *topologypb.BlobGroup { return m.groupsByID[id] }
+
+// FindShard returns the shard that contains key, which is below keyspace.MaxBound, and its range.
+func (m *Map) FindShard(key string) (*topologypb.Shard, keyspace.Range) {
+	index := sort.Search(len(m.shardRanges)-1, func(index int) bool { return m.shardRanges[index].End > key })
+	return m.Shards[index], m.shardRanges[index]
+}
+
+// GetAssignedRanges returns the ranges of the shards in which the node is a replica or is joining.
+func (m *Map) GetAssignedRanges(id NodeID) keyspace.RangeSet {
+	var ranges []keyspace.Range
+	for index, shard := range m.Shards {
+		if slices.Contains(shard.Replicas, id) || slices.Contains(shard.Joining, id) {
+			ranges = append(ranges, m.shardRanges[index])
+		}
+	}
+	return keyspace.NewRangeSet(ranges...)
+}
+
+// HoldsEveryShard reports whether the node is a replica of all shards.
+func (m *Map) HoldsEveryShard(id NodeID) bool {
+	return !slices.ContainsFunc(m.Shards, func(shard *topologypb.Shard) bool { return !slices.Contains(shard.Replicas, id) })
+}
+
+// GetVoterIDs returns the nodes that should be Raft voters, in ascending order.
+func (m *Map) GetVoterIDs() []NodeID {
+	var ids []NodeID
+	for _, node := range m.Nodes {
+		if node.IsVoter {
+			ids = append(ids, node.Id)
+		}
+	}
+	return ids
+}
+
+// EncodeRange converts a range to its message.
+func EncodeRange(r keyspace.Range) *topologypb.KeyRange {
+	return &topologypb.KeyRange{Start: []byte(r.Start), End: []byte(r.End)}
+}
+
+// DecodeRange converts a message to a range.
+func DecodeRange(message *topologypb.KeyRange) keyspace.Range {
+	return keyspace.Range{Start: string(message.GetStart()), End: string(message.GetEnd())}
+}
+
+// EncodeRangeSet converts a range set to messages.
+func EncodeRangeSet(set keyspace.RangeSet) []*topologypb.KeyRange {
+	messages := make([]*topologypb.KeyRange, len(set))
+	for index, r := range set {
+		messages[index] = EncodeRange(r)
+	}
+	return messages
+}
+
+// DecodeRangeSet converts messages to a range set.
+func DecodeRangeSet(messages []*topologypb.KeyRange) keyspace.RangeSet {
+	ranges := make([]keyspace.Range, len(messages))
+	for index, message := range messages {
+		ranges[index] = DecodeRange(message)
+	}
+	return keyspace.NewRangeSet(ranges...)
+}
+
+// IsGroupFenced reports whether group is in a move or sealed, and therefore accepts no writes.
+func IsGroupFenced(group *topologypb.BlobGroup) bool {
+	return len(group.Joining) > 0 || group.MoveEpoch != 0 || group.IsSealed
+}

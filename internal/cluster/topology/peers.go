@@ -1,0 +1,26 @@
+package topology
+
+import "github.com/palisade-docs/quire/internal/rpc/transport"
+
+// Peers resolves node ids to connections through the current map.
+type Peers struct {
+	view *View
+	pool *transport.Pool
+}
+
+// NewPeers returns a resolver that takes addresses from view and connections from pool.
+func NewPeers(view *View, pool *transport.Pool) *Peers {
+	return &Peers{view: view, pool: pool}
+}
+
+// GetPeer returns the peer with the given id. Calls to an id that is not a member fail with
+// transport.ErrNotSent.
+func (p *Peers) GetPeer(id NodeID) *transport.Peer {
+	address := p.view.GetState().Map.FindNode(id).GetAddress()
+	return p.pool.GetPeer(transport.Target{Address: address, NodeID: id})
+}
+
+// IsHealthy reports whether both the leader and this node's connections consider id reachable.
+func (p *Peers) IsHealthy(id NodeID) bool {
+	return !p.view.GetState().IsDown(id) && p.GetPeer(id).IsHealthy()
+}

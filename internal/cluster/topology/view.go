@@ -1,0 +1,132 @@
+package topology
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+)
+
+// State is one immutable reading of a View.
+type State struct {
+	Map *Map
+	// Watermarks are all zero until the node hears from a voter.
+	Watermarks *topologypb.Watermarks
+	// DownNodes are the members that the leader has not heard from recently, in ascending order.
+	// They are a hint for routing; no safety property depends on them.
+	DownNodes []NodeID
+	// LeaderID is the last leader that answered a heartbeat, or 0. It is a hint for routing too.
+	LeaderID NodeID
+	// FullNodes has the members whose disks are short of space, as the leader last heard.
+	FullNodes map[NodeID]disk.SpaceLevel
+	// Superseded is closed when the View has a newer State.
+	Superseded chan struct{}
+}
+
+// IsDown reports whether the node has left the cluster or the leader has not heard from it.
+func (s *State) IsDown(id NodeID) bool {
+	_, isListed := slices.BinarySearch(s.DownNodes, id)
+	return isListed || s.Map.FindNode(id) == nil
+}
+
+// GetReadFloor returns the oldest version that must stay readable somewhere in r.
+func (s *State) GetReadFloor(r keyspace.Range) keyspace.Version {
+	floor := s.Watermarks.ReadFloor
+	for _, pin := range s.Watermarks.Pins {
+		if pin.Version < floor && DecodeRange(pin.Range).Overlaps(r) {
+			floor = pin.Version
+		}
+	}
+	return floor
+}
+
+// View holds a node's latest State. Its map has been synced to the node's disk, so after a restart
+// the node never acts on an older map than one that it has acted on.
+type View struct {
+	// Observed changes too often to be part of State.
+	Observed PositionTracker
+
+	updateMutex sync.Mutex
+	state       atomic.Pointer[State]
+}
+
+// NewView returns a View of initialMap.
+func NewView(initialMap *Map) *View {
+	view := &View{}
+	view.state.Store(&State{Map: initialMap, Watermarks: &topologypb.Watermarks{}, Superseded: make(chan struct{})})
+	return view
+}
+
+// GetState returns the latest State.
+func (v *View) GetState() *State { return v.state.Load() }
+
+// SetMap publishes newMap if its epoch is above the current one.
+func (v *View) SetMap(newMap *Map) {
+	v.update(func(state *State) bool {
+		isNewer := newMap.Epoch > state.Map.Epoch
+		state.Map = newMap.withRecoveryDigest(state.Map.recoveryDigest)
+		return isNewer
+	})
+}
+
+// SetRecoveryDigest publishes the digest of the forced recoveries that the node has adopted.
+func (v *View) SetRecoveryDigest(digest uint64) {
+	v.update(func(state *State) bool {
+		isDifferent := digest != state.Map.recoveryDigest
+		state.Map = state.Map.withRecoveryDigest(digest)
+		return isDifferent
+	})
+}
+
+// SetWatermarks publishes watermarks if their log index is above the current one.
+func (v *View) SetWatermarks(watermarks *topologypb.Watermarks) {
+	v.update(func(state *State) bool {
+		isNewer := watermarks.LogIndex > state.Watermarks.LogIndex
+		state.Watermarks = watermarks
+		return isNewer
+	})
+}
+
+// SetDownNodes publishes ids, which are in ascending order.
+func (v *View) SetDownNodes(ids []NodeID) {
+	v.update(func(state *State) bool {
+		isDifferent := !slices.Equal(ids, state.DownNodes)
+		state.DownNodes = ids
+		return isDifferent
+	})
+}
+
+// SetLeader publishes id.
+func (v *View) SetLeader(id NodeID) {
+	v.update(func(state *State) bool {
+		isDifferent := id != state.LeaderID
+		state.LeaderID = id
+		return isDifferent
+	})
+}
+
+// SetFullNodes publishes levels, which the caller must not modify afterward.
+func (v *View) SetFullNodes(levels map[NodeID]disk.SpaceLevel) {
+	v.update(func(state *State) bool {
+		isDifferent := !maps.Equal(levels, state.FullNodes)
+		state.FullNodes = levels
+		return isDifferent
+	})
+}
+
+// update applies change to a copy of the state, and publishes the copy if change returns true.
+func (v *View) update(change func(*State) bool) {
+	v.updateMutex.Lock()
+	defer v.updateMutex.Unlock()
+	previous := v.state.Load()
+	next := *previous
+	if change(&next) {
+		next.Superseded = make(chan struct{})
+		v.state.Store(&next)
+		close(previous.Superseded)
+	}
+}

@@ -1,0 +1,112 @@
+package blob
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+// An encoded batch is a format version, a compression byte and a body. The body is a list of pairs:
+// the bundle's index in the batch, and its bytes. A push or a cached copy may have only some bundles.
+const (
+	batchFormatVersion = 1
+	batchHeaderBytes   = 2
+
+	compressionNone = 0
+	compressionS2   = 1
+
+	// minCompressedBatchBytes admits a single folder transaction, which shrinks by 30%
+	// (journal/blob-write-path.md).
+	minCompressedBatchBytes = 512
+	maxBatchBytes           = wal.MaxRecordBytes / 4 * 3
+	// compressionBufferBytes holds the worst case of 170 folder transactions.
+	compressionBufferBytes = 256 << 10
+)
+
+var compressionBufferPool = sync.Pool{New: func() any { return new([compressionBufferBytes]byte) }}
+
+func newBatchBuffer(capacity int) []byte {
+	return append(make([]byte, 0, batchHeaderBytes+capacity), batchFormatVersion, compressionNone)
+}
+
+// appendBundle adds a bundle to an uncompressed batch. Indexes must ascend.
+func appendBundle(batch []byte, index int, bundle []byte) []byte {
+	return codec.AppendBytes(binary.AppendUvarint(batch, uint64(index)), bundle)
+}
+
+func encodeBatch(bundles [][]byte) []byte {
+	capacity := 0
+	for _, bundle := range bundles {
+		capacity += len(bundle) + 7
+	}
+	batch := newBatchBuffer(capacity)
+	for index, bundle := range bundles {
+		batch = appendBundle(batch, index, bundle)
+	}
+	return batch
+}
+
+// compressBatch returns a compressed form of an uncompressed batch, or the batch itself if that
+// would save less than an eighth.
+func compressBatch(batch []byte) []byte {
+	if len(batch) < minCompressedBatchBytes {
+		return batch
+	}
+	scratch := compressionBufferPool.Get().(*[compressionBufferBytes]byte)
+	defer compressionBufferPool.Put(scratch)
+	// Encode allocates if scratch is too small.
+	body := s2.Encode(scratch[:], batch[batchHeaderBytes:])
+	if batchHeaderBytes+len(body) > len(batch)-len(batch)/8 {
+		return batch
+	}
+	return append([]byte{batchFormatVersion, compressionS2}, body...)
+}
+
+// batchReader finds bundles in an encoded batch. It is fastest for ascending indexes.
+type batchReader struct {
+	body      []byte
+	remaining []byte
+	// nextIndex is above the index of every bundle before remaining.
+	nextIndex uint64
+}
+
+func newBatchReader(batch []byte) (batchReader, error) {
+	if len(batch) < batchHeaderBytes || batch[0] != batchFormatVersion || batch[1] > compressionS2 {
+		return batchReader{}, fmt.Errorf("batch of %d bytes is not of format version %d: %w", len(batch), batchFormatVersion, codec.ErrMalformed)
+	}
+	body := batch[batchHeaderBytes:]
+	if batch[1] == compressionS2 {
+		length, err := s2.DecodedLen(body)
+		if err != nil || length > maxBatchBytes {
+			return batchReader{}, fmt.Errorf("compressed batch has an invalid length %d: %w", length, codec.ErrMalformed)
+		}
+		if body, err = s2.Decode(nil, body); err != nil {
+			return batchReader{}, fmt.Errorf("decompress batch: %w", err)
+		}
+	}
+	return batchReader{body: body, remaining: body}, nil
+}
+
+// findBundle returns the bundle with the given index, which aliases the batch, or nil.
+func (r *batchReader) findBundle(index uint32) []byte {
+	if uint64(index) < r.nextIndex {
+		r.remaining, r.nextIndex = r.body, 0
+	}
+	for len(r.remaining) > 0 {
+		reader := codec.NewReader(r.remaining)
+		foundIndex, bundle := reader.ReadUvarint(), reader.ReadBytes()
+		if reader.Err() != nil || foundIndex > uint64(index) {
+			return nil
+		}
+		r.remaining, r.nextIndex = reader.GetRemaining(), foundIndex+1
+		if foundIndex == uint64(index) {
+			return bundle
+		}
+	}
+	return nil
+}

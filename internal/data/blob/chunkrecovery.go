@@ -1,0 +1,171 @@
+package blob
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+const (
+	packBytes = 64 << 20
+	// packsPerIndexFlush bounds the replay after a crash when chunks are too large to fill a memtable.
+	packsPerIndexFlush = 8
+	// indexBatchEntries bounds the rows that one index write changes.
+	indexBatchEntries = 512
+	closeFlushTimeout = 5 * time.Second
+	// closedCheckpointFileName holds the index's checkpoint at the last clean close. Pebble takes damage
+	// to the end of its manifest for a torn write, and would silently return to an earlier state.
+	closedCheckpointFileName      = "closed-checkpoint"
+	closedCheckpointFormatVersion = 1
+)
+
+// chunkListener receives the damage that a chunkStore finds. None of its functions may block.
+type chunkListener struct {
+	onItemDamage    func(groupID uint64, id itemID, err error)
+	onSegmentDamage func(segment uint64, err error)
+	onIndexDamage   func(err error)
+}
+
+// openChunkStore recovers the store. It rebuilds the index from the packs if it is unusable or if
+// discardIndex is set.
+func openChunkStore(env environment.Environment, directory string, listener chunkListener, discardIndex bool) (*chunkStore, error) {
+	if err := durable.MakeDirectory(env.FS, directory); err != nil {
+		return nil, err
+	}
+	indexDirectory := env.FS.PathJoin(directory, "index")
+	if !discardIndex {
+		store, err := recoverChunkStore(env, directory, indexDirectory, listener)
+		if err == nil {
+			return store, nil
+		}
+		env.Logger.Error("the chunk index is damaged or unreadable; rebuilding it from the packs", "error", err.Error())
+	}
+	if err := errors.Join(env.FS.RemoveAll(env.FS.PathJoin(directory, closedCheckpointFileName)), env.FS.RemoveAll(indexDirectory)); err != nil {
+		return nil, err
+	}
+	if err := durable.SyncDirectory(env.FS, directory); err != nil {
+		return nil, err
+	}
+	return recoverChunkStore(env, directory, indexDirectory, listener)
+}
+
+func recoverChunkStore(env environment.Environment, directory, indexDirectory string, listener chunkListener) (*chunkStore, error) {
+	index, err := openChunkIndex(env, indexDirectory, listener.onIndexDamage)
+	if err != nil {
+		return nil, fmt.Errorf("open chunk index %s: %w", indexDirectory, err)
+	}
+	s := &chunkStore{
+		env: env, directory: directory, index: index, onDamage: listener.onItemDamage,
+		compactionLock: make(chan struct{}, 1), buckets: map[uint64]map[uint64]*chunkBucket{},
+	}
+	s.mayHaveGarbage.Store(true)
+	if err = s.replayPacks(listener.onSegmentDamage); err == nil {
+		err = s.verifyIndex(listener.onSegmentDamage)
+	}
+	if err != nil {
+		if s.packs != nil {
+			err = errors.Join(err, s.packs.Close())
+		}
+		return nil, errors.Join(err, index.database.Close())
+	}
+	return s, nil
+}
+
+// replayPacks opens the packs and indexes those from the checkpoint onward.
+func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
+	checkpoint, err := s.index.readCheckpoint()
+	if err != nil {
+		return err
+	}
+	closed, err := durable.ReadFile(s.env.FS, s.env.FS.PathJoin(s.directory, closedCheckpointFileName), closedCheckpointFormatVersion)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if closedCheckpoint, _ := binary.Uvarint(closed); checkpoint < closedCheckpoint {
+		return fmt.Errorf("the index is at pack %d, but was closed at pack %d", checkpoint, closedCheckpoint)
+	}
+	options := wal.Options{
+		FS: s.env.FS, Directory: s.env.FS.PathJoin(s.directory, "packs"), SegmentBytes: packBytes,
+		ReplayFrom: checkpoint, Salvage: true, OnDamage: onDamage, ShouldPace: s.env.Background.IsServingCommits,
+	}
+	var entries []chunkEntry
+	s.packs, err = wal.Open(options, func(position wal.Position, record []byte) error {
+		groupID, item, err := decodeRecord(record)
+		if err != nil {
+			return err
+		}
+		if entries = append(entries, chunkEntry{groupID: groupID, id: getItemID(item), position: position}); len(entries) == indexBatchEntries {
+			err, entries = s.index.setEntries(entries), entries[:0]
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.index.setEntries(entries); err != nil {
+		return err
+	}
+	s.tracker = newAppendTracker(s.packs)
+	s.checkpoint.Store(s.tracker.observeSegment(0))
+	return s.index.writeCheckpoint(s.checkpoint.Load())
+}
+
+// verifyIndex reads the whole index. That verifies its checksums, computes the digests, and finds
+// the rows that point to a missing or shortened pack.
+func (s *chunkStore) verifyIndex(onDamage func(uint64, error)) error {
+	packSizes := map[uint64]int64{}
+	for _, pack := range s.packs.ListSegments() {
+		packSizes[pack.Number] = pack.Bytes
+		if pack.IsDamaged {
+			onDamage(pack.Number, fmt.Errorf("pack is truncated or has an invalid header: %w", wal.ErrCorrupt))
+		}
+	}
+	var dangling []chunkEntry
+	err := s.index.scanAll(func(entry chunkEntry) bool {
+		bucket := s.getBucket(entry.groupID, entry.id)
+		if !entry.isTombstone() {
+			bucket.addItem(entry.id)
+			if int64(entry.position.Offset)+wal.RecordOverheadBytes+int64(entry.position.Length) > packSizes[entry.position.Segment] {
+				dangling = append(dangling, entry)
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for _, entry := range dangling {
+		if err := s.dropDamagedEntry(entry, fmt.Errorf("pack %d is missing or short: %w", entry.position.Segment, wal.ErrCorrupt)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// close waits for the store's users. It checkpoints the index if it can, which spares the next
+// start a replay.
+func (s *chunkStore) close() error {
+	s.users.Wait()
+	packs := s.packs.ListSegments()
+	err := s.packs.Close()
+	if err == nil && s.index.checkError(nil) == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
+		defer cancel()
+		checkpoint := packs[len(packs)-1].Number + 1
+		if err = s.index.writeCheckpoint(checkpoint); err == nil {
+			err = s.index.flush(ctx)
+		}
+		if err == nil {
+			path := s.env.FS.PathJoin(s.directory, closedCheckpointFileName)
+			err = durable.WriteFile(s.env.FS, path, closedCheckpointFormatVersion, binary.AppendUvarint(nil, checkpoint))
+		}
+	}
+	return errors.Join(err, s.index.database.Close())
+}

@@ -1,0 +1,229 @@
+package blob
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+// chunkBucket caches a digest. It is current if computedAt equals changeCount.
+type chunkBucket struct {
+	digest
+	changeCount, computedAt uint64
+}
+
+// chunkStore is the inventory of chunks: a log of packs, and an index in Pebble. A chunk enters the
+// index only after its pack is synced.
+type chunkStore struct {
+	env       environment.Environment
+	directory string
+	packs     *wal.Log
+	index     *chunkIndex
+	tracker   *appendTracker
+	onDamage  func(groupID uint64, id itemID, err error)
+	// checkpoint is the last value written to the index.
+	checkpoint atomic.Uint64
+	// mayHaveGarbage is set when an index row stops pointing to a pack record.
+	mayHaveGarbage atomic.Bool
+	// compactionLock is a semaphore that admits one compaction.
+	compactionLock chan struct{}
+	// compactedPercent is the density of the last compaction. compactionLock guards it.
+	compactedPercent int64
+	// users counts the operations that Holder has admitted.
+	users sync.WaitGroup
+
+	mutex sync.Mutex
+	// buckets is keyed by group id, then by bucket.
+	buckets map[uint64]map[uint64]*chunkBucket
+}
+
+// getBucket creates the bucket if needed. The caller holds s.mutex.
+func (s *chunkStore) getBucket(groupID uint64, id itemID) *chunkBucket {
+	if s.buckets[groupID] == nil {
+		s.buckets[groupID] = map[uint64]*chunkBucket{}
+	}
+	bucket := s.buckets[groupID][id.getBucket()]
+	if bucket == nil {
+		bucket = &chunkBucket{}
+		s.buckets[groupID][id.getBucket()] = bucket
+	}
+	return bucket
+}
+
+// invalidateDigests follows every change to the index rows of entries.
+func (s *chunkStore) invalidateDigests(entries []chunkEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range entries {
+		s.getBucket(entry.groupID, entry.id).changeCount++
+	}
+}
+
+func (s *chunkStore) checkFreeSpace(items []*blobpb.Item) error {
+	usage, err := s.env.FS.GetDiskUsage(s.directory)
+	if err != nil {
+		return nil // The write itself reports a full disk.
+	}
+	neededBytes := disk.GetReservedBytes(usage)
+	for _, item := range items {
+		neededBytes += uint64(len(item.Data))
+	}
+	if usage.AvailBytes < neededBytes {
+		return errcode.New(errcode.NoSpace, "node %d has %d free bytes, and needs %d with its reserve", s.env.NodeID, usage.AvailBytes, neededBytes)
+	}
+	return nil
+}
+
+func (s *chunkStore) storeItems(groupID uint64, items []*blobpb.Item) error {
+	if err := s.checkFreeSpace(items); err != nil {
+		return err
+	}
+	return s.writeChunks(func(int) uint64 { return groupID }, items, func(entries []chunkEntry) error {
+		defer s.invalidateDigests(entries)
+		return s.index.setEntries(entries)
+	})
+}
+
+// writeChunks appends and syncs items, and passes their new entries to updateIndex.
+func (s *chunkStore) writeChunks(getGroupID func(index int) uint64, items []*blobpb.Item, updateIndex func([]chunkEntry) error) error {
+	defer s.tracker.endAppend(s.tracker.beginAppend())
+	positions, err := appendItems(s.packs, getGroupID, items)
+	if err == nil {
+		err = s.packs.Sync()
+	}
+	if err != nil {
+		return reportLogFailure(s.env, s.packs, err)
+	}
+	entries := make([]chunkEntry, len(items))
+	for index, item := range items {
+		entries[index] = chunkEntry{groupID: getGroupID(index), id: getItemID(item), position: positions[index]}
+	}
+	if err := updateIndex(entries); err != nil {
+		return err
+	}
+	// Writers may store checkpoints out of order. An older one only lengthens the replay.
+	indexedBelow := s.tracker.observeSegment(positions[len(positions)-1].Segment)
+	if s.checkpoint.Swap(indexedBelow) == indexedBelow {
+		return nil
+	}
+	if err := s.index.writeCheckpoint(indexedBelow); err != nil || indexedBelow%packsPerIndexFlush != 0 {
+		return err
+	}
+	_, err = s.index.database.AsyncFlush()
+	return err
+}
+
+func (s *chunkStore) readItem(groupID uint64, id itemID) (*blobpb.Item, error) {
+	// Another iteration needs a concurrent relocation or rewrite of this chunk.
+	for {
+		entry, err := s.index.findEntry(groupID, id)
+		if err != nil || entry.isTombstone() {
+			return nil, err
+		}
+		item, err := readItemAt(s.packs, entry.position, groupID, id)
+		if !isDamage(err) {
+			return item, err
+		}
+		if err := s.dropDamagedEntry(entry, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// dropDamagedEntry does nothing if the chunk has moved since entry was read.
+func (s *chunkStore) dropDamagedEntry(entry chunkEntry, damage error) error {
+	entries := []chunkEntry{entry}
+	droppedCount, err := s.index.replaceEntries(entries, func(int) (chunkEntry, bool) { return chunkEntry{}, false })
+	if err == nil && droppedCount > 0 {
+		s.invalidateDigests(entries)
+		s.mayHaveGarbage.Store(true)
+		s.onDamage(entry.groupID, entry.id, damage)
+	}
+	return err
+}
+
+func (s *chunkStore) getDigests(groupID uint64) ([]*blobpb.Digest, error) {
+	s.mutex.Lock()
+	buckets := maps.Clone(s.buckets[groupID])
+	s.mutex.Unlock()
+	var digests []*blobpb.Digest
+	for number, bucket := range buckets {
+		s.mutex.Lock()
+		current := *bucket
+		s.mutex.Unlock()
+		if current.computedAt != current.changeCount {
+			current.digest = digest{}
+			start, end := getBucketBounds(number)
+			err := s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
+				if !entry.isTombstone() {
+					current.addItem(entry.id)
+				}
+				return true
+			})
+			if err != nil {
+				return nil, err
+			}
+			s.mutex.Lock()
+			bucket.digest, bucket.computedAt = current.digest, current.changeCount
+			s.mutex.Unlock()
+		}
+		if current.itemCount > 0 {
+			digests = append(digests, current.encode(number))
+		}
+	}
+	return sortDigests(digests), s.index.checkError(nil)
+}
+
+func (s *chunkStore) listItems(groupID uint64, start itemID) ([]itemID, error) {
+	var ids []itemID
+	_, end := getBucketBounds(start.getBucket())
+	err := s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
+		if !entry.isTombstone() {
+			ids = append(ids, entry.id)
+		}
+		return len(ids) < listPageItems
+	})
+	return ids, err
+}
+
+func (s *chunkStore) findMissing(groupID uint64, ids []itemID) ([]itemID, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	var missing []itemID
+	err := s.index.scanGroup(groupID, ids[0], ids[len(ids)-1].getSuccessor(), func(entry chunkEntry) bool {
+		for ; len(ids) > 0 && compareItemIDs(ids[0], entry.id) <= 0; ids = ids[1:] {
+			if ids[0] != entry.id {
+				missing = append(missing, ids[0])
+			}
+		}
+		return true
+	})
+	return append(missing, ids...), err
+}
+
+func (s *chunkStore) listGroups() []uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.buckets))
+}
+
+// dropGroup deletes the group's index rows. The next compaction frees their space.
+func (s *chunkStore) dropGroup(groupID uint64) error {
+	s.mutex.Lock()
+	_, exists := s.buckets[groupID]
+	delete(s.buckets, groupID)
+	s.mutex.Unlock()
+	if !exists {
+		return nil
+	}
+	defer s.mayHaveGarbage.Store(true)
+	return s.index.deleteGroup(groupID)
+}

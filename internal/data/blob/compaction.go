@@ -1,0 +1,179 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+const (
+	// maxLivePercent is the density up to which a pack is compacted. Packs then take at most about
+	// 1.5 times the live bytes.
+	maxLivePercent = 66
+	// quietMaxLivePercent applies once deletes have stopped, when waiting would not thin a pack further.
+	quietMaxLivePercent = 90
+	// fullDiskMaxLivePercent applies on a full disk, where any delete should make room for puts.
+	fullDiskMaxLivePercent = 97
+	// maxCompactionEntries bounds the memory of one round.
+	maxCompactionEntries = 1 << 19
+)
+
+// packUsage is the part of a pack that index rows point to.
+type packUsage struct {
+	wal.SegmentInfo
+	liveBytes  int64
+	entryCount int
+}
+
+func (u packUsage) isSparse(livePercent int64) bool {
+	return u.IsDamaged || u.liveBytes*100 <= (u.Bytes-wal.SegmentOverheadBytes)*livePercent
+}
+
+// compactPacks moves the live chunks out of the packs with at most livePercent, and removes those packs.
+func (s *chunkStore) compactPacks(ctx context.Context, livePercent int64) error {
+	select {
+	case s.compactionLock <- struct{}{}:
+		defer func() { <-s.compactionLock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	// The margin covers a disk that hovers around its reserve as logs grow and shrink.
+	if usage := s.env.Disk.GetUsage(); usage.AvailBytes < 2*disk.GetReservedBytes(usage) {
+		livePercent = fullDiskMaxLivePercent
+	}
+	hasMore := s.mayHaveGarbage.Swap(false) || livePercent > s.compactedPercent
+	for mayRotate := true; hasMore; mayRotate = false {
+		var err error
+		if hasMore, err = s.runCompactionRound(ctx, livePercent, mayRotate); err != nil {
+			s.mayHaveGarbage.Store(true)
+			return err
+		}
+		s.compactedPercent = livePercent
+	}
+	return nil
+}
+
+// runCompactionRound reports whether another round would find more to compact.
+func (s *chunkStore) runCompactionRound(ctx context.Context, livePercent int64, mayRotate bool) (hasMore bool, err error) {
+	packs := s.packs.ListSegments()
+	// From here on, no index row starts to point to a pack below indexedBelow.
+	indexedBelow := s.tracker.observeSegment(packs[len(packs)-1].Number)
+	usages, err := s.measurePacks(packs)
+	if err != nil {
+		return false, err
+	}
+	active := usages[len(usages)-1]
+	slices.SortFunc(usages, func(a, b packUsage) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
+	var victims []packUsage
+	entryCount := 0
+	for _, usage := range usages {
+		switch {
+		case !usage.isSparse(livePercent) || usage.Number == active.Number:
+		case usage.Number >= indexedBelow:
+			s.mayHaveGarbage.Store(true)
+		case entryCount >= maxCompactionEntries:
+			hasMore = true
+		default:
+			victims, entryCount = append(victims, usage), entryCount+usage.entryCount
+		}
+	}
+	if err := s.removePacks(ctx, victims); err != nil {
+		return false, err
+	}
+	if mayRotate && active.Bytes > wal.SegmentOverheadBytes && active.isSparse(livePercent) {
+		if _, err := s.packs.Rotate(); err != nil {
+			return false, reportLogFailure(s.env, s.packs, err)
+		}
+		hasMore = true
+	}
+	return hasMore, nil
+}
+
+func (s *chunkStore) measurePacks(packs []wal.SegmentInfo) ([]packUsage, error) {
+	usages := make([]packUsage, len(packs))
+	usagesByNumber := make(map[uint64]*packUsage, len(packs))
+	for index, pack := range packs {
+		usages[index].SegmentInfo = pack
+		usagesByNumber[pack.Number] = &usages[index]
+	}
+	return usages, s.index.scanAll(func(entry chunkEntry) bool {
+		if usage := usagesByNumber[entry.position.Segment]; usage != nil {
+			usage.liveBytes += wal.RecordOverheadBytes + int64(entry.position.Length)
+			usage.entryCount++
+		}
+		return true
+	})
+}
+
+// removePacks handles the victims in order, so that the emptiest free the space for the others' copies.
+func (s *chunkStore) removePacks(ctx context.Context, victims []packUsage) error {
+	if len(victims) == 0 {
+		return nil
+	}
+	entriesByPack := make(map[uint64][]chunkEntry, len(victims))
+	for _, victim := range victims {
+		entriesByPack[victim.Number] = make([]chunkEntry, 0, victim.entryCount)
+	}
+	err := s.index.scanAll(func(entry chunkEntry) bool {
+		if entries, isVictim := entriesByPack[entry.position.Segment]; isVictim {
+			entriesByPack[entry.position.Segment] = append(entries, entry)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for _, victim := range victims {
+		entries := entriesByPack[victim.Number]
+		slices.SortFunc(entries, func(a, b chunkEntry) int { return cmp.Compare(a.position.Offset, b.position.Offset) })
+		for len(entries) > 0 {
+			count, byteCount := 0, 0
+			for ; count < min(len(entries), indexBatchEntries) && byteCount < MaxChunkBytes; count++ {
+				byteCount += int(entries[count].position.Length)
+			}
+			if err := s.env.Background.WaitForBytes(ctx, byteCount); err != nil {
+				return err
+			}
+			if err := s.relocateChunks(entries[:count]); err != nil {
+				return err
+			}
+			entries = entries[count:]
+		}
+		// After a crash, no index row may point to the removed pack.
+		if err := s.index.flush(ctx); err != nil {
+			return err
+		}
+		if err := s.packs.RemoveSegment(victim.Number); err != nil {
+			return reportLogFailure(s.env, s.packs, err)
+		}
+	}
+	return nil
+}
+
+// relocateChunks copies chunks to the active pack. A row that changes meanwhile keeps that change.
+func (s *chunkStore) relocateChunks(entries []chunkEntry) error {
+	var sources []chunkEntry
+	var items []*blobpb.Item
+	for _, entry := range entries {
+		item, err := readItemAt(s.packs, entry.position, entry.groupID, entry.id)
+		if isDamage(err) {
+			err = s.dropDamagedEntry(entry, err)
+		} else if err == nil {
+			sources, items = append(sources, entry), append(items, item)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(items) == 0 {
+		return nil
+	}
+	return s.writeChunks(func(index int) uint64 { return sources[index].groupID }, items, func(copies []chunkEntry) error {
+		_, err := s.index.replaceEntries(sources, func(index int) (chunkEntry, bool) { return copies[index], true })
+		return err
+	})
+}

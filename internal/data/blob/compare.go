@@ -1,0 +1,198 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+)
+
+const (
+	// repairCallTimeout bounds each RPC of a comparison.
+	repairCallTimeout = 30 * time.Second
+	// inFlightDelay lets writes in flight arrive, so that they do not make a group look incomplete.
+	inFlightDelay = 100 * time.Millisecond
+	// targetFetchBytes is the size of one copy step. It bounds the time for which the step occupies a
+	// core and the disk, on both nodes.
+	targetFetchBytes = 512 << 10
+)
+
+// countRequiredSources returns how many other members' inventories make this node's copy complete.
+// Every acknowledged item is on write_quorum members, so any len(members)-write_quorum+1 of them have
+// it. An undamaged member counts as one of those.
+func countRequiredSources(group *topologypb.BlobGroup, isMember, isDamaged bool) int {
+	count := len(group.Members) - int(group.WriteQuorum) + 1
+	switch {
+	case !isMember:
+		return count
+	case isDamaged:
+		return min(count, len(group.Members)-1)
+	default:
+		return count - 1
+	}
+}
+
+// compareGroup copies what the node lacks from every reachable member, and not only from the required
+// number, since a member may have lost copies itself. It returns the members that it could not reach,
+// and the errors of copying from the others.
+func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, state *groupState) (unreachable []topology.NodeID, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h.mutex.Lock()
+	state.cancelComparison = cancel
+	damageCount := state.damageCount
+	requiredCount := countRequiredSources(group, slices.Contains(group.Members, h.env.NodeID), damageCount != state.repairedCount)
+	h.mutex.Unlock()
+
+	var errs []error
+	sourceCount := 0
+	for _, index := range rand.Perm(len(group.Members)) {
+		member := group.Members[index]
+		if member == h.env.NodeID {
+			continue
+		}
+		if !h.env.Peers.IsHealthy(member) {
+			unreachable = append(unreachable, member)
+		} else if err := h.copyFromMember(ctx, group, member, state); err == nil {
+			sourceCount++
+		} else if h.env.Peers.IsHealthy(member) {
+			errs = append(errs, fmt.Errorf("copy from node %d: %w", member, err))
+		} else {
+			unreachable = append(unreachable, member)
+		}
+	}
+	if sourceCount >= requiredCount && len(errs) == 0 {
+		h.mutex.Lock()
+		state.isCompared, state.comparedEpoch, state.isCopying, state.repairedCount = true, group.Epoch, false, damageCount
+		h.mutex.Unlock()
+	}
+	return unreachable, errors.Join(errs...)
+}
+
+// inventoryCopier copies the items of one group and kind that the local node lacks from one member.
+type inventoryCopier struct {
+	holder *Holder
+	group  *topologypb.BlobGroup
+	state  *groupState
+	kind   blobpb.Kind
+	source *transport.Peer
+}
+
+func (h *Holder) copyFromMember(ctx context.Context, group *topologypb.BlobGroup, member topology.NodeID, state *groupState) error {
+	for _, kind := range itemKinds {
+		copier := inventoryCopier{holder: h, group: group, state: state, kind: kind, source: h.env.Peers.GetPeer(member)}
+		if err := copier.copyInventory(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func callWithTimeout[Request, Response any](ctx context.Context, call func(context.Context, *transport.Peer, *Request) (*Response, error), peer *transport.Peer, request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, repairCallTimeout)
+	defer cancel()
+	return call(ctx, peer, request)
+}
+
+func (c inventoryCopier) copyInventory(ctx context.Context) error {
+	remote, err := callWithTimeout(ctx, getDigestsMethod.Call, c.source, &blobpb.GetDigestsRequest{GroupId: c.group.Id, GroupEpoch: c.group.Epoch, Kind: c.kind})
+	if err != nil {
+		return err
+	}
+	var buckets []uint64
+	err = c.holder.useInventory(c.kind, func(store inventory) error {
+		local, err := store.getDigests(c.group.Id)
+		buckets = findDifferingBuckets(local, remote.Digests)
+		return err
+	})
+	for index := 0; index < len(buckets) && err == nil; index++ {
+		err = c.copyBucket(ctx, buckets[index])
+	}
+	return err
+}
+
+func (c inventoryCopier) copyBucket(ctx context.Context, bucket uint64) error {
+	for start, _ := getBucketBounds(bucket); start.getBucket() == bucket; {
+		page, err := callWithTimeout(ctx, listMethod.Call, c.source, &blobpb.ListRequest{
+			GroupId: c.group.Id, GroupEpoch: c.group.Epoch, Kind: c.kind, StartEpoch: start.epoch, StartSequence: start.sequence,
+		})
+		if err != nil {
+			return err
+		}
+		ids, err := decodeItemIDs(page.Ids)
+		if err == nil {
+			err = c.holder.env.Background.WaitForBytes(ctx, len(page.Ids))
+		}
+		if err == nil {
+			err = c.copyMissingItems(ctx, ids)
+		}
+		if err != nil || len(ids) < listPageItems {
+			return err
+		}
+		start = ids[len(ids)-1].getSuccessor()
+	}
+	return nil
+}
+
+// copyMissingItems skips items that the source has dropped since it listed them.
+func (c inventoryCopier) copyMissingItems(ctx context.Context, ids []itemID) error {
+	h := c.holder
+	// The sizes of the items are unknown, so each fetch is sized by the previous one.
+	for hasWaited, fetchCount := false, 1; ; hasWaited = true {
+		// Writes that were in flight may have arrived during the previous iteration.
+		err := h.useInventory(c.kind, func(store inventory) (err error) {
+			ids, err = store.findMissing(c.group.Id, ids)
+			return err
+		})
+		if err != nil || len(ids) == 0 {
+			return err
+		}
+		h.mutex.Lock()
+		c.state.isCopying = c.state.isCopying || hasWaited
+		isCopying := c.state.isCopying
+		h.mutex.Unlock()
+		if !isCopying {
+			if !lifetime.Sleep(ctx, inFlightDelay) {
+				return ctx.Err()
+			}
+			continue
+		}
+		if usage := h.env.Disk.GetUsage(); c.kind == blobpb.Kind_KIND_CHUNK && disk.GetSpaceLevel(usage) != disk.SpaceAvailable {
+			return errcode.New(errcode.NoSpace, "node %d has %d free bytes, and copies no chunk", h.env.NodeID, usage.AvailBytes)
+		}
+		request := &blobpb.FetchRequest{GroupId: c.group.Id, Kind: c.kind, Ids: appendItemIDs(nil, ids[:min(len(ids), fetchCount)]...)}
+		response, err := callWithTimeout(ctx, fetchMethod.Call, c.source, request)
+		if err != nil {
+			return err
+		}
+		if response.ExaminedCount == 0 || int(response.ExaminedCount) > len(ids) {
+			return fmt.Errorf("fetch of %d items examined %d", len(ids), response.ExaminedCount)
+		}
+		if err := c.storeCopies(ctx, response); err != nil {
+			return err
+		}
+		ids, fetchCount = ids[response.ExaminedCount:], max(1, int(response.ExaminedCount)*targetFetchBytes/response.SizeVT())
+	}
+}
+
+func (c inventoryCopier) storeCopies(ctx context.Context, response *blobpb.FetchResponse) error {
+	h := c.holder
+	if err := verifyItems(response.Items); err != nil || len(response.Items) == 0 {
+		return err
+	}
+	if err := h.useInventory(c.kind, func(store inventory) error { return store.storeItems(c.group.Id, response.Items) }); err != nil {
+		return err
+	}
+	h.metrics.copiedItems.Add(float64(len(response.Items)))
+	return h.env.Background.WaitForBytes(ctx, response.SizeVT())
+}

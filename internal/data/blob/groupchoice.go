@@ -1,0 +1,187 @@
+package blob
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+)
+
+const (
+	// A write is hedged after minHedgeDelay plus the time that its bytes take at hedgeBytesPerSecond.
+	// When all writes are slow the delay follows their latency, since a hedge would only add load.
+	minHedgeDelay       = 40 * time.Millisecond
+	maxHedgeDelay       = 2 * time.Second
+	hedgeBytesPerSecond = 100 << 20
+	// failurePenalty is how long writes avoid a member after one has failed on it.
+	failurePenalty = time.Second
+	// A member whose mean latency exceeds slowMemberFactor times the lane's median by slowMemberMargin
+	// is avoided in the same way, since a write waits for the slowest member of its quorum.
+	slowMemberFactor = 2
+	slowMemberMargin = 5 * time.Millisecond
+)
+
+// groupChoices lists the writable groups of one map.
+type groupChoices struct {
+	clusterMap *topology.Map
+	// A group is in one of these lists, by its kind.
+	regular, forBundles, spare []*topologypb.BlobGroup
+	// local are the regular and bundle groups with this node as a member.
+	local []*topologypb.BlobGroup
+}
+
+// memberState is what the writes on one lane have shown about a member.
+type memberState struct {
+	// overdueCount counts the running calls that have passed the hedge delay.
+	overdueCount int
+	// stragglerBytes is the memory of the running calls that no write waits for any more.
+	stragglerBytes int
+	avoidUntil     time.Time
+	meanLatency    time.Duration
+	// overtakenAt is the last time that a deferred call completed a quorum before this member had answered.
+	overtakenAt time.Time
+}
+
+// writeLane is the state of the writes on one transport lane.
+type writeLane struct {
+	method putMethod
+	// maxStragglerBytes bounds memberState.stragglerBytes: past it, writes skip the member.
+	maxStragglerBytes int
+	// meanLatency is a moving average over successful attempts, in nanoseconds.
+	meanLatency atomic.Int64
+
+	// mutex guards members, and the mutable fields of the lane's memberCalls.
+	mutex   sync.Mutex
+	members map[topology.NodeID]*memberState
+	// medianCallLatency is a running estimate over the calls to other nodes.
+	medianCallLatency time.Duration
+	// latestAttemptTime is the start of the latest attempt that chooseDeferredMembers saw.
+	latestAttemptTime time.Time
+}
+
+// getMember creates the state if needed. The caller holds l.mutex.
+func (l *writeLane) getMember(id topology.NodeID) *memberState {
+	member := l.members[id]
+	if member == nil {
+		member = &memberState{}
+		l.members[id] = member
+	}
+	return member
+}
+
+func (l *writeLane) isResponsive(id topology.NodeID, now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	member := l.getMember(id)
+	return member.overdueCount == 0 && member.stragglerBytes < l.maxStragglerBytes && !now.Before(member.avoidUntil)
+}
+
+func (l *writeLane) getHedgeDelay(byteCount int) time.Duration {
+	transferTime := time.Duration(byteCount) * time.Second / hedgeBytesPerSecond
+	return min(max(minHedgeDelay+transferTime, 3*time.Duration(l.meanLatency.Load())), maxHedgeDelay)
+}
+
+// recordLatency caps the sample, so that one stall does not delay later hedges. Concurrent calls may
+// lose a sample.
+func (l *writeLane) recordLatency(latency, hedgeDelay time.Duration) {
+	mean := l.meanLatency.Load()
+	l.meanLatency.Store(mean + (int64(min(latency, hedgeDelay))-mean)/8)
+}
+
+// recordCallLatency makes writes avoid member if it is much slower than the others. The caller holds
+// l.mutex.
+func (l *writeLane) recordCallLatency(member *memberState, latency time.Duration) {
+	switch step := l.medianCallLatency / 32; {
+	case step == 0:
+		l.medianCallLatency = latency
+	case latency > l.medianCallLatency:
+		l.medianCallLatency += step
+	default:
+		l.medianCallLatency -= step
+	}
+	// The sample is capped, so that it takes several slow calls.
+	limit := slowMemberFactor*l.medianCallLatency + slowMemberMargin
+	if member.meanLatency += (min(latency, 2*limit) - member.meanLatency) / 8; member.meanLatency > limit {
+		member.avoidUntil, member.meanLatency = time.Now().Add(failurePenalty), limit
+	}
+}
+
+func (c *Client) getGroupChoices() *groupChoices {
+	clusterMap := c.env.View.GetState().Map
+	if choices := c.groupChoices.Load(); choices != nil && choices.clusterMap == clusterMap {
+		return choices
+	}
+	choices := &groupChoices{clusterMap: clusterMap}
+	for _, group := range clusterMap.BlobGroups {
+		switch {
+		case topology.IsGroupFenced(group) || group.WriteQuorum == 0 || len(group.Members) < int(group.WriteQuorum):
+			continue
+		case group.AvoidedZone != "":
+			choices.spare = append(choices.spare, group)
+			continue
+		case group.IsForBundles:
+			choices.forBundles = append(choices.forBundles, group)
+		default:
+			choices.regular = append(choices.regular, group)
+		}
+		if slices.Contains(group.Members, c.env.NodeID) {
+			choices.local = append(choices.local, group)
+		}
+	}
+	c.groupChoices.Store(choices)
+	return choices
+}
+
+// isWritable reports whether member answers on lane, and its disk is below refusingLevel.
+func (c *Client) isWritable(lane *writeLane, member topology.NodeID, refusingLevel disk.SpaceLevel, now time.Time) bool {
+	return lane.isResponsive(member, now) && c.env.View.GetState().FullNodes[member] < refusingLevel &&
+		(member == c.env.NodeID || c.env.Peers.IsHealthy(member))
+}
+
+// chooseGroup returns a random writable group outside excludedIDs with as few unhealthy members as it
+// can find, and whether the healthy ones make a write quorum. It returns nil if there is no group.
+// A batch may use the reserved space, and a small one prefers local groups and bundle groups.
+func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64) (best *topologypb.BlobGroup, hasQuorum bool) {
+	choices, now := c.getGroupChoices(), time.Now()
+	candidateLists := [4][]*topologypb.BlobGroup{2: choices.regular, 3: choices.spare}
+	if isBatch && lane == &c.bundleLane {
+		candidateLists[0], candidateLists[1] = choices.local, choices.forBundles
+	}
+	refusingLevel := disk.SpaceReserved
+	if isBatch {
+		refusingLevel = disk.SpaceExhausted
+	}
+	bestSlack := 0
+	for _, groups := range candidateLists {
+		// The first probes are independent, which keeps the choice even when some groups are unhealthy.
+		// The scan after them finds any group that is left.
+		randomProbeCount := min(2*len(groups)-2, 16)
+		for probe, index := 0, 0; len(groups) > 0 && probe < randomProbeCount+len(groups); probe++ {
+			if index = (index + 1) % len(groups); probe <= randomProbeCount {
+				index = rand.N(len(groups))
+			}
+			group := groups[index]
+			if slices.Contains(excludedIDs, group.Id) {
+				continue
+			}
+			healthyCount := 0
+			for _, member := range group.Members {
+				if c.isWritable(lane, member, refusingLevel, now) {
+					healthyCount++
+				}
+			}
+			if healthyCount == len(group.Members) {
+				return group, true
+			}
+			if slack := healthyCount - int(group.WriteQuorum); best == nil || slack > bestSlack {
+				best, bestSlack = group, slack
+			}
+		}
+	}
+	return best, best != nil && bestSlack >= 0
+}

@@ -1,0 +1,219 @@
+package blob
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
+)
+
+const (
+	// mapTimeout bounds the wait for a map that another node already has.
+	mapTimeout = time.Second
+	// maxObservedWriteBytes selects the writes whose latency depends on the disk's load, not on their size.
+	maxObservedWriteBytes = 256 << 10
+)
+
+func (h *Holder) registerHandlers() {
+	server := h.env.Server
+	putSmallMethod.Handle(server, h.handlePut)
+	putBulkMethod.Handle(server, h.handlePut)
+	pushMethod.HandleInOrder(server, h.handlePush)
+	getSmallBundlesMethod.Handle(server, func(ctx context.Context, request *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error) {
+		return h.handleGetBundles(ctx, request, maxBundleLaneBytes, 0)
+	})
+	getBulkBundlesMethod.Handle(server, func(ctx context.Context, request *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error) {
+		return h.handleGetBundles(ctx, request, maxBulkResponseBytes, 1)
+	})
+	fetchMethod.Handle(server, h.handleFetch)
+	getDigestsMethod.Handle(server, h.handleGetDigests)
+	listMethod.Handle(server, h.handleList)
+	compareMethod.Handle(server, func(_ context.Context, request *blobpb.CompareRequest) (*blobpb.Empty, error) {
+		h.requestComparison(request.GroupId, false)
+		return &blobpb.Empty{}, nil
+	})
+	sweepMethod.Handle(server, h.handleSweep)
+}
+
+// waitForGroup returns the group from a map in which its epoch is at least minEpoch. After
+// mapTimeout it returns the group from the latest map, which may be nil.
+func waitForGroup(ctx context.Context, view *topology.View, groupID, minEpoch uint64) *topologypb.BlobGroup {
+	var timeout <-chan time.Time
+	for {
+		state := view.GetState()
+		group := state.Map.FindBlobGroup(groupID)
+		if group != nil && group.Epoch >= minEpoch {
+			return group
+		}
+		if timeout == nil {
+			timeout = time.After(mapTimeout)
+		}
+		select {
+		case <-state.Superseded:
+		case <-timeout:
+			return group
+		case <-ctx.Done():
+			return group
+		}
+	}
+}
+
+// isMemberAt reports whether group has exactly the given epoch and this node as a member.
+func (h *Holder) isMemberAt(group *topologypb.BlobGroup, epoch uint64) bool {
+	return group != nil && group.Epoch == epoch && slices.Contains(group.Members, h.env.NodeID)
+}
+
+func (h *Holder) findGroup(groupID uint64) *topologypb.BlobGroup {
+	return h.env.View.GetState().Map.FindBlobGroup(groupID)
+}
+
+func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*blobpb.PutResponse, error) {
+	if len(request.Items) == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "write to group %d has no items", request.GroupId)
+	}
+	if err := verifyItems(request.Items); err != nil {
+		return nil, err
+	}
+	isBatch, byteCount := request.Kind == blobpb.Kind_KIND_BATCH, 0
+	for _, item := range request.Items {
+		byteCount += len(item.Data)
+		if isBatch {
+			h.cache.insertBatch(item.Sequence, item.Data)
+		}
+	}
+	if group := waitForGroup(ctx, h.env.View, request.GroupId, request.GroupEpoch); !h.isMemberAt(group, request.GroupEpoch) || topology.IsGroupFenced(group) {
+		return &blobpb.PutResponse{IsFenced: true}, nil
+	}
+	limits, chargedBytes := h.getAdmission(request.Kind), getChargedBytes(len(request.Items), byteCount)
+	err := limits.beginWrite(chargedBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer limits.endWrite(chargedBytes)
+	if isBatch && request.IsDeferred {
+		err = h.batches.storeDeferred(request.GroupId, request.Items)
+	} else {
+		err = h.storeAtOnce(request, byteCount)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isBatch {
+		h.metrics.storedBatchBytes.Add(float64(byteCount))
+	} else {
+		h.metrics.storedChunkBytes.Add(float64(byteCount))
+	}
+	// If the epoch has changed, a joining node may have taken this holder's inventory without the items.
+	return &blobpb.PutResponse{IsFenced: !h.isMemberAt(h.findGroup(request.GroupId), request.GroupEpoch)}, nil
+}
+
+// storeAtOnce stores the items of request, which have byteCount bytes, and records the latency.
+func (h *Holder) storeAtOnce(request *blobpb.PutRequest, byteCount int) error {
+	startTime := time.Now()
+	if err := h.useInventory(request.Kind, func(store inventory) error { return store.storeItems(request.GroupId, request.Items) }); err != nil {
+		return err
+	}
+	source, elapsed := throttle.SourceChunkSync, time.Since(startTime)
+	if request.Kind == blobpb.Kind_KIND_BATCH {
+		source = throttle.SourceBundleSync
+		h.metrics.storeBatchSeconds.Observe(elapsed.Seconds())
+	}
+	if byteCount <= maxObservedWriteBytes {
+		h.env.Background.ObserveLatency(source, elapsed)
+	}
+	return nil
+}
+
+// readBatch returns a reader of the stored batch, which is empty if the holder lacks the batch.
+func (h *Holder) readBatch(groupID, batchID uint64) (batchReader, error) {
+	item, err := h.batches.readItem(groupID, itemID{sequence: batchID})
+	if item == nil {
+		return batchReader{}, err
+	}
+	return newBatchReader(item.Data)
+}
+
+// handleGetBundles answers the longest prefix of the request that fits maxBytes, and at least minCount bundles.
+func (h *Holder) handleGetBundles(ctx context.Context, request *blobpb.GetBundlesRequest, maxBytes, minCount int) (*blobpb.GetBundlesResponse, error) {
+	if err := h.batchAdmission.beginRead(ctx); err != nil {
+		return nil, err
+	}
+	defer h.batchAdmission.endRead()
+	response := &blobpb.GetBundlesResponse{}
+	var reader batchReader
+	for index, location := range request.Locations {
+		if index == 0 || location.BatchId != request.Locations[index-1].BatchId {
+			var err error
+			if reader, err = h.readBatch(request.GroupId, location.BatchId); err != nil {
+				return nil, err
+			}
+		}
+		bundle := reader.findBundle(location.Index)
+		if maxBytes -= len(bundle); maxBytes < 0 && index >= minCount {
+			break
+		}
+		// Without the copy, the response would retain each whole batch, which maxBytes does not bound.
+		response.Bundles = append(response.Bundles, slices.Clone(bundle))
+	}
+	return response, nil
+}
+
+func (h *Holder) handleFetch(ctx context.Context, request *blobpb.FetchRequest) (*blobpb.FetchResponse, error) {
+	ids, err := decodeItemIDs(request.Ids)
+	if err != nil {
+		return nil, err
+	}
+	limits := h.getAdmission(request.Kind)
+	if err := limits.beginRead(ctx); err != nil {
+		return nil, err
+	}
+	defer limits.endRead()
+	response := &blobpb.FetchResponse{}
+	err = h.useInventory(request.Kind, func(store inventory) error {
+		for byteCount := 0; int(response.ExaminedCount) < len(ids) && byteCount < maxBulkResponseBytes; response.ExaminedCount++ {
+			item, err := store.readItem(request.GroupId, ids[response.ExaminedCount])
+			if err != nil {
+				return err
+			}
+			if item != nil {
+				response.Items = append(response.Items, item)
+				byteCount += len(item.Data)
+			}
+		}
+		return nil
+	})
+	return response, err
+}
+
+// useInventoryAt runs operation only while this node is a member of the group at the given epoch:
+// writes at older epochs are fenced by then, and the group's data cannot have been dropped.
+func (h *Holder) useInventoryAt(ctx context.Context, groupID, epoch uint64, kind blobpb.Kind, operation func(inventory) error) error {
+	if h.isMemberAt(waitForGroup(ctx, h.env.View, groupID, epoch), epoch) {
+		if err := h.useInventory(kind, operation); err != nil || h.isMemberAt(h.findGroup(groupID), epoch) {
+			return err
+		}
+	}
+	return errcode.New(errcode.Unavailable, "node %d is not a member of blob group %d at epoch %d", h.env.NodeID, groupID, epoch)
+}
+
+func (h *Holder) handleGetDigests(ctx context.Context, request *blobpb.GetDigestsRequest) (*blobpb.GetDigestsResponse, error) {
+	response := &blobpb.GetDigestsResponse{}
+	return response, h.useInventoryAt(ctx, request.GroupId, request.GroupEpoch, request.Kind, func(store inventory) (err error) {
+		response.Digests, err = store.getDigests(request.GroupId)
+		return err
+	})
+}
+
+func (h *Holder) handleList(ctx context.Context, request *blobpb.ListRequest) (*blobpb.ListResponse, error) {
+	response := &blobpb.ListResponse{}
+	return response, h.useInventoryAt(ctx, request.GroupId, request.GroupEpoch, request.Kind, func(store inventory) error {
+		ids, err := store.listItems(request.GroupId, itemID{request.StartEpoch, request.StartSequence})
+		response.Ids = appendItemIDs(nil, ids...)
+		return err
+	})
+}

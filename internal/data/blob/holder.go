@@ -1,0 +1,179 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+var errHolderClosed = errcode.New(errcode.Unavailable, "the blob holder is closed or is rebuilding its index")
+
+// Holder stores one node's copies of chunks and bundle batches, and keeps them complete.
+type Holder struct {
+	env       environment.Environment
+	directory string
+	metrics   holderMetrics
+	tasks     *lifetime.Group
+	cache     *batchCache
+	batches   *batchStore
+
+	chunkAdmission, batchAdmission *admission
+
+	indexDamaged, scrubRequested, compactionRequested lifetime.Signal
+	// damagedItemCount limits logging when a whole pack is lost.
+	damagedItemCount atomic.Uint64
+
+	mutex sync.Mutex
+	// chunks is nil during a rebuild of its index, and after Close.
+	chunks *chunkStore
+	// groups has the groups in which the node is a member or joining, or has data to delete.
+	groups map[uint64]*groupState
+}
+
+// OpenHolder recovers the data in directory, registers the holder's RPCs and starts its maintenance.
+func OpenHolder(env environment.Environment, directory string) (*Holder, error) {
+	h := &Holder{
+		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(),
+		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), compactionRequested: lifetime.NewSignal(), groups: map[uint64]*groupState{},
+		chunkAdmission: newAdmission(env.GetMemoryBytes(), chunkWriteMemoryDivisor), batchAdmission: newAdmission(env.GetMemoryBytes(), batchWriteMemoryDivisor),
+	}
+	var err error
+	h.batches, err = openBatchStore(env, env.FS.PathJoin(directory, "batches"), h.handleItemDamage, func(segment uint64, err error) {
+		env.Logger.Error("bundle log segment is damaged; copying its batches from other members", "segment", segment, "error", err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := h.openChunks(false); err != nil {
+		return nil, errors.Join(err, h.batches.log.Close())
+	}
+	h.registerHandlers()
+	h.startGroups(env.View.GetState().Map)
+	h.tasks.Start(h.followView)
+	h.tasks.Start(h.maintainChunks)
+	h.tasks.Start(h.scrubPeriodically)
+	return h, nil
+}
+
+// Close stops maintenance, waits for running operations and closes the files.
+func (h *Holder) Close() error {
+	h.tasks.Stop()
+	return errors.Join(h.closeChunks(), h.batches.log.Close())
+}
+
+func (h *Holder) openChunks(discardIndex bool) error {
+	chunks, err := openChunkStore(h.env, h.env.FS.PathJoin(h.directory, "chunks"), chunkListener{
+		onItemDamage: h.handleItemDamage,
+		onSegmentDamage: func(segment uint64, err error) {
+			h.env.Logger.Error("chunk pack is damaged; copying its chunks from other members", "pack", segment, "error", err)
+			h.scrubRequested.Send()
+		},
+		onIndexDamage: func(err error) {
+			h.env.Logger.Error("chunk index is damaged", "error", err.Error())
+			h.indexDamaged.Send()
+		},
+	}, discardIndex)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.chunks = chunks
+	return err
+}
+
+func (h *Holder) closeChunks() error {
+	h.mutex.Lock()
+	chunks := h.chunks
+	h.chunks = nil
+	h.mutex.Unlock()
+	if chunks == nil {
+		return nil
+	}
+	return chunks.close()
+}
+
+// useChunks runs operation with the chunk store, which stays open meanwhile.
+func (h *Holder) useChunks(operation func(*chunkStore) error) error {
+	h.mutex.Lock()
+	chunks := h.chunks
+	if chunks == nil {
+		h.mutex.Unlock()
+		return errHolderClosed
+	}
+	chunks.users.Add(1)
+	h.mutex.Unlock()
+	defer chunks.users.Done()
+	return operation(chunks)
+}
+
+// useInventory runs operation with the inventory of the given kind.
+func (h *Holder) useInventory(kind blobpb.Kind, operation func(inventory) error) error {
+	switch kind {
+	case blobpb.Kind_KIND_BATCH:
+		return operation(h.batches)
+	case blobpb.Kind_KIND_CHUNK:
+		return h.useChunks(func(chunks *chunkStore) error { return operation(chunks) })
+	default:
+		return errcode.New(errcode.InvalidArgument, "unknown item kind %d", kind)
+	}
+}
+
+// maintainChunks rebuilds a damaged index, and frees the space of swept chunks and dropped groups.
+func (h *Holder) maintainChunks(ctx context.Context) {
+	compactPacks := func(livePercent int64) {
+		if err := h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, livePercent) }); err != nil && ctx.Err() == nil {
+			h.env.Logger.Warn("compaction of chunk packs failed", "error", err)
+		}
+	}
+	// quiet fires once no garbage has appeared for two read windows.
+	var quiet <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.compactionRequested:
+			compactPacks(maxLivePercent)
+			readWindowMs := cmp.Or(h.env.View.GetState().Map.Settings.GetReadWindowMs(), topology.NewDefaultSettings().ReadWindowMs)
+			quiet = time.After(2 * time.Duration(readWindowMs) * time.Millisecond)
+		case <-quiet:
+			compactPacks(quietMaxLivePercent)
+		case <-h.indexDamaged:
+			if !errors.Is(h.useChunks(func(chunks *chunkStore) error { return chunks.index.checkError(nil) }), errIndexDamaged) {
+				continue // The damaged index has been replaced already, or the node is stopping.
+			}
+			if err := h.closeChunks(); err != nil {
+				h.env.Logger.Warn("closing the damaged chunk index failed", "error", err)
+			}
+			if err := h.openChunks(true); err != nil {
+				h.env.OnFatal(fmt.Errorf("rebuild chunk index: %w", err))
+				return
+			}
+		}
+	}
+}
+
+func (h *Holder) handleItemDamage(groupID uint64, id itemID, err error) {
+	h.metrics.damagedItems.Inc()
+	if count := h.damagedItemCount.Add(1); count <= 100 || count%1000 == 0 {
+		h.env.Logger.Error("dropped a damaged copy; fetching it from other members",
+			"group", groupID, "epoch", id.epoch, "sequence", id.sequence, "damaged_count", count, "error", err)
+	}
+	h.requestComparison(groupID, true)
+}
+
+// reportLogFailure stops the node if err has failed the log for good. It returns err.
+func reportLogFailure(env environment.Environment, log *wal.Log, err error) error {
+	if failure := log.Err(); failure != nil && !errors.Is(failure, wal.ErrClosed) {
+		env.OnFatal(failure)
+	}
+	return err
+}

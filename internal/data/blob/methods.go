@@ -1,0 +1,30 @@
+package blob
+
+import (
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+const (
+	// MaxChunkBytes bounds the size of a chunk.
+	MaxChunkBytes = 4 << 20
+	// maxBundleLaneBytes bounds the payload of a message on transport.LaneBundle.
+	maxBundleLaneBytes = 1 << 20
+	// maxBulkResponseBytes ends a response on transport.LaneBulk, after at least one item.
+	maxBulkResponseBytes = 4 << 20
+)
+
+type putMethod = transport.Method[blobpb.PutRequest, blobpb.PutResponse, *blobpb.PutRequest, *blobpb.PutResponse]
+
+var (
+	putSmallMethod        = transport.NewMethod[blobpb.PutRequest, blobpb.PutResponse]("blob.Put", transport.LaneBundle)
+	putBulkMethod         = transport.NewMethod[blobpb.PutRequest, blobpb.PutResponse]("blob.PutBulk", transport.LaneBulk)
+	pushMethod            = transport.NewMethod[blobpb.PushRequest, blobpb.Empty]("blob.Push", transport.LaneBundle)
+	getSmallBundlesMethod = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundles", transport.LaneBundle)
+	getBulkBundlesMethod  = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundlesBulk", transport.LaneBulk)
+	fetchMethod           = transport.NewMethod[blobpb.FetchRequest, blobpb.FetchResponse]("blob.Fetch", transport.LaneBulk)
+	getDigestsMethod      = transport.NewMethod[blobpb.GetDigestsRequest, blobpb.GetDigestsResponse]("blob.GetDigests", transport.LaneBulk)
+	listMethod            = transport.NewMethod[blobpb.ListRequest, blobpb.ListResponse]("blob.List", transport.LaneBulk)
+	compareMethod         = transport.NewMethod[blobpb.CompareRequest, blobpb.Empty]("blob.Compare", transport.LaneBulk)
+	sweepMethod           = transport.NewMethod[blobpb.SweepRequest, blobpb.Empty]("blob.Sweep", transport.LaneBulk)
+)

@@ -1,0 +1,176 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+)
+
+const (
+	// A sweep removes a tombstone after the upload lease, or tombstoneSeconds if unset. Until then, a member that
+	// missed the sweep cannot bring the chunk back; if it does so later, the next sweep deletes it again.
+	tombstoneSeconds = 10 * 60
+	// sweepCallTimeout bounds the sweep of one page on one holder.
+	sweepCallTimeout = time.Minute
+	sweepPageIDs     = 1 << 16
+)
+
+// Sweep deletes this node's chunks of the group that have a lease epoch below leaseFloor and are not
+// live, and compacts sparse packs. isLive must be true for every such chunk that any readable
+// version references.
+func (h *Holder) Sweep(ctx context.Context, groupID, leaseFloor uint64, isLive func(object.ChunkID) bool) error {
+	err := h.sweepRange(ctx, groupID, leaseFloor, itemID{}, maxItemID, func(id itemID) bool {
+		return isLive(object.ChunkID{LeaseEpoch: id.epoch, Sequence: id.sequence})
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := h.limitToLifetime(ctx)
+	defer cancel()
+	return h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, maxLivePercent) })
+}
+
+// sweepRange sweeps the ids in [start, end).
+func (h *Holder) sweepRange(ctx context.Context, groupID, leaseFloor uint64, start, end itemID, isLive func(itemID) bool) error {
+	ctx, cancel := h.limitToLifetime(ctx)
+	defer cancel()
+	return h.useChunks(func(chunks *chunkStore) error {
+		boundedEnd := slices.MinFunc([]itemID{end, {epoch: leaseFloor}}, compareItemIDs)
+		sweptCount, err := chunks.sweepRange(ctx, groupID, leaseFloor, start, boundedEnd, isLive)
+		h.metrics.sweptChunks.Add(float64(sweptCount))
+		// Compaction reads the whole index, so the sweeps of a node's groups share it.
+		if chunks.mayHaveGarbage.Load() {
+			h.compactionRequested.Send()
+		}
+		return err
+	})
+}
+
+// sweepRange replaces the dead chunks in [start, end) with tombstones, and deletes old tombstones.
+func (s *chunkStore) sweepRange(ctx context.Context, groupID, leaseFloor uint64, start, end itemID, isLive func(itemID) bool) (sweptCount int, err error) {
+	retentionSeconds := cmp.Or(s.env.View.GetState().Map.Settings.GetUploadLeaseMs()/1000, tombstoneSeconds)
+	for scannedCount := listPageItems; scannedCount == listPageItems; {
+		scannedCount = 0
+		var expired []chunkEntry
+		err = s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
+			if (entry.isTombstone() && entry.sweptAt+retentionSeconds < leaseFloor) || (!entry.isTombstone() && !isLive(entry.id)) {
+				expired = append(expired, entry)
+			}
+			start = entry.id.getSuccessor()
+			scannedCount++
+			return scannedCount < listPageItems
+		})
+		if err != nil {
+			return sweptCount, err
+		}
+		for entries := range slices.Chunk(expired, indexBatchEntries) {
+			_, err = s.index.replaceEntries(entries, func(index int) (chunkEntry, bool) {
+				if entries[index].isTombstone() {
+					return chunkEntry{}, false
+				}
+				sweptCount++
+				return chunkEntry{groupID: groupID, id: entries[index].id, sweptAt: leaseFloor}, true
+			})
+			s.invalidateDigests(entries)
+			s.mayHaveGarbage.Store(true)
+			if err != nil {
+				return sweptCount, err
+			}
+		}
+		if err := s.env.Background.WaitForBytes(ctx, scannedCount*chunkKeyBytes); err != nil {
+			return sweptCount, err
+		}
+	}
+	return sweptCount, nil
+}
+
+func (h *Holder) handleSweep(ctx context.Context, request *blobpb.SweepRequest) (*blobpb.Empty, error) {
+	bounds, boundsErr := decodeItemIDs(request.Bounds)
+	liveIDs, err := decodeItemIDs(request.LiveIds)
+	if boundsErr != nil || err != nil || len(bounds) != 2 || !slices.IsSortedFunc(liveIDs, compareItemIDs) {
+		return nil, errcode.New(errcode.InvalidArgument, "sweep of blob group %d needs two bounds and live ids in ascending order", request.GroupId)
+	}
+	if h.env.Disk.IsStalled() {
+		return nil, errcode.New(errcode.Unavailable, "the disk of node %d is stalled", h.env.NodeID)
+	}
+	return &blobpb.Empty{}, h.sweepRange(ctx, request.GroupId, request.LeaseFloor, bounds[0], bounds[1], func(id itemID) bool {
+		_, isLive := slices.BinarySearchFunc(liveIDs, id, compareItemIDs)
+		return isLive
+	})
+}
+
+// CompareChunkIDs is the order of the live ids that Client.Sweep takes.
+func CompareChunkIDs(a, b object.ChunkID) int {
+	return compareItemIDs(convertChunkID(a), convertChunkID(b))
+}
+
+// PartialSweepError reports the holders that did not finish a sweep. The others did.
+type PartialSweepError struct {
+	GroupID uint64
+	Holders []topology.NodeID
+	Cause   error
+}
+
+func (e *PartialSweepError) Error() string {
+	return fmt.Sprintf("sweep blob group %d on nodes %v: %v", e.GroupID, e.Holders, e.Cause)
+}
+
+// Sweep is Holder.Sweep on every member and joining node of the group, except that they compact in
+// the background. liveIDs is sorted by CompareChunkIDs.
+func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs []object.ChunkID) error {
+	if !slices.IsSortedFunc(liveIDs, CompareChunkIDs) {
+		return errcode.New(errcode.InvalidArgument, "live ids of blob group %d are not in ascending order", groupID)
+	}
+	holders, err := c.listHolders(ctx, groupID)
+	if err != nil {
+		return err
+	}
+	errs := make([]error, len(holders))
+	var waitGroup sync.WaitGroup
+	for index, holder := range holders {
+		waitGroup.Go(func() { errs[index] = c.sweepHolder(ctx, holder, groupID, leaseFloor, liveIDs) })
+	}
+	waitGroup.Wait()
+	partial := &PartialSweepError{GroupID: groupID, Cause: errors.Join(errs...)}
+	if partial.Cause == nil {
+		return nil
+	}
+	for index, holder := range holders {
+		if errs[index] != nil {
+			partial.Holders = append(partial.Holders, holder)
+		}
+	}
+	return partial
+}
+
+func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor uint64, liveIDs []object.ChunkID) error {
+	if c.env.View.GetState().IsDown(holder) {
+		return errcode.New(errcode.Unavailable, "node %d is down", holder)
+	}
+	for start := (itemID{}); start != maxItemID; {
+		page, end := liveIDs, maxItemID
+		if len(liveIDs) > sweepPageIDs {
+			page, end = liveIDs[:sweepPageIDs], convertChunkID(liveIDs[sweepPageIDs])
+		}
+		request := &blobpb.SweepRequest{GroupId: groupID, LeaseFloor: leaseFloor, Bounds: appendItemIDs(nil, start, end)}
+		for _, id := range page {
+			request.LiveIds = appendItemIDs(request.LiveIds, convertChunkID(id))
+		}
+		callContext, cancel := context.WithTimeout(ctx, sweepCallTimeout)
+		_, err := sweepMethod.Call(callContext, c.env.Peers.GetPeer(holder), request)
+		if cancel(); err != nil {
+			return err
+		}
+		start, liveIDs = end, liveIDs[len(page):]
+	}
+	return nil
+}

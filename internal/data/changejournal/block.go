@@ -1,0 +1,80 @@
+package changejournal
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+)
+
+// Blocks of format version 1 have no Position and no Huffman coding.
+const blockFormatVersion = 2
+
+// Block holds every commit in (After, Through] that writes into Ranges, restricted to Ranges.
+type Block struct {
+	After, Through keyspace.Version
+	Ranges         keyspace.RangeSet
+	Commits        []object.Commit
+	// Position is the newest that the node had observed when it wrote the block. Flush sets it.
+	Position topology.CommitPosition
+	// Bundles is nil, or has for each commit nil or the encoding of its mutations, to save that work.
+	Bundles [][]byte
+}
+
+// blockEncoder reuses its buffers between blocks.
+type blockEncoder struct {
+	header, plain []byte
+	compressor    compressor
+}
+
+// encode returns the two parts of the record of block. They are valid until the next call.
+func (e *blockEncoder) encode(block Block) (header, body []byte) {
+	e.plain = appendCommits(e.plain[:0], block.Commits, block.Bundles)
+	header = binary.AppendUvarint(append(e.header[:0], blockFormatVersion), block.After)
+	header = binary.AppendUvarint(header, block.Through-block.After)
+	for _, field := range []uint64{block.Position.Version, block.Position.MapEpoch, block.Position.Term, block.Position.LogIndex} {
+		header = binary.AppendUvarint(header, field)
+	}
+	header = binary.AppendUvarint(header, uint64(len(block.Ranges)))
+	previous := ""
+	for _, keyRange := range block.Ranges {
+		header = codec.AppendKey(codec.AppendKey(header, previous, keyRange.Start), keyRange.Start, keyRange.End)
+		previous = keyRange.End
+	}
+	e.header, body = e.compressor.compressBody(header, e.plain)
+	return e.header, body
+}
+
+// decodeHeader returns a block without its commits, and the input of decodeBody.
+func decodeHeader(record []byte) (block Block, body []byte, err error) {
+	reader := codec.NewReader(record)
+	version := reader.ReadUint8()
+	if version < 1 || version > blockFormatVersion {
+		return Block{}, nil, fmt.Errorf("journal block has format version %d, expected 1 to %d", version, blockFormatVersion)
+	}
+	block.After = reader.ReadUvarint()
+	block.Through = block.After + reader.ReadUvarint()
+	if version >= 2 {
+		block.Position = topology.CommitPosition{Version: reader.ReadUvarint(), MapEpoch: reader.ReadUvarint(), Term: reader.ReadUvarint(), LogIndex: reader.ReadUvarint()}
+	}
+	var bound []byte
+	for range reader.ReadCount() {
+		bound = reader.ReadKey(bound)
+		start := string(bound)
+		bound = reader.ReadKey(bound)
+		block.Ranges = append(block.Ranges, keyspace.Range{Start: start, End: string(bound)})
+	}
+	return block, reader.GetRemaining(), reader.Err()
+}
+
+// decodeBody returns commits that do not alias body.
+func decodeBody(body []byte) ([]object.Commit, error) {
+	plain, err := decompressBody(body)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeCommits(plain)
+}

@@ -1,0 +1,94 @@
+package changejournal
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/huff0"
+	"github.com/klauspost/compress/s2"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+// A block's body starts with one of these.
+const (
+	compressionNone = iota
+	compressionS2
+	// compressionS2Huffman is the length of an S2 block, and its Huffman coding. S2 leaves the
+	// literals as they are, which are most of its output.
+	compressionS2Huffman
+)
+
+// minHuffmanBytes is the size of an S2 block that repays the construction of a Huffman table.
+const minHuffmanBytes = 8 << 10
+
+// compressor reuses its buffers between blocks.
+type compressor struct {
+	s2Block []byte
+	huffman huff0.Scratch
+}
+
+// compressBody appends the start of the body to header, and returns the rest, which is valid until the next call.
+func (c *compressor) compressBody(header, plain []byte) (extendedHeader, rest []byte) {
+	if c.s2Block = s2.Encode(c.s2Block[:cap(c.s2Block)], plain); len(c.s2Block) >= len(plain) {
+		return append(header, compressionNone), plain
+	}
+	if len(c.s2Block) >= minHuffmanBytes {
+		c.huffman.Reuse = huff0.ReusePolicyNone
+		// An error means that the input is too large or incompressible.
+		if coded, _, err := huff0.Compress4X(c.s2Block, &c.huffman); err == nil {
+			return binary.AppendUvarint(append(header, compressionS2Huffman), uint64(len(c.s2Block))), coded
+		}
+	}
+	return append(header, compressionS2), c.s2Block
+}
+
+// decompressBody returns the content of body in a new buffer.
+func decompressBody(body []byte) (plain []byte, err error) {
+	if len(body) == 0 {
+		return nil, fmt.Errorf("journal block has no body: %w", codec.ErrMalformed)
+	}
+	switch compression, rest := body[0], body[1:]; compression {
+	case compressionNone:
+		plain = slices.Clone(rest)
+	case compressionS2:
+		plain, err = decodeS2(rest)
+	case compressionS2Huffman:
+		if rest, err = decodeHuffman(rest); err == nil {
+			plain, err = decodeS2(rest)
+		}
+	default:
+		err = fmt.Errorf("unknown compression %d", compression)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("journal block: %w: %w", codec.ErrMalformed, err)
+	}
+	return plain, nil
+}
+
+func decodeS2(block []byte) ([]byte, error) {
+	if length, err := s2.DecodedLen(block); err == nil && length > wal.MaxRecordBytes {
+		return nil, fmt.Errorf("decompressed length %d exceeds %d", length, wal.MaxRecordBytes)
+	}
+	return s2.Decode(nil, block)
+}
+
+func decodeHuffman(encoded []byte) ([]byte, error) {
+	reader := codec.NewReader(encoded)
+	length := reader.ReadUvarint()
+	if length < minHuffmanBytes || length > huff0.BlockSizeMax {
+		return nil, fmt.Errorf("length %d of the Huffman coding is outside %d to %d", length, minHuffmanBytes, huff0.BlockSizeMax)
+	}
+	table, streams, err := huff0.ReadTable(reader.GetRemaining(), nil)
+	if err != nil {
+		return nil, err
+	}
+	return table.Decoder().Decompress4X(make([]byte, 0, length), streams)
+}
+
+// hasCommits reports whether body may have commits. The encoding of none is never compressed.
+func hasCommits(body []byte) bool {
+	return len(body) < 2 || body[0] != compressionNone || body[1] != 0
+}

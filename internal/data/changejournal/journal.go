@@ -1,0 +1,397 @@
+package changejournal
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+// DefaultMaxBytes is the default bound on a journal's disk space.
+const DefaultMaxBytes = 4 << 30
+
+const (
+	defaultMemoryBytes = 64 << 20
+	maxSegmentBytes    = 64 << 20
+	// blockBytes is the size, by GetCommitBytes, at which a block is closed.
+	blockBytes = 256 << 10
+	// notCovered is the coverage of a key that the journal does not follow.
+	notCovered = math.MaxUint64
+)
+
+// Config configures a Journal.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	// MaxBytes bounds the disk space, except for what the store needs. The default is DefaultMaxBytes.
+	MaxBytes int64
+	// MemoryBytes bounds the written commits that stay in memory for readers. The default is 64 MiB.
+	MemoryBytes int
+	// Observed, unless it is nil, is stored with each block, and restored by Open.
+	Observed *topology.PositionTracker
+}
+
+// storedBlock locates a written block.
+type storedBlock struct {
+	through  keyspace.Version
+	position wal.Position
+}
+
+// commitDetail is what the journal keeps beside a commit in memory, so that it visits its mutations once.
+type commitDetail struct {
+	byteCount int
+	bundle    []byte
+}
+
+// Journal is one node's change journal. The caller serializes calls of Append, and calls of Flush,
+// Sync and Trim. Restart and Close exclude both groups. The other methods are safe at any time.
+type Journal struct {
+	config  Config
+	log     *wal.Log
+	encoder blockEncoder
+
+	mutex sync.Mutex
+	// The journal has no gap from oldest to through.
+	oldest, through keyspace.Version
+	// ranges are the keys that the journal follows now.
+	ranges keyspace.RangeSet
+	// coverage maps a key to the version after which every block includes it.
+	coverage versionmap.Map
+	// stored lists the written blocks that have commits, in ascending order.
+	stored         []storedBlock
+	writtenThrough keyspace.Version
+	// segmentEnds maps a segment to the end of its last block.
+	segmentEnds map[uint64]keyspace.Version
+	// pending lists the blocks above writtenThrough. Their commits are in recent.
+	pending        []Block
+	pendingBytes   int
+	openBlockBytes int
+	// recent holds all commits above recentAfter, which is at or below writtenThrough. Readers keep
+	// subslices, so an element is never overwritten.
+	recent []object.Commit
+	// details has an element for each of recent.
+	details     []commitDetail
+	recentAfter keyspace.Version
+	recentBytes int
+	// evictedBytes is the size of the commits that the array under recent may still reference.
+	evictedBytes int
+	// damageCount is the number of stored blocks that reads have found damaged.
+	damageCount int
+	// evictedThrough is the highest version that Trim has dropped for MaxBytes.
+	evictedThrough keyspace.Version
+}
+
+// Open opens or creates a journal, and calls replay for each intact block that ends above
+// replayAfter, in the order of writing. Successive blocks may overlap or leave gaps.
+func Open(config Config, replayAfter keyspace.Version, replay func(Block) error) (*Journal, error) {
+	if config.MaxBytes == 0 {
+		config.MaxBytes = DefaultMaxBytes
+	}
+	if config.MemoryBytes == 0 {
+		config.MemoryBytes = defaultMemoryBytes
+	}
+	if config.Observed == nil {
+		config.Observed = new(topology.PositionTracker)
+	}
+	j := &Journal{config: config}
+	j.resetIndex(0)
+	options := wal.Options{
+		FS: config.FS, Directory: config.Directory, SegmentBytes: int(min(maxSegmentBytes, config.MaxBytes/8)), Recycle: true,
+		OnDamage: func(segment uint64, err error) {
+			config.Logger.Error("change journal segment is damaged", "segment", segment, "error", err)
+		},
+	}
+	queue := replayQueue{replay: replay}
+	defer queue.waitForDecoders()
+	var err error
+	j.log, err = wal.Open(options, func(position wal.Position, record []byte) error {
+		block, body, err := decodeHeader(record)
+		if err != nil {
+			return err
+		}
+		config.Observed.Observe(block.Position)
+		if block.After != j.through {
+			j.resetIndex(block.After)
+		}
+		j.extendCoverage(block)
+		j.indexBlock(block.Through, position, hasCommits(body))
+		j.recentAfter = block.Through
+		if block.Through <= replayAfter {
+			return nil
+		}
+		return queue.addBlock(block, body)
+	})
+	if err == nil {
+		if err = queue.replayRemaining(); err != nil {
+			err = errors.Join(err, j.log.Close())
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open change journal %s: %w", config.Directory, err)
+	}
+	return j, nil
+}
+
+// resetIndex forgets all blocks, so that the journal continues after version.
+func (j *Journal) resetIndex(version keyspace.Version) {
+	j.oldest, j.through, j.writtenThrough, j.recentAfter = version, version, version, version
+	j.ranges, j.coverage = nil, versionmap.New(notCovered)
+	j.stored, j.pending, j.recent, j.details = nil, nil, nil, nil
+	j.pendingBytes, j.recentBytes = 0, 0
+	j.segmentEnds = map[uint64]keyspace.Version{}
+}
+
+// SetRanges announces the ranges of the next block, so that they can be read before it arrives.
+func (j *Journal) SetRanges(ranges keyspace.RangeSet) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.setRanges(ranges)
+}
+
+func (j *Journal) setRanges(ranges keyspace.RangeSet) {
+	if slices.Equal(ranges, j.ranges) {
+		return
+	}
+	added, removed := ranges.Subtract(j.ranges), j.ranges.Subtract(ranges)
+	j.coverage = j.coverage.
+		Update(added, func(keyspace.Version) keyspace.Version { return j.through }).
+		Update(removed, func(keyspace.Version) keyspace.Version { return notCovered })
+	j.ranges = ranges
+}
+
+func (j *Journal) extendCoverage(block Block) {
+	j.setRanges(block.Ranges)
+	j.through = block.Through
+}
+
+func (j *Journal) indexBlock(through keyspace.Version, position wal.Position, hasCommits bool) {
+	if hasCommits {
+		j.stored = append(j.stored, storedBlock{through: through, position: position})
+	}
+	j.writtenThrough, j.segmentEnds[position.Segment] = through, through
+}
+
+// GetThrough returns the version after which the next block must start.
+func (j *Journal) GetThrough() keyspace.Version {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.through
+}
+
+// GetStarts maps each key to the version after which the journal has all its commits, or to
+// math.MaxUint64 if the journal does not follow it.
+func (j *Journal) GetStarts() versionmap.Map {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.coverage.Raise(versionmap.New(j.oldest))
+}
+
+// GetEvictedThrough returns the highest version that Trim has dropped for MaxBytes since Open.
+func (j *Journal) GetEvictedThrough() keyspace.Version {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.evictedThrough
+}
+
+// GetDiskBytes returns the size of the written blocks.
+func (j *Journal) GetDiskBytes() (byteCount int64) {
+	for _, segment := range j.log.ListSegments() {
+		byteCount += segment.Bytes
+	}
+	return byteCount
+}
+
+// GetBytesAbove returns the size of the segments that have a block above version.
+func (j *Journal) GetBytesAbove(version keyspace.Version) (byteCount int64) {
+	segments := j.log.ListSegments()
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for _, segment := range segments {
+		if j.segmentEnds[segment.Number] > version {
+			byteCount += segment.Bytes
+		}
+	}
+	return byteCount
+}
+
+// GetPendingBytes returns the size of the commits that Flush has not written.
+func (j *Journal) GetPendingBytes() int {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.pendingBytes
+}
+
+// GetDamageCount returns the number of blocks that reads have found damaged. When it rises, the
+// store needs a checkpoint, since its recovery may depend on such a block.
+func (j *Journal) GetDamageCount() int {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.damageCount
+}
+
+// Append adds block, which must start at GetThrough, and retains its commits. It does no I/O.
+func (j *Journal) Append(block Block) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if block.After != j.through {
+		return fmt.Errorf("journal block starts after version %d, expected %d", block.After, j.through)
+	}
+	if len(j.pending) == 0 || !slices.Equal(block.Ranges, j.pending[len(j.pending)-1].Ranges) {
+		j.openBlock(block.After, block.Ranges)
+	}
+	for index, commit := range block.Commits {
+		if j.openBlockBytes >= blockBytes {
+			j.pending[len(j.pending)-1].Through = commit.Version - 1
+			j.openBlock(commit.Version-1, block.Ranges)
+		}
+		byteCount := GetCommitBytes(commit)
+		j.openBlockBytes += byteCount
+		j.pendingBytes += byteCount
+		j.recentBytes += byteCount
+		if j.details = append(j.details, commitDetail{byteCount: byteCount}); block.Bundles != nil {
+			j.details[len(j.details)-1].bundle = block.Bundles[index]
+		}
+	}
+	j.pending[len(j.pending)-1].Through = block.Through
+	j.recent = append(j.recent, block.Commits...)
+	j.extendCoverage(block)
+	return nil
+}
+
+func (j *Journal) openBlock(after keyspace.Version, ranges keyspace.RangeSet) {
+	j.pending = append(j.pending, Block{After: after, Ranges: ranges})
+	j.openBlockBytes = 0
+}
+
+// Flush writes the blocks appended so far, without a sync. It may be called again after an error.
+func (j *Journal) Flush() error {
+	j.mutex.Lock()
+	blocks, recent, details := slices.Clone(j.pending), j.recent, j.details
+	j.mutex.Unlock()
+	var bundles [][]byte
+	for _, block := range blocks {
+		_, recent = SplitCommits(recent, block.After)
+		details = details[len(details)-len(recent):]
+		block.Commits, recent = SplitCommits(recent, block.Through)
+		byteCount := 0
+		for _, detail := range details[:len(block.Commits)] {
+			bundles, byteCount = append(bundles, detail.bundle), byteCount+detail.byteCount
+		}
+		block.Bundles, bundles = bundles, bundles[:0]
+		block.Position = j.config.Observed.GetPosition()
+		position, err := j.log.Append(j.encoder.encode(block))
+		if err != nil {
+			return err
+		}
+		j.markWritten(block, position, byteCount)
+	}
+	if cap(j.encoder.plain) > 4*blockBytes {
+		j.encoder = blockEncoder{}
+	}
+	return nil
+}
+
+func (j *Journal) markWritten(block Block, position wal.Position, byteCount int) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.indexBlock(block.Through, position, len(block.Commits) > 0)
+	j.pendingBytes -= byteCount
+	// Append may have extended the block while it was being written.
+	if j.pending[0].After = block.Through; j.pending[0].Through == block.Through {
+		j.pending = j.pending[1:]
+	} else if len(j.pending) == 1 {
+		j.openBlockBytes -= byteCount
+	}
+	j.evictRecent()
+}
+
+// evictRecent drops written commits from memory while they are trimmed or exceed MemoryBytes.
+func (j *Journal) evictRecent() {
+	for len(j.recent) > 0 && j.recent[0].Version <= j.writtenThrough {
+		if j.recentBytes <= j.config.MemoryBytes && j.recent[0].Version > j.oldest {
+			break
+		}
+		byteCount := j.details[0].byteCount
+		j.recentBytes -= byteCount
+		j.evictedBytes += byteCount
+		j.recentAfter, j.recent, j.details = j.recent[0].Version, j.recent[1:], j.details[1:]
+	}
+	if j.evictedBytes > j.recentBytes/2 {
+		j.recent, j.details, j.evictedBytes = append([]object.Commit(nil), j.recent...), append([]commitDetail(nil), j.details...), 0
+	}
+}
+
+// Sync makes every earlier Append durable, and returns the version through which the journal is.
+func (j *Journal) Sync() (keyspace.Version, error) {
+	if err := j.Flush(); err != nil {
+		return 0, err
+	}
+	j.mutex.Lock()
+	through := j.writtenThrough
+	j.mutex.Unlock()
+	return through, j.log.Sync()
+}
+
+// Err returns the error after which the journal accepts no more writes, or nil.
+func (j *Journal) Err() error { return j.log.Err() }
+
+// Trim drops the commits through floor, and the oldest segments while the journal exceeds MaxBytes.
+// It removes no segment that has a block above checkpointVersion.
+func (j *Journal) Trim(floor, checkpointVersion keyspace.Version) error {
+	segments, totalBytes := j.log.ListSegments(), j.GetDiskBytes()
+	j.mutex.Lock()
+	j.oldest = max(j.oldest, min(floor, j.through))
+	removedCount := 0
+	for _, segment := range segments[:len(segments)-1] {
+		end := j.segmentEnds[segment.Number]
+		if end > checkpointVersion || end > j.oldest && totalBytes <= j.config.MaxBytes {
+			break
+		}
+		if end > j.oldest {
+			j.oldest, j.evictedThrough = end, end
+		}
+		delete(j.segmentEnds, segment.Number)
+		totalBytes -= segment.Bytes
+		removedCount++
+	}
+	j.stored = j.stored[j.findStoredAfter(j.oldest):]
+	j.evictRecent()
+	j.mutex.Unlock()
+	if removedCount == 0 {
+		return nil
+	}
+	return j.log.RemoveSegmentsBefore(segments[removedCount].Number)
+}
+
+// findStoredAfter returns the index of the first stored block that ends above version.
+func (j *Journal) findStoredAfter(version keyspace.Version) int {
+	return sort.Search(len(j.stored), func(index int) bool { return j.stored[index].through > version })
+}
+
+// Restart removes all blocks, so that the next one starts after version. The store must have a
+// checkpoint that needs none of them.
+func (j *Journal) Restart(version keyspace.Version) error {
+	j.mutex.Lock()
+	j.resetIndex(version)
+	j.mutex.Unlock()
+	segment, err := j.log.Rotate()
+	if err != nil {
+		return err
+	}
+	return j.log.RemoveSegmentsBefore(segment)
+}
+
+// Close writes and syncs the pending blocks.
+func (j *Journal) Close() error { return errors.Join(j.Flush(), j.log.Close()) }

@@ -1,0 +1,125 @@
+package changejournal
+
+import (
+	"errors"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+// maxBlocksPerRead bounds the disk reads of one Read whose range matches few commits.
+const maxBlocksPerRead = 64
+
+// Page holds every commit in (after, Through] that writes into the range of a Read, restricted to
+// that range. The commits are shared and must not be modified.
+type Page struct {
+	Commits []object.Commit
+	Through keyspace.Version
+}
+
+// Read returns the commits above after that write into keyRange. The page ends after the commit
+// that reaches maxBytes, and may end earlier; Through is above after unless the journal ends there.
+//
+// It returns JournalTruncated if the journal has keyRange only from a later version, and
+// Unavailable if it does not follow all of keyRange.
+func (j *Journal) Read(keyRange keyspace.Range, after keyspace.Version, maxBytes int) (Page, error) {
+	j.mutex.Lock()
+	err := j.checkCoverage(keyRange, after)
+	stored, through := j.stored[j.findStoredAfter(after):], j.through
+	recent, recentAfter := j.recent, j.recentAfter
+	j.mutex.Unlock()
+	if err != nil {
+		return Page{}, err
+	}
+	builder := pageBuilder{page: Page{Through: after}, keyRange: keyRange, remainingBytes: maxBytes}
+	for index := 0; index < len(stored) && builder.page.Through < recentAfter; index++ {
+		if index == maxBlocksPerRead {
+			return builder.page, nil
+		}
+		commits, err := j.readBlock(stored[index])
+		if err != nil {
+			return Page{}, j.handleReadError(err, stored[index], keyRange, after)
+		}
+		if !builder.addCommits(commits, stored[index].through) {
+			return builder.page, nil
+		}
+	}
+	builder.addCommits(recent, through)
+	return builder.page, nil
+}
+
+func (j *Journal) checkCoverage(keyRange keyspace.Range, after keyspace.Version) error {
+	oldest := max(j.oldest, j.coverage.GetMax(keyRange))
+	if oldest == notCovered {
+		return errcode.New(errcode.Unavailable, "the change journal does not follow range %v", keyRange)
+	}
+	if after < oldest {
+		return NewTruncatedError(keyRange, after, oldest)
+	}
+	return nil
+}
+
+// NewTruncatedError returns the JournalTruncated error of a read that starts below oldest.
+func NewTruncatedError(keyRange keyspace.Range, after, oldest keyspace.Version) error {
+	err := errcode.New(errcode.JournalTruncated, "changes after version %d were requested; the journal of range %v starts after %d", after, keyRange, oldest)
+	err.OldestVersion = oldest
+	return err
+}
+
+func (j *Journal) readBlock(block storedBlock) ([]object.Commit, error) {
+	record, err := j.log.Read(block.position)
+	if err != nil {
+		return nil, err
+	}
+	_, body, err := decodeHeader(record)
+	if err != nil {
+		return nil, err
+	}
+	return decodeBody(body)
+}
+
+// handleReadError truncates the journal past a damaged block, and returns the error for the reader.
+func (j *Journal) handleReadError(err error, block storedBlock, keyRange keyspace.Range, after keyspace.Version) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if errors.Is(err, wal.ErrCorrupt) && block.through > j.oldest {
+		j.config.Logger.Error("change journal block is damaged; truncating the journal", "through", block.through, "error", err)
+		j.oldest = block.through
+		j.damageCount++
+	}
+	if coverageErr := j.checkCoverage(keyRange, after); coverageErr != nil {
+		return coverageErr
+	}
+	return errcode.New(errcode.Unavailable, "read change journal: %v", err)
+}
+
+type pageBuilder struct {
+	page           Page
+	keyRange       keyspace.Range
+	remainingBytes int
+}
+
+// addCommits extends the page with commits, which are complete through the given version, and
+// reports whether the page has room for more. Commits that lie wholly in the range are not copied.
+func (b *pageBuilder) addCommits(commits []object.Commit, through keyspace.Version) bool {
+	_, commits = SplitCommits(commits, b.page.Through)
+	isShared := len(b.page.Commits) == 0
+	for index, commit := range commits {
+		mutationCount := len(commit.Mutations)
+		commit.Mutations = ClipMutations(commit.Mutations, b.keyRange)
+		isShared = isShared && len(commit.Mutations) == mutationCount
+		if isShared {
+			b.page.Commits = commits[: index+1 : index+1]
+		} else if len(commit.Mutations) > 0 {
+			b.page.Commits = append(b.page.Commits, commit)
+		}
+		if b.remainingBytes -= GetCommitBytes(commit); b.remainingBytes <= 0 {
+			b.page.Through = commit.Version
+			return false
+		}
+	}
+	b.page.Through = max(b.page.Through, through)
+	return true
+}

@@ -1,0 +1,129 @@
+package collector
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
+	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// pollInterval is the period at which a node sends its hints, and the leader consults its schedule.
+const pollInterval = time.Second
+
+var (
+	hintMethod    = transport.NewMethod[collectorpb.HintRequest, collectorpb.Empty]("collector.Hint", transport.LaneCommit)
+	markMethod    = transport.NewMethod[collectorpb.MarkRequest, collectorpb.MarkResponse]("collector.Mark", transport.LaneBulk)
+	sweepMethod   = transport.NewMethod[collectorpb.SweepRequest, collectorpb.SweepResponse]("collector.Sweep", transport.LaneBulk)
+	fetchMethod   = transport.NewMethod[collectorpb.FetchRequest, collectorpb.FetchResponse]("collector.Fetch", transport.LaneBulk)
+	releaseMethod = transport.NewMethod[collectorpb.ReleaseRequest, collectorpb.Empty]("collector.Release", transport.LaneBulk)
+)
+
+// Config holds the collaborators of a Collector.
+type Config struct {
+	environment.Environment
+	Replica   *shard.Replica
+	Shards    *shard.Router
+	Blobs     *blob.Client
+	Sequencer *sequencer.Client
+	// IsLeader reports whether this node leads. Cycles of two nodes may overlap safely.
+	IsLeader func() bool
+}
+
+// Collector is one node's part in the collection of chunks.
+type Collector struct {
+	config Config
+	tasks  *lifetime.Group
+	marks  markStore
+	// replacements holds the writes whose previous values checkReplacements has not read yet.
+	replacements chan replacement
+
+	cycleCount, failureCount, scannedCount prometheus.Counter
+
+	mutex sync.Mutex
+	// The hints that the leader has not received, as in collectorpb.HintRequest.
+	removalVersion, uploadEpochBound uint64
+	// schedule is nil unless the node leads.
+	schedule *schedule
+}
+
+// Start registers the collector's calls and starts its background work.
+func Start(config Config) *Collector {
+	factory := promauto.With(config.Metrics)
+	c := &Collector{
+		config: config, tasks: lifetime.NewGroup(), replacements: make(chan replacement, maxQueuedReplacements),
+		cycleCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "quire_collector_cycles_total", Help: "Collection cycles that this node has led to their end.",
+		}),
+		failureCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "quire_collector_failed_cycles_total", Help: "Collection cycles that this node has led and abandoned.",
+		}),
+		scannedCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "quire_collector_scanned_descriptors_total", Help: "Descriptors that this node has scanned for chunk references.",
+		}),
+	}
+	hintMethod.Handle(config.Server, c.handleHint)
+	markMethod.Handle(config.Server, c.handleMark)
+	sweepMethod.Handle(config.Server, c.handleSweep)
+	fetchMethod.Handle(config.Server, c.marks.handleFetch)
+	releaseMethod.HandleInOrder(config.Server, func(request *collectorpb.ReleaseRequest) { c.marks.releaseCycle(request.CycleId) })
+	c.tasks.Start(c.checkReplacements)
+	c.tasks.StartPeriodic(pollInterval, func(ctx context.Context) {
+		c.marks.releaseExpired()
+		c.sendHints(ctx)
+	})
+	c.tasks.StartPeriodic(pollInterval, c.runCycleIfDue)
+	return c
+}
+
+// Close stops the background work.
+func (c *Collector) Close() { c.tasks.Stop() }
+
+func (c *Collector) handleHint(_ context.Context, request *collectorpb.HintRequest) (*collectorpb.Empty, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.schedule == nil {
+		return nil, errcode.New(errcode.NotLeader, "node %d does not schedule collections", c.config.NodeID)
+	}
+	c.schedule.addHints(request.RemovalVersion, request.UploadEpochBound)
+	return &collectorpb.Empty{}, nil
+}
+
+// runCycleIfDue is the only function that replaces c.schedule.
+func (c *Collector) runCycleIfDue(ctx context.Context) {
+	isLeader, state, now := c.config.IsLeader(), c.config.View.GetState(), time.Now()
+	c.mutex.Lock()
+	if !isLeader {
+		c.schedule = nil
+	} else if c.schedule == nil {
+		c.schedule = newSchedule(state, now)
+	}
+	isDue := isLeader && c.schedule.isDue(state, now)
+	if isDue {
+		c.schedule.beginCycle(state)
+	}
+	c.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	result := c.runCycle(ctx, state)
+	c.mutex.Lock()
+	c.schedule.endCycle(state, result, time.Now())
+	c.mutex.Unlock()
+	if result.err == nil {
+		c.cycleCount.Inc()
+	} else if ctx.Err() == nil {
+		c.failureCount.Inc()
+		c.config.Logger.Info("a collection of chunks did not finish and will be repeated", "version", state.Watermarks.Version, "error", result.err)
+	}
+}

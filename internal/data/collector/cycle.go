@@ -1,0 +1,175 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+)
+
+const (
+	// pinID is shared by all cycles, so that a cycle replaces the pin of a leader that has died.
+	pinID            = "collector"
+	pinTTL           = time.Minute
+	pinRenewInterval = pinTTL / 4
+	cycleTimeout     = time.Hour
+	// idsPerSweepTask is the mean number of marked ids that one sweep task holds in memory.
+	idsPerSweepTask = 1 << 20
+)
+
+// cycle is one collection, as the leader sees it.
+type cycle struct {
+	*Collector
+	id uint64
+	// marks has the log position of the cycle.
+	marks *topologypb.Watermarks
+
+	// These describe the successful mark tasks.
+	markTasks []*collectorpb.MarkTask
+	idCount   uint64
+	result    cycleResult
+}
+
+// cycleResult is what the schedule needs to know about a cycle.
+type cycleResult struct {
+	err error
+	// missedHolders did not finish the sweep.
+	missedHolders []topology.NodeID
+	// maxScannedBytes is the work of the largest mark task.
+	maxScannedBytes uint64
+}
+
+// runCycle marks and sweeps at the watermarks of state.
+func (c *Collector) runCycle(ctx context.Context, state *topology.State) cycleResult {
+	ctx, cancel := context.WithTimeout(ctx, cycleTimeout)
+	defer cancel()
+	current := &cycle{Collector: c, id: rand.Uint64(), marks: state.Watermarks}
+	defer func() {
+		for _, task := range current.markTasks {
+			_ = releaseMethod.Send(c.config.Peers.GetPeer(task.NodeId), &collectorpb.ReleaseRequest{CycleId: current.id}) // The marks also expire.
+		}
+	}()
+	result := &current.result
+	if result.err = current.runPinned(ctx, func(ctx context.Context) error { return current.markShards(ctx, state.Map.Shards) }); result.err == nil {
+		result.missedHolders, result.err = current.sweepGroups(ctx)
+	}
+	return *result
+}
+
+// runPinned runs scan while the cycle's version is pinned, and cancels it if the node stops leading.
+func (c *cycle) runPinned(ctx context.Context, scan func(context.Context) error) error {
+	pin := &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: &certifierpb.SetPin{
+		Id: pinID, Version: c.marks.Version, TtlMs: uint64(pinTTL.Milliseconds()),
+	}}}
+	// Without the pin, as when clients hold the maximum number, a scan within the read window still succeeds.
+	_ = c.config.Sequencer.ApplyCommand(ctx, pin)
+	scanContext, cancel := context.WithCancel(ctx)
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		defer cancel()
+		for lifetime.Sleep(scanContext, pinRenewInterval) && c.config.IsLeader() {
+			_ = c.config.Sequencer.ApplyCommand(scanContext, pin)
+		}
+	})
+	err := scan(scanContext)
+	cancel()
+	renewal.Wait()
+	if c.config.IsLeader() {
+		removal := &certifierpb.Command_RemovePin{RemovePin: &certifierpb.RemovePin{Id: pinID}}
+		_ = c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: removal}) // The pin also expires.
+	}
+	return err
+}
+
+// assignShards gives each shard to the usable replica that has the fewest so far.
+func assignShards(shards []*topologypb.Shard, isUsable func(topology.NodeID) bool) (map[topology.NodeID][]*topologypb.Shard, error) {
+	assigned := map[topology.NodeID][]*topologypb.Shard{}
+	for _, shard := range shards {
+		usable := slices.DeleteFunc(slices.Clone(shard.Replicas), func(id topology.NodeID) bool { return !isUsable(id) })
+		if len(usable) == 0 {
+			return nil, fmt.Errorf("none of the replicas %v of shard %d can scan it", shard.Replicas, shard.Id)
+		}
+		id := slices.MinFunc(usable, func(a, b topology.NodeID) int { return len(assigned[a]) - len(assigned[b]) })
+		assigned[id] = append(assigned[id], shard)
+	}
+	return assigned, nil
+}
+
+// markShards has each shard scanned once. The shards of a node that fails go to other replicas.
+func (c *cycle) markShards(ctx context.Context, shards []*topologypb.Shard) error {
+	var mutex sync.Mutex
+	var lastErr error
+	hasFailed := map[topology.NodeID]bool{}
+	for taskCount := uint32(0); len(shards) > 0; {
+		assigned, err := assignShards(shards, func(id topology.NodeID) bool { return !hasFailed[id] && c.config.Peers.IsHealthy(id) })
+		if err != nil {
+			return errors.Join(err, lastErr)
+		}
+		shards = nil
+		var calls sync.WaitGroup
+		for id, nodeShards := range assigned {
+			request := &collectorpb.MarkRequest{
+				CycleId: c.id, TaskIndex: taskCount, LogIndex: c.marks.LogIndex, Version: c.marks.Version, LeaseFloor: c.marks.LeaseFloor,
+			}
+			taskCount++
+			for _, shard := range nodeShards {
+				request.Ranges = append(request.Ranges, shard.Range)
+			}
+			calls.Go(func() {
+				response, err := markMethod.Call(ctx, c.config.Peers.GetPeer(id), request)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err != nil {
+					hasFailed[id], lastErr, shards = true, fmt.Errorf("node %d: %w", id, err), append(shards, nodeShards...)
+					return
+				}
+				c.markTasks = append(c.markTasks, &collectorpb.MarkTask{NodeId: id, TaskIndex: request.TaskIndex})
+				c.idCount += response.IdCount
+				c.result.maxScannedBytes = max(c.result.maxScannedBytes, response.ScannedBytes)
+			})
+		}
+		calls.Wait()
+	}
+	return nil
+}
+
+// sweepGroups divides the blob groups into as few tasks as memory allows, because each task calls
+// every node that has marks. The tasks run on those nodes, one at a time on each.
+func (c *cycle) sweepGroups(ctx context.Context) (missedHolders []topology.NodeID, err error) {
+	groups := c.config.View.GetState().Map.BlobGroups
+	taskCount := min(len(groups), int(c.idCount/idsPerSweepTask)+1)
+	var mutex sync.Mutex
+	var sweepers errgroup.Group
+	for sweeperIndex, sweeper := range c.markTasks {
+		sweepers.Go(func() error {
+			for taskIndex := sweeperIndex; taskIndex < taskCount; taskIndex += len(c.markTasks) {
+				request := &collectorpb.SweepRequest{CycleId: c.id, LeaseFloor: c.marks.LeaseFloor, Tasks: c.markTasks}
+				for index := taskIndex; index < len(groups); index += taskCount {
+					request.GroupIds = append(request.GroupIds, groups[index].Id)
+				}
+				response, err := sweepMethod.Call(ctx, c.config.Peers.GetPeer(sweeper.NodeId), request)
+				if err != nil {
+					return fmt.Errorf("sweep through node %d: %w", sweeper.NodeId, err)
+				}
+				mutex.Lock()
+				missedHolders = append(missedHolders, response.MissedHolders...)
+				mutex.Unlock()
+			}
+			return nil
+		})
+	}
+	err = sweepers.Wait()
+	slices.Sort(missedHolders)
+	return slices.Compact(missedHolders), err
+}

@@ -1,0 +1,81 @@
+package collector
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// A node checks at most one replacement per interval. Above that rate it checks a sample.
+const (
+	replacementCheckInterval = 20 * time.Millisecond
+	maxQueuedReplacements    = 64
+)
+
+// replacement is the keys to which one commit wrote inline bodies.
+type replacement struct {
+	version keyspace.Version
+	keys    []string
+}
+
+// NoteUpload reports that chunks with the given lease epoch were written.
+func (c *Collector) NoteUpload(leaseEpoch uint64) { c.mergeHints(0, leaseEpoch+1) }
+
+// NoteRemoval reports that the commit at version may have removed the last reference to a chunk.
+func (c *Collector) NoteRemoval(version keyspace.Version) { c.mergeHints(version, 0) }
+
+// NoteReplacement is NoteRemoval if one of keys had chunks before the commit at version. It finds
+// that out later, so that rewriting a manifest neither slows a commit nor causes a scan.
+func (c *Collector) NoteReplacement(version keyspace.Version, keys []string) {
+	select {
+	case c.replacements <- replacement{version, keys}:
+	default:
+	}
+}
+
+func (c *Collector) mergeHints(removalVersion, uploadEpochBound uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.removalVersion, c.uploadEpochBound = max(c.removalVersion, removalVersion), max(c.uploadEpochBound, uploadEpochBound)
+}
+
+func (c *Collector) checkReplacements(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = lifetime.Sleep(ctx, replacementCheckInterval) {
+		select {
+		case next := <-c.replacements:
+			entries, err := c.config.Shards.Get(ctx, next.version-1, next.keys)
+			if err != nil || slices.ContainsFunc(entries, mayHaveChunks) {
+				c.NoteRemoval(next.version)
+			}
+		case <-ctx.Done():
+		}
+	}
+}
+
+func mayHaveChunks(entry object.Entry) bool {
+	var descriptor object.Descriptor
+	return entry.Exists() && (descriptor.Decode(entry.Descriptor) != nil || len(descriptor.Chunks) > 0)
+}
+
+func (c *Collector) sendHints(ctx context.Context) {
+	c.mutex.Lock()
+	request := &collectorpb.HintRequest{RemovalVersion: c.removalVersion, UploadEpochBound: c.uploadEpochBound}
+	c.removalVersion, c.uploadEpochBound = 0, 0
+	c.mutex.Unlock()
+	if request.RemovalVersion == 0 && request.UploadEpochBound == 0 {
+		return
+	}
+	_, err := sequencer.CallLeader(ctx, c.config.Sequencer, false, func(ctx context.Context, peer *transport.Peer) (*collectorpb.Empty, error) {
+		return hintMethod.Call(ctx, peer, request)
+	})
+	if err != nil {
+		c.mergeHints(request.RemovalVersion, request.UploadEpochBound)
+	}
+}

@@ -1,0 +1,157 @@
+package collector
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
+)
+
+const (
+	// watermarksTimeout bounds the wait for watermarks that the leader already has.
+	watermarksTimeout = 2 * time.Second
+	idsPerPage        = 1 << 16
+	// minDeduplicatedCount is the length from which a list of ids is deduplicated before it grows.
+	minDeduplicatedCount = 1024
+)
+
+// markSet lists chunk ids by blob group.
+type markSet map[uint64][]object.ChunkID
+
+// addID keeps memory proportional to the distinct ids, however often objects were copied or moved.
+func (m markSet) addID(groupID uint64, id object.ChunkID) {
+	ids := m[groupID]
+	if len(ids) == cap(ids) && len(ids) >= minDeduplicatedCount {
+		ids = sortDistinct(ids)
+		ids = slices.Grow(ids, len(ids)/2)
+	}
+	m[groupID] = append(ids, id)
+}
+
+func sortDistinct(ids []object.ChunkID) []object.ChunkID {
+	slices.SortFunc(ids, blob.CompareChunkIDs)
+	return slices.Compact(ids)
+}
+
+type taskKey struct {
+	cycleID uint64
+	index   uint32
+}
+
+type markResult struct {
+	marks  markSet
+	expiry time.Time
+}
+
+// markStore holds the results of the finished mark tasks of one cycle.
+type markStore struct {
+	mutex   sync.Mutex
+	results map[taskKey]markResult
+}
+
+// saveResult drops the results of other cycles, which then fail.
+func (s *markStore) saveResult(key taskKey, marks markSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.results == nil {
+		s.results = map[taskKey]markResult{}
+	}
+	maps.DeleteFunc(s.results, func(other taskKey, _ markResult) bool { return other.cycleID != key.cycleID })
+	s.results[key] = markResult{marks: marks, expiry: time.Now().Add(cycleTimeout)}
+}
+
+func (s *markStore) releaseCycle(cycleID uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.results, func(key taskKey, _ markResult) bool { return key.cycleID == cycleID })
+}
+
+func (s *markStore) releaseExpired() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.results, func(_ taskKey, result markResult) bool { return time.Now().After(result.expiry) })
+}
+
+// handleFetch returns one page of the ids of the requested groups, in the order of the request.
+func (s *markStore) handleFetch(_ context.Context, request *collectorpb.FetchRequest) (*collectorpb.FetchResponse, error) {
+	s.mutex.Lock()
+	result, exists := s.results[taskKey{request.CycleId, request.TaskIndex}]
+	s.mutex.Unlock()
+	if !exists {
+		return nil, errcode.New(errcode.Unavailable, "the node has no marks of task %d of cycle %x", request.TaskIndex, request.CycleId)
+	}
+	response := &collectorpb.FetchResponse{}
+	offset, capacity := request.Offset, idsPerPage
+	for _, groupID := range request.GroupIds {
+		ids := result.marks[groupID]
+		skippedCount := min(offset, uint64(len(ids)))
+		if ids, offset = ids[skippedCount:], offset-skippedCount; len(ids) == 0 {
+			continue
+		}
+		ids = ids[:min(len(ids), capacity)]
+		group := &collectorpb.GroupMarks{GroupId: groupID, IdParts: make([]uint64, 0, 2*len(ids))}
+		for _, id := range ids {
+			group.IdParts = append(group.IdParts, id.LeaseEpoch, id.Sequence)
+		}
+		response.Groups = append(response.Groups, group)
+		if capacity -= len(ids); capacity == 0 {
+			return response, nil
+		}
+	}
+	response.IsLast = true
+	return response, nil
+}
+
+func (c *Collector) handleMark(ctx context.Context, request *collectorpb.MarkRequest) (*collectorpb.MarkResponse, error) {
+	if c.config.Disk.IsStalled() {
+		return nil, errcode.New(errcode.Unavailable, "the disk of node %d is stalled", c.config.NodeID)
+	}
+	// With older watermarks the replica would keep versions whose removal caused this cycle.
+	if err := c.waitForWatermarks(ctx, request.LogIndex); err != nil {
+		return nil, err
+	}
+	marks, response := markSet{}, &collectorpb.MarkResponse{}
+	var descriptor object.Descriptor
+	for _, keyRange := range topology.DecodeRangeSet(request.Ranges) {
+		err := c.config.Replica.ScanDescriptors(ctx, keyRange, request.Version, func(encoded []byte) error {
+			c.scannedCount.Inc()
+			response.ScannedBytes += uint64(len(encoded))
+			err := descriptor.Decode(encoded)
+			for _, chunk := range descriptor.Chunks {
+				if chunk.ID.LeaseEpoch < request.LeaseFloor {
+					marks.addID(chunk.GroupID, chunk.ID)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for groupID, ids := range marks {
+		marks[groupID] = sortDistinct(ids)
+		response.IdCount += uint64(len(marks[groupID]))
+	}
+	c.marks.saveResult(taskKey{request.CycleId, request.TaskIndex}, marks)
+	return response, nil
+}
+
+func (c *Collector) waitForWatermarks(ctx context.Context, logIndex uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, watermarksTimeout)
+	defer cancel()
+	for state := c.config.View.GetState(); state.Watermarks.LogIndex < logIndex; state = c.config.View.GetState() {
+		select {
+		case <-state.Superseded:
+		case <-ctx.Done():
+			return errcode.New(errcode.Unavailable, "node %d has the watermarks of log index %d, expected %d", c.config.NodeID, state.Watermarks.LogIndex, logIndex)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package collector
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+const (
+	// The pause after a cycle keeps each node's scans at meanScanRate bytes of descriptors per second.
+	// It is at least a quarter of the read window, and at most maxPause.
+	meanScanRate = 512 << 10
+	maxPause     = 10 * time.Minute
+	// maxCycleInterval bounds the life of garbage whose hint was lost with a gateway.
+	maxCycleInterval  = 6 * time.Hour
+	maxThresholdCount = 1024
+)
+
+// thresholds is an ascending list of floors at which garbage may appear.
+type thresholds []uint64
+
+// add ignores 0. A full list replaces its highest value, which only delays a cycle.
+func (t *thresholds) add(floor uint64) {
+	if index, exists := slices.BinarySearch(*t, floor); floor > 0 && !exists {
+		if *t = slices.Insert(*t, index, floor); len(*t) > maxThresholdCount {
+			*t = slices.Delete(*t, maxThresholdCount-1, maxThresholdCount)
+		}
+	}
+}
+
+func (t thresholds) isReached(floor uint64) bool { return len(t) > 0 && t[0] <= floor }
+
+// removeThrough returns the highest removed value, or 0.
+func (t *thresholds) removeThrough(floor uint64) (highest uint64) {
+	for ; t.isReached(floor); *t = (*t)[1:] {
+		highest = (*t)[0]
+	}
+	return highest
+}
+
+// schedule decides when the leader runs a cycle. It has no clock and does no I/O.
+type schedule struct {
+	readFloors, leaseFloors thresholds
+	// removalVersion is the highest removal that a cycle has covered, except where a pin kept it.
+	removalVersion uint64
+	// pins are those that kept such a removal in the last cycle.
+	pins []*topologypb.Pin
+	// missedHolders did not finish the last sweep.
+	missedHolders []topology.NodeID
+	// A cycle runs no earlier than earliest, and at latest even without a hint.
+	earliest, latest time.Time
+}
+
+// newSchedule assumes every hint that an earlier leader may have had.
+func newSchedule(state *topology.State, now time.Time) *schedule {
+	s := &schedule{earliest: now.Add(getMinPause(state)), latest: now, removalVersion: state.Watermarks.ReadFloor}
+	s.addHints(state.Watermarks.Version, state.Watermarks.LogTimeMs/1000+1)
+	return s
+}
+
+func getMinPause(state *topology.State) time.Duration {
+	return min(time.Duration(state.Map.Settings.GetReadWindowMs())*time.Millisecond/4, maxPause)
+}
+
+func (s *schedule) addHints(removalVersion, uploadEpochBound uint64) {
+	s.readFloors.add(removalVersion)
+	s.leaseFloors.add(uploadEpochBound)
+}
+
+func (s *schedule) isDue(state *topology.State, now time.Time) bool {
+	marks := state.Watermarks
+	if marks.LeaseFloor == 0 || now.Before(s.earliest) {
+		return false
+	}
+	isReleased := func(previous *topologypb.Pin) bool {
+		index, exists := slices.BinarySearchFunc(marks.Pins, previous.Id, func(pin *topologypb.Pin, id string) int { return strings.Compare(pin.Id, id) })
+		return !exists || marks.Pins[index].Version > previous.Version
+	}
+	return !now.Before(s.latest) || s.readFloors.isReached(marks.ReadFloor) || s.leaseFloors.isReached(marks.LeaseFloor) ||
+		slices.ContainsFunc(s.pins, isReleased) || slices.ContainsFunc(s.missedHolders, func(id topology.NodeID) bool { return !state.IsDown(id) })
+}
+
+// beginCycle consumes the hints that a cycle at state covers. Later hints need another cycle.
+func (s *schedule) beginCycle(state *topology.State) {
+	s.removalVersion = max(s.removalVersion, s.readFloors.removeThrough(state.Watermarks.ReadFloor))
+	s.leaseFloors.removeThrough(state.Watermarks.LeaseFloor)
+	s.pins = slices.DeleteFunc(slices.Clone(state.Watermarks.Pins), func(pin *topologypb.Pin) bool { return pin.Version >= s.removalVersion })
+}
+
+func (s *schedule) endCycle(state *topology.State, result cycleResult, now time.Time) {
+	s.missedHolders, s.latest = result.missedHolders, now.Add(maxCycleInterval)
+	if result.err != nil {
+		s.latest = now
+	}
+	pause := time.Duration(result.maxScannedBytes/meanScanRate) * time.Second
+	s.earliest = now.Add(min(max(pause, getMinPause(state)), maxPause))
+}

@@ -1,0 +1,84 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
+)
+
+const (
+	maxParallelCalls = 8
+	fetchTimeout     = 30 * time.Second
+)
+
+// handleSweep sweeps no group unless it has fetched all marks of every task.
+func (c *Collector) handleSweep(ctx context.Context, request *collectorpb.SweepRequest) (*collectorpb.SweepResponse, error) {
+	if len(request.Tasks) == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "the sweep of cycle %x names no mark task", request.CycleId)
+	}
+	var mutex sync.Mutex
+	live := markSet{}
+	fetchers, fetchContext := errgroup.WithContext(ctx)
+	fetchers.SetLimit(maxParallelCalls)
+	for _, task := range request.Tasks {
+		fetchers.Go(func() error {
+			return c.fetchMarks(fetchContext, request, task, func(group *collectorpb.GroupMarks) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				for parts := group.IdParts; len(parts) >= 2; parts = parts[2:] {
+					live.addID(group.GroupId, object.ChunkID{LeaseEpoch: parts[0], Sequence: parts[1]})
+				}
+			})
+		})
+	}
+	if err := fetchers.Wait(); err != nil {
+		return nil, err
+	}
+
+	response := &collectorpb.SweepResponse{}
+	var sweepers errgroup.Group
+	sweepers.SetLimit(maxParallelCalls)
+	for _, groupID := range request.GroupIds {
+		sweepers.Go(func() error {
+			err := c.config.Blobs.Sweep(ctx, groupID, request.LeaseFloor, sortDistinct(live[groupID]))
+			partial, isPartial := errors.AsType[*blob.PartialSweepError](err)
+			if !isPartial {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			response.MissedHolders = append(response.MissedHolders, partial.Holders...)
+			return nil
+		})
+	}
+	return response, sweepers.Wait()
+}
+
+func (c *Collector) fetchMarks(ctx context.Context, sweep *collectorpb.SweepRequest, task *collectorpb.MarkTask, visit func(*collectorpb.GroupMarks)) error {
+	for offset := uint64(0); ; {
+		callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
+		response, err := fetchMethod.Call(callContext, c.config.Peers.GetPeer(task.NodeId), &collectorpb.FetchRequest{
+			CycleId: sweep.CycleId, TaskIndex: task.TaskIndex, GroupIds: sweep.GroupIds, Offset: offset,
+		})
+		cancel()
+		if err != nil {
+			return fmt.Errorf("fetch the marks of node %d: %w", task.NodeId, err)
+		}
+		for _, group := range response.Groups {
+			visit(group)
+			offset += uint64(len(group.IdParts) / 2)
+		}
+		if err := c.config.Background.WaitForBytes(ctx, response.SizeVT()); err != nil || response.IsLast {
+			return err
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package shard
+
+import (
+	"errors"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/shard/store/storetest"
+)
+
+// checkChanges compares all changes above after, read through one router, with the model.
+func (c *testCluster) checkChanges(id topology.NodeID, after keyspace.Version) {
+	c.t.Helper()
+	for newest := c.log.getVersion(); after < newest; {
+		changes, err := c.routers[id].ReadChanges(c.t.Context(), keyspace.FullRange, after, ChangeOptions{AwaitedVersion: newest, MaxWait: time.Second, MaxBytes: 500})
+		if err != nil || changes.Through <= after || !storetest.AreCommitsEqual(changes.Commits, c.log.model.GetChanges(keyspace.FullRange, after, changes.Through)) {
+			c.t.Fatalf("the changes after version %d, through %d, differ from the model; error: %v", after, changes.Through, err)
+		}
+		after = changes.Through
+	}
+}
+
+func TestJournalMovesWithItsRanges(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		for _, shards := range [][]shardSpec{
+			{newShard("", 2), newShard("b", 1)},
+			{newShard("", 2), newShard("b", 3)},
+			{newShard("", 3)},
+			{newShard("", 1)},
+		} {
+			c.fillAndTruncate(50)
+			c.setShards(shards...)
+			c.waitUntilConverged()
+			c.checkChanges(2, keyspace.InitialVersion)
+			c.startNode(shards[0].replicas[0], c.cutPower(shards[0].replicas[0]))
+			c.checkChanges(2, keyspace.InitialVersion)
+		}
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = 70 })
+		c.checkChanges(2, 70)
+		if _, err := c.routers[2].ReadChanges(t.Context(), keyspace.FullRange, 69, ChangeOptions{}); !errcode.Has(err, errcode.JournalTruncated) || errcode.From(err).OldestVersion != 70 {
+			t.Errorf("a read below the floor returned error %v, expected JournalTruncated with oldest version 70", err)
+		}
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = c.log.getVersion() })
+		for _, env := range c.Environments {
+			c.waitUntil("the expired backfills are removed", func() bool {
+				names, err := env.FS.List(path.Join(replicaDirectory, backfillDirectory))
+				return err == nil && len(names) == 0
+			})
+		}
+	})
+}
+
+func TestSlowBackfillTruncatesNothing(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		c.fillAndTruncate(50)
+		c.throttleNode(2)
+		c.setShards(newShard("", 2))
+		c.waitUntil("the new replica holds the range", func() bool {
+			held, _ := c.getReport(2)
+			return held.Covers(keyspace.FullRange)
+		})
+		if _, err := c.routers[2].ReadChanges(t.Context(), keyspace.FullRange, keyspace.InitialVersion, ChangeOptions{}); !errcode.Has(err, errcode.Unavailable) {
+			t.Errorf("a read during the backfill returned error %v, expected Unavailable", err)
+		}
+		c.waitUntilConverged()
+		c.checkChanges(2, keyspace.InitialVersion)
+	})
+}
+
+func TestDamagedJournalIsCopiedBack(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+		c.fillAndTruncate(200)
+		for _, id := range []topology.NodeID{1, 2} {
+			disk := c.stopNode(id)
+			if err := storetest.CorruptLargestFile(disk, path.Join(replicaDirectory, journalDirectory)); err != nil {
+				t.Fatal(err)
+			}
+			c.startNode(id, disk)
+			c.fillAndTruncate(10)
+			time.Sleep(time.Second)
+		}
+		c.checkChanges(1, keyspace.InitialVersion)
+	})
+}
+
+// A partitioned replica cannot fill its gap, but the other replica retains the commits.
+func TestPartitionedReplicaWithAGapTruncatesNothing(t *testing.T) {
+	runCluster(t, 4, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+		c.fillAndTruncate(200)
+		disk := c.stopNode(2)
+		if err := storetest.CorruptLargestFile(disk, path.Join(replicaDirectory, journalDirectory)); err != nil {
+			t.Fatal(err)
+		}
+		c.Network.SetBlocked(environmenttest.GetAddress(1), environmenttest.GetAddress(2), true)
+		c.startNode(2, disk)
+		c.waitUntil("node 2 reports its gap", func() bool { return errors.Is(c.tryChanges(2, keyspace.InitialVersion), ErrJournalGap) })
+		// One of these routers asks node 2 first, and must go on to node 1.
+		c.checkChanges(3, keyspace.InitialVersion)
+		c.checkChanges(4, keyspace.InitialVersion)
+		if err := c.tryChanges(2, keyspace.InitialVersion); !errcode.Has(err, errcode.Unavailable) {
+			t.Errorf("a read above the floor returned error %v, expected Unavailable", err)
+		}
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = 3 })
+		if err := c.tryChanges(2, 2); !errcode.Has(err, errcode.JournalTruncated) {
+			t.Errorf("a read below the floor returned error %v, expected JournalTruncated", err)
+		}
+		c.Network.SetBlocked(environmenttest.GetAddress(1), environmenttest.GetAddress(2), false)
+		c.waitUntil("the changes are readable", func() bool { return c.tryChanges(2, 3) == nil })
+		c.checkChanges(2, 3)
+	})
+}
+
+// tryChanges returns the error of one read of the changes above after, through one router.
+func (c *testCluster) tryChanges(id topology.NodeID, after keyspace.Version) error {
+	_, err := c.routers[id].ReadChanges(c.t.Context(), keyspace.FullRange, after, ChangeOptions{})
+	return err
+}
+
+// stopFormerHolder moves the only shard from node 1 to node 2, and stops node 1 before node 2 has
+// copied its journal. It returns the disk of node 1.
+func (c *testCluster) stopFormerHolder() vfs.FS {
+	c.t.Helper()
+	c.fillAndTruncate(50)
+	c.throttleNode(2)
+	c.setShards(newShard("", 2))
+	c.waitUntil("the new replica holds the range", func() bool {
+		held, _ := c.getReport(2)
+		return held.Covers(keyspace.FullRange)
+	})
+	disk := c.stopNode(1)
+	time.Sleep(2 * maxBackfillDelay)
+	if err := c.tryChanges(2, keyspace.InitialVersion); !errcode.Has(err, errcode.Unavailable) || !errors.Is(err, ErrJournalGap) {
+		c.t.Fatalf("a read while the former holder is down returned error %v, expected Unavailable and ErrJournalGap", err)
+	}
+	return disk
+}
+
+func TestUnreachableFormerHolderTruncatesNothing(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1)}, func(_ *testing.T, c *testCluster) {
+		c.startNode(1, c.stopFormerHolder())
+		time.Sleep(2 * maxBackfillDelay)
+		c.checkChanges(3, keyspace.InitialVersion)
+	})
+}
+
+func TestGapThatNoMemberCanFillIsTruncated(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		c.stopFormerHolder()
+		c.startNode(1, vfs.NewCrashableMem())
+		time.Sleep(2 * maxBackfillDelay)
+		err := c.tryChanges(3, keyspace.InitialVersion)
+		if !errcode.Has(err, errcode.JournalTruncated) {
+			t.Fatalf("a read of changes that no member has returned error %v, expected JournalTruncated", err)
+		}
+		c.checkChanges(3, errcode.From(err).OldestVersion)
+	})
+}

@@ -1,0 +1,268 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
+)
+
+const (
+	idlePollTimeout = time.Second
+	// minPollInterval spaces the polls of a replica that holds part of the key space while no read
+	// waits. Without it every commit costs each of its replicas a call to a voter.
+	minPollInterval = 20 * time.Millisecond
+	minRetryDelay   = 5 * time.Millisecond
+	maxRetryDelay   = 250 * time.Millisecond
+	// stallWarningDelay is the duration of failures after which the replica logs one warning.
+	stallWarningDelay = 10 * time.Second
+	// The commits whose bundles are fetched and applied together are bounded by minApplyCommitCount
+	// for the first block of a page, and by maxApplyCommitCount for all.
+	minApplyCommitCount = 96
+	maxApplyCommitCount = 512
+	// typicalMutationCount sizes the buffer of decoded mutations.
+	typicalMutationCount = 13
+	// maxPendingJournalBytes bounds the commits that are applied and not yet written to the journal.
+	maxPendingJournalBytes = 64 << 20
+)
+
+// errPollSuperseded reports that the tracked ranges or the applied version changed during a poll.
+var errPollSuperseded = errors.New("poll was superseded")
+
+// sourceError is a failure of the feed or the bundle source. The replica polls again.
+type sourceError struct{ error }
+
+// followFeed applies commits until ctx ends or a local write fails.
+func (r *Replica) followFeed(ctx context.Context) error {
+	var stalledDuration time.Duration
+	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		err := r.pollAndApply(ctx)
+		failure, isSourceError := errors.AsType[sourceError](err)
+		switch {
+		case errors.Is(err, errPollSuperseded):
+		case err == nil:
+			r.isStalled.Store(false)
+			retryDelay, stalledDuration = minRetryDelay, 0
+		case isSourceError:
+			r.isStalled.Store(true)
+			if stalledDuration < stallWarningDelay && stalledDuration+retryDelay >= stallWarningDelay {
+				r.env.Logger.Warn("shard replica cannot advance", "applied_version", r.progress.getApplied(), "error", failure.error)
+			}
+			lifetime.Sleep(ctx, retryDelay)
+			stalledDuration += retryDelay
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// pollAndApply applies one page of the feed.
+func (r *Replica) pollAndApply(ctx context.Context) error {
+	block, page, err := r.pollFeed(ctx)
+	if err != nil {
+		return err
+	}
+	if len(page.Commits) > minApplyCommitCount {
+		return r.applyPipelined(ctx, block, page)
+	}
+	return r.loadBlocks(ctx, block, page, func(block changejournal.Block) error { return r.applyBlock(ctx, block) })
+}
+
+// applyPipelined applies each block of a long page while another goroutine loads the next.
+func (r *Replica) applyPipelined(ctx context.Context, first changejournal.Block, page feed.Page) (err error) {
+	loadContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	blocks := make(chan changejournal.Block, 1)
+	var loadErr error
+	go func() {
+		defer close(blocks)
+		loadErr = r.loadBlocks(loadContext, first, page, func(block changejournal.Block) error {
+			blocks <- block
+			return loadContext.Err()
+		})
+	}()
+	for block := range blocks {
+		if err == nil {
+			err = r.applyBlock(ctx, block)
+		}
+		if err != nil {
+			cancel()
+		}
+	}
+	if err == nil && ctx.Err() == nil {
+		return loadErr
+	}
+	return err
+}
+
+// loadBlocks passes page to consume as blocks of growing size, which continue the empty block.
+func (r *Replica) loadBlocks(ctx context.Context, block changejournal.Block, page feed.Page, consume func(changejournal.Block) error) error {
+	remaining := page.Commits
+	for limit := minApplyCommitCount; block.After < page.Through; limit = min(2*limit, maxApplyCommitCount) {
+		commits := remaining[:min(len(remaining), limit)]
+		if remaining, block.Through = remaining[len(commits):], page.Through; len(remaining) > 0 {
+			block.Through = commits[len(commits)-1].Version
+		}
+		var err error
+		if block.Commits, block.Bundles, err = r.loadCommits(ctx, commits, block.Ranges); err != nil {
+			return sourceError{err}
+		}
+		if err := consume(block); err != nil {
+			return err
+		}
+		block.After = block.Through
+	}
+	return nil
+}
+
+// pollFeed returns the next page, and a block with the version and ranges for which it was fetched.
+func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page, error) {
+	pollContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isUrgent := r.progress.beginPoll(cancel)
+	block := changejournal.Block{Ranges: r.ranges.Load().tracked, After: r.progress.getApplied()}
+	if len(block.Ranges) == 0 {
+		<-pollContext.Done()
+		return block, feed.Page{}, errPollSuperseded
+	}
+	if pause := time.Until(r.progress.nextPollTime); !isUrgent && pause > 0 && !lifetime.Sleep(pollContext, pause) {
+		return block, feed.Page{}, errPollSuperseded
+	}
+	pollTime := time.Now()
+	// Asking for the very next version serves every waiter: the page ends at the feed's newest.
+	var awaitedVersion keyspace.Version
+	if isUrgent {
+		awaitedVersion = block.After + 1
+	}
+	page, err := r.feed.Fetch(pollContext, block.Ranges, block.After, awaitedVersion, idlePollTimeout)
+	switch {
+	case err == nil:
+		r.feedFloor.Store(0)
+		// A long page means that the replica is catching up.
+		if len(page.Commits) <= minApplyCommitCount && !block.Ranges.Covers(keyspace.FullRange) {
+			r.progress.nextPollTime = pollTime.Add(minPollInterval)
+		}
+		return block, page, nil
+	case pollContext.Err() != nil:
+		return block, page, errPollSuperseded
+	case errcode.Has(err, errcode.JournalTruncated):
+		// The first value is kept, so that the peers can reach it even if it is the newest version.
+		if r.feedFloor.Load() <= block.After {
+			r.feedFloor.Store(errcode.From(err).OldestVersion)
+		}
+		r.reconcileSignal.Send()
+	}
+	return block, page, sourceError{err}
+}
+
+// loadCommits returns the commits that write into ranges, restricted to ranges, and the encoding of each.
+func (r *Replica) loadCommits(ctx context.Context, references []feed.Commit, ranges keyspace.RangeSet) ([]object.Commit, [][]byte, error) {
+	if len(references) == 0 {
+		return nil, nil, nil
+	}
+	startTime := time.Now()
+	refs := make([]object.BundleRef, len(references))
+	for index, reference := range references {
+		refs[index] = reference.Bundle
+	}
+	bundles, err := r.bundles.GetBundles(ctx, refs)
+	if err != nil {
+		return nil, nil, err
+	}
+	commits, encodings, err := decodeCommits(references, bundles, ranges)
+	r.metrics.bundleSeconds.Observe(time.Since(startTime).Seconds())
+	return commits, encodings, err
+}
+
+// decodeCommits is loadCommits for fetched bundles. The journal's limits count only the mutations in
+// ranges, so the results must not keep the others reachable.
+func decodeCommits(references []feed.Commit, bundles [][]byte, ranges keyspace.RangeSet) (commits []object.Commit, encodings [][]byte, err error) {
+	commits, encodings = make([]object.Commit, 0, len(references)), make([][]byte, 0, len(references))
+	mutations := make([]object.Mutation, 0, len(references)*typicalMutationCount)
+	isFiltered := !ranges.Covers(keyspace.FullRange)
+	for index, reference := range references {
+		offset, bundle := len(mutations), bundles[index]
+		if mutations, err = object.DecodeBundle(mutations, bundle); err == nil && isFiltered {
+			if kept := filterMutations(mutations[offset:], ranges); offset+len(kept) < len(mutations) {
+				bundle = object.AppendBundle(nil, kept)
+				mutations, err = object.DecodeBundle(mutations[:offset], bundle)
+			}
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("commit %d: %w", reference.Version, err)
+		}
+		if len(mutations) > offset {
+			commits = append(commits, object.Commit{Version: reference.Version, Mutations: mutations[offset:]})
+			encodings = append(encodings, bundle)
+		}
+	}
+	if cap(mutations) > 2*len(mutations) {
+		mutations = slices.Clone(mutations)
+	}
+	// The commits would otherwise retain each array that mutations has outgrown.
+	for index := range commits {
+		count := len(commits[index].Mutations)
+		commits[index].Mutations, mutations = mutations[:count:count], mutations[count:]
+	}
+	return commits, encodings, nil
+}
+
+// filterMutations removes, in place, the mutations outside ranges.
+func filterMutations(mutations []object.Mutation, ranges keyspace.RangeSet) []object.Mutation {
+	return slices.DeleteFunc(mutations, func(mutation object.Mutation) bool { return !ranges.Contains(mutation.Key) })
+}
+
+// applyBlock journals and applies block, and publishes its version.
+func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) error {
+	for r.journal.GetPendingBytes() > maxPendingJournalBytes {
+		if !lifetime.Sleep(ctx, minRetryDelay) {
+			return ctx.Err()
+		}
+	}
+	startTime := time.Now()
+	err := r.writeLock.run(ctx, func() error {
+		if r.progress.getApplied() != block.After || !slices.Equal(r.ranges.Load().tracked, block.Ranges) {
+			return errPollSuperseded
+		}
+		if err := r.store.Apply(block.Commits); err != nil {
+			return err
+		}
+		if err := r.journal.Append(block); err != nil {
+			return err
+		}
+		r.progress.publish(block.Through)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if len(block.Commits) == 0 {
+		r.progressSignal.Send()
+		return nil
+	}
+	byteCount := 0
+	for _, commit := range block.Commits {
+		byteCount += changejournal.GetCommitBytes(commit)
+		if isSampled() {
+			r.sampler.addKey(commit.Mutations[rand.IntN(len(commit.Mutations))].Key)
+		}
+	}
+	if total := r.appendedBytes.Add(int64(byteCount)); total%journalFlushBytes < int64(byteCount) {
+		r.flushSignal.Send()
+	}
+	r.commitSignal.Send()
+	r.metrics.appliedCommits.Add(float64(len(block.Commits)))
+	r.metrics.applySeconds.Observe(time.Since(startTime).Seconds())
+	return nil
+}

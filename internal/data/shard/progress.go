@@ -1,0 +1,109 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+// progress publishes the applied version to waiting reads, and their demand to the feed poll.
+type progress struct {
+	applied atomic.Uint64
+	// nextPollTime is the earliest start of a poll that is not urgent. It belongs to the polling goroutine.
+	nextPollTime time.Time
+
+	mutex   sync.Mutex
+	waiters []*waiter
+	// urgentCount is the number of urgent waiters.
+	urgentCount int
+	// cancelPoll ends the current poll. isPollUrgent tells whether it returns on any progress.
+	cancelPoll   context.CancelFunc
+	isPollUrgent bool
+}
+
+type waiter struct {
+	version  keyspace.Version
+	isUrgent bool
+	reached  chan struct{}
+}
+
+func (p *progress) getApplied() keyspace.Version { return p.applied.Load() }
+
+// publish sets the applied version and wakes only the waiters that it satisfies.
+func (p *progress) publish(applied keyspace.Version) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.applied.Store(applied)
+	p.removeWaiters(func(w *waiter) bool { return w.version <= applied })
+}
+
+func (p *progress) removeWaiters(isSelected func(*waiter) bool) {
+	p.waiters = slices.DeleteFunc(p.waiters, func(w *waiter) bool {
+		if !isSelected(w) {
+			return false
+		}
+		if w.isUrgent {
+			p.urgentCount--
+		}
+		close(w.reached)
+		return true
+	})
+}
+
+// waitForVersion reports whether the applied version reaches version before timeout passes or ctx
+// ends. The first urgent waiter replaces an idle poll with one that returns on any progress, and
+// all others share that poll.
+func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version, timeout time.Duration, isUrgent bool) bool {
+	p.mutex.Lock()
+	if isReached := p.getApplied() >= version; isReached || timeout <= 0 {
+		p.mutex.Unlock()
+		return isReached
+	}
+	own := &waiter{version: version, isUrgent: isUrgent, reached: make(chan struct{})}
+	p.waiters = append(p.waiters, own)
+	if isUrgent {
+		if p.urgentCount++; !p.isPollUrgent {
+			p.cancelPollLocked()
+		}
+	}
+	p.mutex.Unlock()
+
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-own.reached:
+		return true
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.removeWaiters(func(w *waiter) bool { return w == own })
+	return p.getApplied() >= version
+}
+
+// beginPoll registers the cancellation of a new poll, and reports whether a waiter is urgent.
+func (p *progress) beginPoll(cancel context.CancelFunc) (isUrgent bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cancelPoll, p.isPollUrgent = cancel, p.urgentCount > 0
+	return p.isPollUrgent
+}
+
+// interruptPoll ends the current poll, so that the next one sees changed ranges.
+func (p *progress) interruptPoll() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cancelPollLocked()
+}
+
+func (p *progress) cancelPollLocked() {
+	if p.cancelPoll != nil {
+		p.cancelPoll()
+		p.cancelPoll = nil
+	}
+}

@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sort"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
+)
+
+const (
+	// versionTimeout bounds the wait of a read for the replica to reach its version.
+	versionTimeout = 2 * time.Second
+)
+
+// waitForVersion returns Unavailable unless the replica is complete through version in time.
+func (r *Replica) waitForVersion(ctx context.Context, version keyspace.Version) error {
+	if r.reachVersion(ctx, version, versionTimeout) {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "node %d has applied version %d and did not reach %d", r.env.NodeID, r.progress.getApplied(), version)
+}
+
+// reachVersion reports whether the replica is complete through version within timeout.
+func (r *Replica) reachVersion(ctx context.Context, version keyspace.Version, timeout time.Duration) bool {
+	if r.progress.getApplied() >= version {
+		return true
+	}
+	startTime := time.Now()
+	isReached := r.progress.waitForVersion(ctx, version, timeout, true)
+	r.metrics.waitSeconds.Observe(time.Since(startTime).Seconds())
+	return isReached
+}
+
+func (r *Replica) newNotHeldError(keyRange keyspace.Range) error {
+	return errcode.New(errcode.Unavailable, "node %d does not hold range %v", r.env.NodeID, keyRange)
+}
+
+func newTooOldError(version, floor keyspace.Version) error {
+	err := errcode.New(errcode.SnapshotTooOld, "snapshot %d is below the oldest readable version %d", version, floor)
+	err.OldestVersion = floor
+	return err
+}
+
+// checkRange returns an error unless state can serve keyRange at version.
+func (r *Replica) checkRange(state *rangeState, keyRange keyspace.Range, version keyspace.Version) error {
+	if !state.held.Covers(keyRange) {
+		return r.newNotHeldError(keyRange)
+	}
+	if floor := state.floors.GetMax(keyRange); version < floor {
+		return newTooOldError(version, floor)
+	}
+	return nil
+}
+
+// checkReadFloor refuses a version below the watermarks, which the store's floors follow with a delay.
+func (r *Replica) checkReadFloor(keyRange keyspace.Range, version keyspace.Version) error {
+	if state := r.env.View.GetState(); version < state.Watermarks.ReadFloor {
+		if floor := state.GetReadFloor(keyRange); version < floor {
+			return newTooOldError(version, floor)
+		}
+	}
+	return nil
+}
+
+// checkKeys is checkRange and checkReadFloor for the key of each entry.
+func (r *Replica) checkKeys(state *rangeState, entries []object.Entry, version keyspace.Version) error {
+	isAboveAllFloors := version >= r.env.View.GetState().Watermarks.ReadFloor && version >= state.floors.GetMax(keyspace.FullRange)
+	for _, entry := range entries {
+		if isAboveAllFloors && state.held.Contains(entry.Key) {
+			continue
+		}
+		keyRange := keyspace.Range{Start: entry.Key, End: keyspace.GetSuccessor(entry.Key)}
+		if err := errors.Join(r.checkReadFloor(keyRange, version), r.checkRange(state, keyRange, version)); err != nil {
+			return errcode.From(err)
+		}
+	}
+	return nil
+}
+
+// readStore calls read between two successful calls of check, and repeats it if a range was dropped
+// meanwhile. The replica must be complete through the version that is read.
+func (r *Replica) readStore(check func(*rangeState) error, read func() error) error {
+	for state := r.ranges.Load(); ; {
+		if err := check(state); err != nil {
+			return err
+		}
+		err := r.convertStoreError(read())
+		previous := state
+		if state = r.ranges.Load(); err != nil || state == previous {
+			return err
+		}
+		if state.dropCount == previous.dropCount {
+			return check(state)
+		}
+	}
+}
+
+// convertStoreError returns Unavailable for a failed read, and starts the repair of corruption.
+func (r *Replica) convertStoreError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, store.ErrCorrupt) {
+		r.reportCorruption(err)
+	}
+	return errcode.New(errcode.Unavailable, "node %d cannot read its shard store: %v", r.env.NodeID, err)
+}
+
+// getEntries sets entries to the state of their keys. The replica must be complete through version.
+func (r *Replica) getEntries(version keyspace.Version, entries []object.Entry) error {
+	if isSampled() && len(entries) > 0 {
+		r.sampler.addKey(entries[rand.IntN(len(entries))].Key)
+	}
+	return r.readStore(
+		func(state *rangeState) error { return r.checkKeys(state, entries, version) },
+		func() error { return r.store.Get(version, entries) })
+}
+
+// findHeldEnd returns the end of the held range that contains key, or "" if key is not held.
+func (r *Replica) findHeldEnd(key string) string {
+	held := r.ranges.Load().held
+	index := sort.Search(len(held), func(index int) bool { return held[index].End > key })
+	if index == len(held) || held[index].Start > key {
+		return ""
+	}
+	return held[index].End
+}
+
+// listEntries returns a page that ends, at the latest, where the held range does. The limits of
+// options are positive, and the replica must be complete through version.
+func (r *Replica) listEntries(version keyspace.Version, options ListOptions) (Page, error) {
+	scanned := keyspace.Range{Start: options.Range.Start, End: min(options.Range.End, r.findHeldEnd(options.Range.Start))}
+	if scanned.IsEmpty() {
+		return Page{}, r.newNotHeldError(options.Range)
+	}
+	if err := r.checkReadFloor(scanned, version); err != nil {
+		return Page{}, err
+	}
+	if isSampled() {
+		r.sampler.addKey(scanned.Start)
+	}
+	var builder listingBuilder
+	err := r.readStore(
+		func(state *rangeState) error { return r.checkRange(state, scanned, version) },
+		func() error {
+			builder = newListingBuilder(options, scanned.End)
+			return errors.Join(r.store.Scan(version, scanned, builder.addEntry), builder.finishPage())
+		})
+	if builder.page.NextStart >= options.Range.End {
+		builder.page.NextStart = ""
+	}
+	return builder.page, err
+}
+
+// readChanges long-polls the journal. options.MaxBytes is positive.
+func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {
+	if !r.ranges.Load().tracked.Covers(keyRange) {
+		return changejournal.Page{}, r.newNotHeldError(keyRange)
+	}
+	deadline, knownVersion := time.Now().Add(options.MaxWait), r.env.View.GetState().Watermarks.Version
+	isUrgent := options.AwaitedVersion > after
+	// waitedVersion is the version without which the answer would hide that the replica is stalled.
+	for waitedVersion := after; ; {
+		if err := r.waitForVersion(ctx, waitedVersion); err != nil {
+			return changejournal.Page{}, err
+		}
+		page, err := r.readJournals(keyRange, after, options.MaxBytes)
+		if err != nil || len(page.Commits) > 0 || isUrgent && page.Through >= options.AwaitedVersion {
+			return page, err
+		}
+		after = page.Through
+		if r.progress.waitForVersion(ctx, after+1, time.Until(deadline), isUrgent) && time.Now().Before(deadline) {
+			continue
+		}
+		if waitedVersion < knownVersion && r.progress.getApplied() < knownVersion {
+			waitedVersion = knownVersion
+			continue
+		}
+		if r.isStalled.Load() {
+			return page, errcode.New(errcode.Unavailable, "node %d cannot advance past version %d", r.env.NodeID, after)
+		}
+		return page, nil
+	}
+}

@@ -1,0 +1,232 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
+)
+
+const (
+	minReconcileDelay = 100 * time.Millisecond
+	maxReconcileDelay = 2 * time.Second
+	// reconcileWarningDelay is the time without convergence after which the replica logs one warning.
+	reconcileWarningDelay = time.Minute
+)
+
+// reconciler moves the held ranges toward the assigned ones. After recovery, only its goroutine
+// changes the held and tracked ranges.
+type reconciler struct {
+	*Replica
+	clusterMap *topology.Map
+	assigned   keyspace.RangeSet
+	// handoverVersion is the applied version when clusterMap arrived. A range that the map no longer
+	// assigns is kept until another replica is durable through this version.
+	handoverVersion     keyspace.Version
+	isQuarantineRemoved bool
+}
+
+func (r *Replica) runReconciliation(ctx context.Context) error {
+	c := &reconciler{Replica: r}
+	var waitedDuration time.Duration
+	for delay := minReconcileDelay; ctx.Err() == nil; {
+		state := r.env.View.GetState()
+		isConverged, err := c.reconcile(ctx)
+		if err != nil {
+			return err
+		}
+		if isConverged {
+			delay, waitedDuration = minReconcileDelay, 0
+			select {
+			case <-state.Superseded:
+			case <-r.reconcileSignal:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if waitedDuration < reconcileWarningDelay && waitedDuration+delay >= reconcileWarningDelay {
+			r.env.Logger.Warn("shard replica finds no other replica for some ranges; it keeps the data that it has",
+				"assigned", c.assigned, "held", r.ranges.Load().held, "is_damaged", r.isDamaged.Load(), "feed_floor", r.feedFloor.Load())
+		}
+		lifetime.Sleep(ctx, delay)
+		waitedDuration += delay
+		delay = min(2*delay, maxReconcileDelay)
+	}
+	return nil
+}
+
+// refreshAssignment reads the latest map.
+func (c *reconciler) refreshAssignment() {
+	if latest := c.env.View.GetState().Map; latest != c.clusterMap {
+		c.clusterMap, c.assigned, c.handoverVersion = latest, latest.GetAssignedRanges(c.env.NodeID), c.progress.getApplied()
+	}
+}
+
+func (c *reconciler) getMissingRanges() keyspace.RangeSet {
+	return c.assigned.Subtract(c.ranges.Load().held)
+}
+
+func (c *reconciler) needsReseeding() bool {
+	return c.isDamaged.Load() || c.feedFloor.Load() > c.progress.getApplied()
+}
+
+// reconcile makes one attempt at each outstanding change. It returns only errors of local storage.
+func (c *reconciler) reconcile(ctx context.Context) (isConverged bool, err error) {
+	c.refreshAssignment()
+	if c.needsReseeding() {
+		if isCleared, err := c.clearForReseeding(ctx); !isCleared {
+			return false, err
+		}
+	}
+	for _, step := range []func(context.Context) error{c.holdEmptyRanges, c.releaseSurplusRanges, c.acquireMissingRanges} {
+		if err := step(ctx); err != nil {
+			return false, err
+		}
+	}
+	if len(c.getMissingRanges()) > 0 || len(c.ranges.Load().held.Subtract(c.assigned)) > 0 {
+		return false, nil
+	}
+	if !c.isQuarantineRemoved && c.progress.getApplied() > keyspace.InitialVersion {
+		c.isQuarantineRemoved = true
+		return true, c.env.FS.RemoveAll(c.getPath(damagedDirectory))
+	}
+	return true, nil
+}
+
+// holdEmptyRanges takes the missing ranges without a transfer if the replica is at the initial
+// version, where every range is empty, and the feed still starts there.
+func (c *reconciler) holdEmptyRanges(ctx context.Context) error {
+	if len(c.getMissingRanges()) == 0 || c.env.View.GetState().Watermarks.FeedFloor > keyspace.InitialVersion {
+		return nil
+	}
+	isChanged := false
+	err := c.writeLock.run(ctx, func() error {
+		if isChanged = c.progress.getApplied() == keyspace.InitialVersion; isChanged {
+			c.updateRanges(func(next *rangeState) {
+				next.held = next.held.Union(c.assigned)
+				next.tracked = next.held
+			})
+		}
+		return nil
+	})
+	if !isChanged {
+		return err
+	}
+	c.progress.interruptPoll()
+	return c.writeCheckpoint(ctx)
+}
+
+// releaseSurplusRanges drops the held ranges that are no longer assigned, if a replica to which
+// they are assigned has them, and their journal entries.
+func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
+	surplus := c.ranges.Load().held.Subtract(c.assigned)
+	confirmed := c.findCopies(ctx, surplus, false, func(response *shardpb.ProbeResponse) keyspace.RangeSet {
+		if response.DurableVersion < max(c.handoverVersion, c.env.View.GetState().Watermarks.FeedFloor) {
+			return nil
+		}
+		return slices.DeleteFunc(topology.DecodeRangeSet(response.AssignedRanges), func(keyRange keyspace.Range) bool {
+			return response.JournalGapEnd > max(c.getJournalStarts().GetMax(keyRange), c.getJournalFloor())
+		})
+	})
+	if len(confirmed) == 0 {
+		return nil
+	}
+	err := c.writeLock.run(ctx, func() error {
+		// Probes hold writeLock too, so two replicas never release a range on each other's word.
+		if c.env.View.GetState().Map == c.clusterMap {
+			c.stopHolding(confirmed)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.dropUnheldRanges(ctx)
+}
+
+// stopHolding ends the reads of ranges. The caller holds writeLock.
+func (c *reconciler) stopHolding(ranges keyspace.RangeSet) {
+	c.updateRanges(func(next *rangeState) {
+		next.held = next.held.Subtract(ranges)
+		next.dropCount++
+	})
+}
+
+// dropUnheldRanges stops tracking the ranges that are not held, and removes their data.
+func (c *reconciler) dropUnheldRanges(ctx context.Context) error {
+	state := c.ranges.Load()
+	unheld := state.tracked.Subtract(state.held)
+	if len(unheld) == 0 {
+		return nil
+	}
+	if len(c.checkpoint.Load().held.Intersect(unheld)) > 0 {
+		if err := c.writeCheckpoint(ctx); err != nil {
+			return err
+		}
+	}
+	return c.writeLock.run(ctx, func() error {
+		c.stopTrackingUnheld()
+		return c.dropData(unheld)
+	})
+}
+
+// stopTrackingUnheld reduces the tracked ranges to the held ones. The caller holds writeLock.
+func (c *reconciler) stopTrackingUnheld() {
+	c.updateRanges(func(next *rangeState) { next.tracked, next.floors = next.held, next.floors.Restrict(next.held) })
+	c.progress.interruptPoll()
+}
+
+// clearForReseeding empties a replica that is damaged or that the feed has left behind, and moves
+// it to a version from which the feed works. It does nothing until every held range has an intact
+// copy elsewhere that can still follow the feed.
+func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err error) {
+	held := c.ranges.Load().held
+	minVersion := max(c.feedFloor.Load(), c.env.View.GetState().Watermarks.FeedFloor)
+	copies := c.findCopies(ctx, held, true, func(response *shardpb.ProbeResponse) keyspace.RangeSet {
+		if response.AppliedVersion < minVersion {
+			return nil
+		}
+		return topology.DecodeRangeSet(response.HeldRanges)
+	})
+	// The ranges of a replica at the initial version are empty, so it has nothing to keep.
+	isEmpty := c.progress.getApplied() == keyspace.InitialVersion && len(copies) > 0
+	if len(held.Subtract(copies)) > 0 && !isEmpty {
+		return false, nil
+	}
+	c.env.Logger.Info("shard replica copies its ranges from other replicas", "applied_version", c.progress.getApplied(), "feed_floor", minVersion)
+	err = c.checkpointLock.run(ctx, func() error {
+		c.cancelCheckpoints(len(c.openCheckpoints))
+		return c.writeLock.run(ctx, func() error {
+			c.stopHolding(held)
+			c.stopTrackingUnheld()
+			c.isStalled.Store(false)
+			defer c.isDamaged.Store(false)
+			return c.store.Reset()
+		})
+	})
+	if err == nil {
+		err = c.skipToVersion(ctx, minVersion)
+	}
+	return err == nil, err
+}
+
+// skipToVersion raises the applied version of a replica that tracks no range.
+func (c *reconciler) skipToVersion(ctx context.Context, version keyspace.Version) error {
+	err := c.journalLock.run(ctx, func() error {
+		return c.writeLock.run(ctx, func() error {
+			if version <= c.progress.getApplied() {
+				return nil
+			}
+			defer c.progress.publish(version)
+			return c.journal.Restart(version)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return c.writeCheckpoint(ctx)
+}

@@ -1,0 +1,217 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
+	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+)
+
+const (
+	// closeTimeout bounds the wait for the last checkpoint.
+	closeTimeout = 10 * time.Second
+	// These are the defaults of pagestore.Options.
+	maxStoreFileBytes, maxHistorySegmentBytes = 64 << 20, 1 << 20
+)
+
+// Feed is the source of the commit order. See feed.Client.
+type Feed interface {
+	Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awaitedVersion uint64, maxWait time.Duration) (feed.Page, error)
+}
+
+// BundleSource returns verified bundles in the order of refs. See blob.Client.
+type BundleSource interface {
+	GetBundles(ctx context.Context, refs []object.BundleRef) ([][]byte, error)
+}
+
+// Options are the settings of a Replica. The zero value selects the defaults.
+type Options struct {
+	// OpenStore selects the storage engine. The default is pagestore.Open.
+	OpenStore store.OpenFunc
+	// JournalMaxBytes bounds the change journal. The default is changejournal.DefaultMaxBytes.
+	JournalMaxBytes int64
+	// TransferPageBytes is the size of the pages that the replica exports. The default is 1 MiB.
+	TransferPageBytes int
+	// MinDeferredBytes is the size of unwritten old versions from which a checkpoint is deferred. The
+	// default is 32 MiB.
+	MinDeferredBytes int64
+}
+
+// rangeState is an immutable description of what the store contains.
+type rangeState struct {
+	// held is a subset of tracked.
+	held, tracked keyspace.RangeSet
+	// floors are at or above the store's floors before the store reclaims anything.
+	floors versionmap.Map
+	// dropCount rises whenever held loses a range.
+	dropCount uint64
+}
+
+// Replica holds the shards of one node.
+type Replica struct {
+	env       environment.Environment
+	options   Options
+	directory string
+	feed      Feed
+	bundles   BundleSource
+	store     store.Store
+	journal   *changejournal.Journal
+	metrics   metrics
+	tasks     *lifetime.Group
+
+	// The locks are taken in this order. checkpointLock serializes checkpoints, and journalLock the
+	// journal's I/O. writeLock serializes the store's Writer methods and journal appends, and guards
+	// leases and all changes of ranges and of the applied version.
+	checkpointLock, journalLock, writeLock lock
+
+	ranges   atomic.Pointer[rangeState]
+	progress progress
+	leases   map[topology.NodeID]lease
+
+	backfills atomic.Pointer[backfillState]
+	// checkpoint is the last finished one. openCheckpoints are the later ones in ascending order, and
+	// need checkpointLock.
+	checkpoint      atomic.Pointer[checkpointState]
+	openCheckpoints []*openCheckpoint
+	// syncedVersion is the version through which the journal is durable.
+	syncedVersion atomic.Uint64
+	// appendedBytes counts the commits that this process has applied, by changejournal.GetCommitBytes.
+	appendedBytes atomic.Int64
+
+	// feedFloor is above the applied version while the feed has dropped commits that the replica needs.
+	feedFloor atomic.Uint64
+	// isStalled is set while the feed or the bundle source fails.
+	isStalled atomic.Bool
+	// isDamaged is set from the detection of corruption in the store until its reset.
+	isDamaged atomic.Bool
+
+	sampler      keySampler
+	shardReports atomic.Pointer[topologypb.ShardReports]
+
+	commitSignal, progressSignal, flushSignal, reconcileSignal, backfillSignal lifetime.Signal
+}
+
+// OpenReplica recovers the replica in directory, registers its RPCs and starts following the feed.
+func OpenReplica(env environment.Environment, directory string, feed Feed, bundles BundleSource, options Options) (*Replica, error) {
+	if options.OpenStore == nil {
+		options.OpenStore = openPageStore
+	}
+	options.TransferPageBytes = cmp.Or(options.TransferPageBytes, 1<<20)
+	options.JournalMaxBytes = cmp.Or(options.JournalMaxBytes, changejournal.DefaultMaxBytes)
+	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
+	r := &Replica{
+		env: env, options: options, directory: directory, feed: feed, bundles: bundles, tasks: lifetime.NewGroup(),
+		checkpointLock: newLock(), journalLock: newLock(), writeLock: newLock(),
+		commitSignal: lifetime.NewSignal(), progressSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
+		flushSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{},
+	}
+	r.backfills.Store(&backfillState{})
+	if err := r.recoverState(r.tasks.GetContext()); err != nil {
+		r.tasks.Stop()
+		return nil, errors.Join(fmt.Errorf("open shard replica %s: %w", directory, err), r.closeFiles())
+	}
+	r.metrics = newMetrics(env.Metrics, r)
+	r.registerHandlers()
+	r.startTask(r.followFeed)
+	r.startTask(r.runJournalSyncs)
+	r.startTask(r.runJournalTrims)
+	r.startTask(r.runCheckpoints)
+	r.startTask(r.runReclamation)
+	r.startTask(r.runReconciliation)
+	r.startTask(r.runBackfills)
+	r.tasks.Start(r.measureShards)
+	return r, nil
+}
+
+// openPageStore opens the default store, with smaller files on a small disk.
+func openPageStore(config store.Config) (store.Store, error) {
+	fileBytes := disk.LimitSegmentBytes(config.FS, config.FS.PathDir(config.Directory), maxStoreFileBytes)
+	return pagestore.Options{FileBytes: fileBytes, SegmentBytes: min(fileBytes, maxHistorySegmentBytes)}.Open(config)
+}
+
+// startTask runs a background loop, whose failure stops the node.
+func (r *Replica) startTask(run func(ctx context.Context) error) {
+	r.tasks.Start(func(ctx context.Context) {
+		if err := run(ctx); err != nil && ctx.Err() == nil {
+			r.env.OnFatal(fmt.Errorf("shard replica: %w", err))
+		}
+	})
+}
+
+// Close stops the replica. It writes a checkpoint, so that the next start replays nothing, unless
+// that would have to write many old versions, which a replay rebuilds faster.
+func (r *Replica) Close() error {
+	r.tasks.Stop()
+	if r.shouldDeferCheckpoint() && !r.hasNewJournalDamage() {
+		return r.closeFiles()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	return errors.Join(r.writeCheckpoint(ctx), r.closeFiles())
+}
+
+func (r *Replica) closeFiles() (err error) {
+	if r.journal != nil {
+		err = r.journal.Close()
+	}
+	for _, b := range r.backfills.Load().backfills {
+		err = errors.Join(err, b.Close())
+	}
+	if r.store != nil {
+		err = errors.Join(err, r.store.Close())
+	}
+	return err
+}
+
+// GetAppliedVersion returns the version through which the replica is complete.
+func (r *Replica) GetAppliedVersion() keyspace.Version { return r.progress.getApplied() }
+
+// FillReport sets the applied version, the durable version, the held ranges and the shards' sizes and
+// loads. A replica whose store is damaged reports no ranges.
+func (r *Replica) FillReport(report *topologypb.NodeReport) {
+	var held keyspace.RangeSet
+	held, report.AppliedVersion, report.DurableVersion = r.getDurableState()
+	if r.isDamaged.Load() {
+		held = nil
+	}
+	report.HeldRanges, report.Shards = topology.EncodeRangeSet(held), r.shardReports.Load()
+}
+
+// getDurableState returns the held ranges that would survive a power loss, and their versions.
+func (r *Replica) getDurableState() (held keyspace.RangeSet, applied, durable keyspace.Version) {
+	// The versions are read first: they jump only after the held ranges have become empty.
+	durable = max(r.syncedVersion.Load(), r.checkpoint.Load().version)
+	applied = max(r.progress.getApplied(), durable)
+	return r.checkpoint.Load().held.Intersect(r.ranges.Load().held), applied, durable
+}
+
+// updateRanges publishes a changed copy of the range state. The caller holds writeLock.
+func (r *Replica) updateRanges(change func(next *rangeState)) {
+	next := *r.ranges.Load()
+	change(&next)
+	r.journal.SetRanges(next.tracked)
+	r.ranges.Store(&next)
+}
+
+// reportCorruption starts the repair of the store.
+func (r *Replica) reportCorruption(err error) {
+	if !r.isDamaged.Swap(true) {
+		r.env.Logger.Error("shard store is damaged; its ranges will be copied from other replicas", "error", err)
+		r.reconcileSignal.Send()
+	}
+}

@@ -1,0 +1,238 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// ErrJournalGap accompanies an Unavailable error of ReadChanges if a replica has answered that it lacks
+// the changes. The error lasts until a node that has them is reachable, or until they expire.
+var ErrJournalGap = errors.New("the reachable replicas lack the changes")
+
+// ChangeOptions controls the long poll of ReadChanges.
+type ChangeOptions struct {
+	// AwaitedVersion, if it is above the version after which changes are read, ends the wait as soon as
+	// Through reaches it.
+	AwaitedVersion uint64
+	// MaxWait bounds the wait for a commit.
+	MaxWait time.Duration
+	// MaxBytes ends the page after the commit that reaches this size. The default is 4 MiB.
+	MaxBytes int
+}
+
+// Changes holds every commit in (after, Through] that writes into a range.
+type Changes struct {
+	// Commits are in ascending order. Each has all of its mutations in the range, and no others.
+	Commits []object.Commit
+	Through uint64
+	// SourceNodes maps the id of each shard that overlaps the range to the node that was read.
+	SourceNodes map[uint64]topology.NodeID
+}
+
+// changeSource is a run of consecutive shards that one call reads, and its result.
+type changeSource struct {
+	keyRange   keyspace.Range
+	shardIDs   []uint64
+	candidates []topology.NodeID
+
+	node topology.NodeID
+	page changejournal.Page
+	err  error
+}
+
+// ReadChanges returns the commits above after that write into keyRange. It returns as soon as there
+// is one, options.AwaitedVersion is reached, or options.MaxWait has passed.
+//
+// It returns JournalTruncated only if the changes of some shard have expired, or all of its replicas
+// report them as truncated.
+func (r *Router) ReadChanges(ctx context.Context, keyRange keyspace.Range, after uint64, options ChangeOptions) (changes Changes, err error) {
+	if keyRange = keyRange.Intersect(keyspace.FullRange); keyRange.IsEmpty() {
+		return Changes{}, errcode.New(errcode.InvalidArgument, "range %v is empty", keyRange)
+	}
+	if options.MaxBytes <= 0 {
+		options.MaxBytes = maxResponseBytes
+	}
+	after = max(after, keyspace.InitialVersion)
+	deadline := time.Now().Add(options.MaxWait)
+	readOnce := func(canMerge bool) error {
+		options.MaxWait = max(time.Until(deadline), 0)
+		changes, err = r.readSources(ctx, r.planSources(keyRange, canMerge), after, options)
+		return err
+	}
+	// After a failure each shard is read from all of its replicas, not only from the common ones.
+	if readOnce(true) != nil && ctx.Err() == nil {
+		err = retryUnavailable(ctx, func(bool) error { return readOnce(false) })
+	}
+	return changes, err
+}
+
+// planSources divides keyRange by shard. If canMerge, consecutive shards with common replicas are one source.
+func (r *Router) planSources(keyRange keyspace.Range, canMerge bool) []*changeSource {
+	clusterMap := r.env.View.GetState().Map
+	var sources []*changeSource
+	for !keyRange.IsEmpty() {
+		shard, shardRange := clusterMap.FindShard(keyRange.Start)
+		next := &changeSource{keyRange: keyRange.Intersect(shardRange), shardIDs: []uint64{shard.Id}, candidates: r.orderReplicas(shard)}
+		keyRange.Start = shardRange.End
+		if canMerge && len(sources) > 0 {
+			last := sources[len(sources)-1]
+			if common, isMergeable := intersectNodes(last.candidates, next.candidates); isMergeable {
+				last.keyRange.End, last.shardIDs, last.candidates = next.keyRange.End, append(last.shardIDs, shard.Id), common
+				continue
+			}
+		}
+		sources = append(sources, next)
+	}
+	return sources
+}
+
+// readSources polls all sources at once. When one has commits, it ends the polls of the others and
+// asks them to catch up with it, so an idle shard delays a busy one by a round trip only.
+func (r *Router) readSources(ctx context.Context, sources []*changeSource, after keyspace.Version, options ChangeOptions) (Changes, error) {
+	if len(sources) == 1 {
+		r.readSource(ctx, sources[0], after, options)
+		return mergeSources(sources)
+	}
+	options.MaxBytes = max(options.MaxBytes/len(sources), 1)
+	pollContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var polls sync.WaitGroup
+	for _, source := range sources {
+		polls.Go(func() {
+			if r.readSource(pollContext, source, after, options); pollContext.Err() != nil && source.err != nil && ctx.Err() == nil {
+				source.page, source.err = changejournal.Page{}, nil
+			} else if source.err != nil || len(source.page.Commits) > 0 {
+				cancel()
+			}
+		})
+	}
+	polls.Wait()
+	target := keyspace.Version(math.MaxUint64)
+	for _, source := range sources {
+		if source.err != nil {
+			return mergeSources(sources)
+		} else if len(source.page.Commits) > 0 {
+			target = min(target, source.page.Through)
+		}
+	}
+	options.AwaitedVersion, options.MaxWait = target, versionTimeout
+	for _, source := range sources {
+		if target != math.MaxUint64 && source.page.Through < target {
+			polls.Go(func() { r.readSource(ctx, source, after, options) })
+		}
+	}
+	polls.Wait()
+	return mergeSources(sources)
+}
+
+// readSource asks the candidates of source in turn. A long poll cannot be hedged, since a slow
+// replica looks like an idle one.
+func (r *Router) readSource(ctx context.Context, source *changeSource, after keyspace.Version, options ChangeOptions) {
+	deadline := time.Now().Add(options.MaxWait)
+	var failures []error
+	for _, source.node = range source.candidates {
+		if source.page, source.err = r.readReplicaChanges(ctx, source.node, source.keyRange, after, options); source.err == nil {
+			return
+		}
+		if failures = append(failures, source.err); ctx.Err() != nil {
+			source.err = newUnavailableError(ctx, source.candidates, errors.Join(failures...))
+			return
+		}
+		options.MaxWait = max(time.Until(deadline), 0)
+	}
+	source.err = r.combineFailures(ctx, source.candidates, after, failures)
+}
+
+// combineFailures returns the error of a read of the changes above after, which all candidates have failed.
+func (r *Router) combineFailures(ctx context.Context, candidates []topology.NodeID, after keyspace.Version, failures []error) error {
+	truncations := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !errcode.Has(err, errcode.JournalTruncated) })
+	if len(truncations) > 0 && (len(truncations) == len(failures) || after < r.env.View.GetState().Watermarks.JournalFloor) {
+		return errcode.From(slices.MinFunc(truncations, func(a, b error) int { return cmp.Compare(getJournalStart(a), getJournalStart(b)) }))
+	}
+	err := newUnavailableError(ctx, candidates, errors.Join(failures...))
+	if slices.ContainsFunc(failures, func(failure error) bool { return getJournalStart(failure) > after }) {
+		return fmt.Errorf("%w: %w", err, ErrJournalGap)
+	}
+	return err
+}
+
+func (r *Router) readReplicaChanges(ctx context.Context, id topology.NodeID, keyRange keyspace.Range, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {
+	if id == r.env.NodeID && r.local != nil {
+		return r.local.readChanges(ctx, keyRange, after, options)
+	}
+	return callReadChanges(ctx, r.env.Peers.GetPeer(id), keyRange, after, options)
+}
+
+func callReadChanges(ctx context.Context, peer *transport.Peer, keyRange keyspace.Range, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, options.MaxWait+callTimeout)
+	defer cancel()
+	response, err := changesMethod.Call(ctx, peer, &shardpb.ChangesRequest{
+		Range: topology.EncodeRange(keyRange), After: after, AwaitedVersion: options.AwaitedVersion,
+		MaxWaitUs: uint64(options.MaxWait.Microseconds()), MaxBytes: uint64(options.MaxBytes),
+	})
+	if err != nil {
+		return changejournal.Page{}, err
+	}
+	commits, err := changejournal.DecodeCommits(response.Commits)
+	return changejournal.Page{Commits: commits, Through: response.Through}, err
+}
+
+// mergeSources combines the pages of sources, which are in key order, through the version that all
+// of them have reached.
+func mergeSources(sources []*changeSource) (Changes, error) {
+	changes := Changes{Through: math.MaxUint64, SourceNodes: map[uint64]topology.NodeID{}}
+	var failure error
+	for _, source := range sources {
+		if source.err != nil && (failure == nil || errcode.From(source.err).OldestVersion > errcode.From(failure).OldestVersion) {
+			failure = source.err
+		}
+		changes.Through = min(changes.Through, source.page.Through)
+		for _, shardID := range source.shardIDs {
+			changes.SourceNodes[shardID] = source.node
+		}
+	}
+	if failure != nil {
+		return Changes{}, failure
+	}
+	for _, source := range sources {
+		commits, _ := changejournal.SplitCommits(source.page.Commits, changes.Through)
+		changes.Commits = mergeCommits(changes.Commits, commits)
+	}
+	return changes, nil
+}
+
+// mergeCommits merges two ascending lists of commits. All keys of low are below those of high.
+func mergeCommits(low, high []object.Commit) []object.Commit {
+	if len(low) == 0 {
+		return high
+	} else if len(high) == 0 {
+		return low
+	}
+	merged := make([]object.Commit, 0, len(low)+len(high))
+	for len(low) > 0 && len(high) > 0 {
+		switch {
+		case low[0].Version < high[0].Version:
+			merged, low = append(merged, low[0]), low[1:]
+		case low[0].Version > high[0].Version:
+			merged, high = append(merged, high[0]), high[1:]
+		default:
+			merged = append(merged, object.Commit{Version: low[0].Version, Mutations: slices.Concat(low[0].Mutations, high[0].Mutations)})
+			low, high = low[1:], high[1:]
+		}
+	}
+	return append(append(merged, low...), high...)
+}

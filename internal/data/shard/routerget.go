@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+const (
+	// maxParallelCalls bounds the concurrent calls of one Get.
+	maxParallelCalls = 16
+	// maxCallKeyCount bounds the keys of one call.
+	maxCallKeyCount = 4096
+)
+
+// keyGroup is the keys of a Get that one call serves.
+type keyGroup struct {
+	candidates []topology.NodeID
+	// indexes are positions in the result of the Get.
+	indexes []int
+}
+
+// Get returns the state of keys at version, in the order of keys.
+func (r *Router) Get(ctx context.Context, version uint64, keys []string) ([]object.Entry, error) {
+	entries := newEntries(keys)
+	if len(keys) == 0 {
+		return entries, nil
+	}
+	if r.holdsLocally(keys) && r.isLocalReady(ctx, version) {
+		if err := r.local.getEntries(version, entries); err == nil {
+			return entries, nil
+		} else if !errcode.Has(err, errcode.Unavailable) {
+			return nil, err
+		}
+	}
+	err := retryUnavailable(ctx, func(isRetry bool) error {
+		groups := r.groupKeys(keys, !isRetry)
+		if len(groups) == 1 {
+			return r.getGroup(ctx, version, groups[0], entries)
+		}
+		calls, callContext := errgroup.WithContext(ctx)
+		calls.SetLimit(maxParallelCalls)
+		for _, group := range groups {
+			calls.Go(func() error { return r.getGroup(callContext, version, group, entries) })
+		}
+		return calls.Wait()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+func (r *Router) holdsLocally(keys []string) bool {
+	if r.local == nil {
+		return false
+	}
+	held := r.local.ranges.Load().held
+	return !slices.ContainsFunc(keys, func(key string) bool { return !held.Contains(key) })
+}
+
+// groupKeys divides keys by shard. If canMerge, shards with common replicas share a group.
+func (r *Router) groupKeys(keys []string, canMerge bool) []*keyGroup {
+	clusterMap := r.env.View.GetState().Map
+	var groups []*keyGroup
+	groupsByShard := map[uint64]*keyGroup{}
+	for index, key := range keys {
+		shard, _ := clusterMap.FindShard(key)
+		group := groupsByShard[shard.Id]
+		if group == nil {
+			candidates := r.orderReplicas(shard)
+			if canMerge {
+				group = mergeIntoGroup(groups, candidates)
+			}
+			if group == nil {
+				group = &keyGroup{candidates: candidates, indexes: make([]int, 0, min(len(keys), 16))}
+				groups = append(groups, group)
+			}
+			groupsByShard[shard.Id] = group
+		}
+		group.indexes = append(group.indexes, index)
+	}
+	return groups
+}
+
+// mergeIntoGroup returns a group that can also serve a shard with the given candidates, after
+// narrowing it to the common ones, or nil.
+func mergeIntoGroup(groups []*keyGroup, candidates []topology.NodeID) *keyGroup {
+	for _, group := range groups {
+		if common, isMergeable := intersectNodes(group.candidates, candidates); isMergeable {
+			group.candidates = common
+			return group
+		}
+	}
+	return nil
+}
+
+// getGroup sets the entries of group.
+func (r *Router) getGroup(ctx context.Context, version uint64, group *keyGroup, entries []object.Entry) error {
+	for indexes := group.indexes; len(indexes) > 0; {
+		request := &shardpb.GetRequest{Version: version, Keys: make([]string, min(len(indexes), maxCallKeyCount))}
+		for position := range request.Keys {
+			request.Keys[position] = entries[indexes[position]].Key
+		}
+		found, err := callReplicas(ctx, r, group.candidates, func(ctx context.Context, peer *transport.Peer) ([]object.Entry, error) {
+			response, err := getMethod.Call(ctx, peer, request)
+			if err != nil {
+				return nil, err
+			}
+			found, err := decodeEntries(response.Entries)
+			if len(found) == 0 || len(found) > len(request.Keys) {
+				return nil, codec.ErrMalformed
+			}
+			return found, err
+		})
+		if err != nil {
+			return err
+		}
+		for position, entry := range found {
+			entry.Key = request.Keys[position]
+			entries[indexes[position]] = entry
+		}
+		indexes = indexes[len(found):]
+	}
+	return nil
+}

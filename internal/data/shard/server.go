@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// maxResponseBytes is the size after which a response ends. The router asks again for the rest.
+const maxResponseBytes = 4 << 20
+
+var (
+	getMethod     = transport.NewMethod[shardpb.GetRequest, shardpb.GetResponse]("shard.Get", transport.LaneRead)
+	listMethod    = transport.NewMethod[shardpb.ListRequest, shardpb.ListResponse]("shard.List", transport.LaneRead)
+	probeMethod   = transport.NewMethod[shardpb.ProbeRequest, shardpb.ProbeResponse]("shard.Probe", transport.LaneRead)
+	changesMethod = transport.NewMethod[shardpb.ChangesRequest, shardpb.ChangesResponse]("shard.ReadChanges", transport.LaneBulk)
+	exportMethod  = transport.NewMethod[shardpb.ExportRequest, shardpb.ExportResponse]("shard.Export", transport.LaneBulk)
+)
+
+func (r *Replica) registerHandlers() {
+	getMethod.Handle(r.env.Server, r.handleGet)
+	listMethod.Handle(r.env.Server, r.handleList)
+	probeMethod.Handle(r.env.Server, r.handleProbe)
+	changesMethod.Handle(r.env.Server, r.handleReadChanges)
+	exportMethod.Handle(r.env.Server, r.handleExport)
+}
+
+func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*shardpb.GetResponse, error) {
+	entries := newEntries(request.Keys)
+	if r.progress.getApplied() < request.Version {
+		// A replica that lacks a key refuses without the wait.
+		if err := r.checkKeys(r.ranges.Load(), entries, request.Version); err != nil {
+			return nil, err
+		}
+		if err := r.waitForVersion(ctx, request.Version); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.getEntries(request.Version, entries); err != nil {
+		return nil, err
+	}
+	entryCount := 0
+	for byteCount := 0; entryCount < len(entries) && byteCount < maxResponseBytes; entryCount++ {
+		entries[entryCount].Key = ""
+		byteCount += len(entries[entryCount].Descriptor)
+	}
+	return &shardpb.GetResponse{Entries: encodeEntries(entries[:entryCount])}, nil
+}
+
+func newEntries(keys []string) []object.Entry {
+	entries := make([]object.Entry, len(keys))
+	for index, key := range keys {
+		entries[index].Key = key
+	}
+	return entries
+}
+
+func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) (*shardpb.ListResponse, error) {
+	options := ListOptions{
+		Range:  keyspace.Range{Start: string(request.Start), End: string(request.End)},
+		Prefix: string(request.Prefix), IsDelimited: request.IsDelimited, IsPacked: request.IsPacked, IncludesTails: request.IncludesTails,
+		Limit: int(min(request.Limit, maxResponseBytes)), MaxBytes: int(min(request.MaxBytes, maxResponseBytes)),
+	}
+	if r.findHeldEnd(options.Range.Start) == "" {
+		return nil, r.newNotHeldError(options.Range)
+	}
+	if err := r.waitForVersion(ctx, request.Version); err != nil {
+		return nil, err
+	}
+	page, err := r.listEntries(request.Version, options)
+	if err != nil {
+		return nil, err
+	}
+	response := &shardpb.ListResponse{Entries: page.PackedEntries, Tails: page.Tails, Witnesses: page.Witnesses, NextStart: []byte(page.NextStart)}
+	if !request.IsPacked {
+		response.Entries = encodeEntries(page.Entries)
+	}
+	return response, nil
+}
+
+func (r *Replica) handleReadChanges(ctx context.Context, request *shardpb.ChangesRequest) (*shardpb.ChangesResponse, error) {
+	page, err := r.readChanges(ctx, topology.DecodeRange(request.Range), request.After, ChangeOptions{
+		AwaitedVersion: request.AwaitedVersion, MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond, MaxBytes: int(min(request.MaxBytes, maxResponseBytes)),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &shardpb.ChangesResponse{Commits: changejournal.AppendCommits(nil, page.Commits), Through: page.Through}, nil
+}

@@ -1,0 +1,181 @@
+package pagestore
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+)
+
+// batchBytes is the size at which a batch of pages is written.
+const batchBytes = 512 << 10
+
+// runFlusher writes old history and evicts what exceeds the memory budgets. After a lack of
+// space, the next signal repeats the attempt.
+func (s *Store) runFlusher(ctx context.Context) {
+	for {
+		select {
+		case <-s.flushSignal:
+		case <-ctx.Done():
+			return
+		}
+		s.history.buffers.prepareBuffer()
+		var err error
+		for hasMore := true; hasMore && err == nil && ctx.Err() == nil; {
+			hasMore, err = s.flushStep()
+		}
+		if ignoreNoSpace(err) != nil {
+			s.config.OnFatal(err)
+			return
+		}
+	}
+}
+
+func ignoreNoSpace(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	}
+	return err
+}
+
+// checkCacheOverflow starts the eviction that is due, and reports whether it has fallen behind.
+func (s *Store) checkCacheOverflow() bool {
+	excessBytes := s.cachedBytes.Load() - s.options.CacheBytes
+	if excessBytes > 0 {
+		s.flushSignal.Send()
+	}
+	return excessBytes > s.options.CacheBytes/8
+}
+
+// limitMemory makes the writer help a flusher that has fallen behind. On a full disk, the budgets
+// are exceeded instead, so that deletes can still be applied.
+func (s *Store) limitMemory() (err error) {
+	maxHistoryBytes := s.options.HistoryBytes + s.options.HistoryBytes/8 + 2*int64(s.options.SegmentBytes)
+	for hasMore := true; hasMore && err == nil && (s.checkCacheOverflow() || s.history.memoryBytes.Load() > maxHistoryBytes); {
+		hasMore, err = s.flushStep()
+	}
+	return ignoreNoSpace(err)
+}
+
+// flushStep writes at most one segment and one batch of pages.
+func (s *Store) flushStep() (hasMore bool, err error) {
+	s.ioLock.acquire()
+	defer s.ioLock.release()
+	for _, next := range s.history.listSegments(s.history.evictedNumber, s.history.writtenNumber) {
+		if s.history.memoryBytes.Load() <= s.options.HistoryBytes {
+			break
+		}
+		s.history.evictSegment(next, next.stored)
+		s.history.evictedNumber = next.number
+	}
+	if next := s.history.findUnwritten(s.history.sealedNumber.Load()); next != nil {
+		if hasMore = s.history.memoryBytes.Load() > s.options.HistoryBytes || s.isWriteDue(next); hasMore {
+			if err := s.writeNextSegment(next); err != nil {
+				return false, err
+			}
+		}
+	}
+	if s.cachedBytes.Load() > s.options.CacheBytes {
+		return true, s.evictPages()
+	}
+	return hasMore, nil
+}
+
+// isWriteDue reports whether sealed must be written although it fits into memory.
+func (s *Store) isWriteDue(sealed *segment) bool {
+	memoryBytes, usage := s.history.memoryBytes.Load(), s.config.Disk.GetUsage()
+	// A checkpoint may need all unwritten history at any time, and must not take that space from the
+	// disk's reserve: the drop of a range, which frees a full disk, waits for a checkpoint.
+	isSpaceShort := usage.TotalBytes > 0 && usage.AvailBytes < disk.GetReservedBytes(usage)+uint64(memoryBytes)
+	return isSpaceShort || memoryBytes < s.config.MinDeferredBytes || time.Since(sealed.sealTime) >= s.options.HistoryDelay
+}
+
+// writeNextSegment writes next, the result of findUnwritten. The caller holds ioLock.
+func (s *Store) writeNextSegment(next *segment) error {
+	stored, err := s.writeSegment(historyStream, next.data[:next.length])
+	if err != nil {
+		return err
+	}
+	next.mutex.Lock()
+	next.stored = stored
+	next.mutex.Unlock()
+	s.history.writtenNumber = next.number
+	return nil
+}
+
+// evictPages advances the eviction scan by at most one group. It evicts the pages that have not
+// been used since its last pass, after writing them if they are dirty. The caller holds ioLock.
+func (s *Store) evictPages() error {
+	batch := pageBatch{store: s, buffer: s.ioBuffer[:0], shouldEvict: true}
+	targetBytes := s.options.CacheBytes - min(s.options.CacheBytes/16, batchBytes)
+	for _, p := range s.directory.findPages(s.evictionKey) {
+		if s.cachedBytes.Load()-int64(len(batch.buffer)) <= targetBytes || len(batch.buffer) >= batchBytes {
+			break
+		}
+		p.mutex.Lock()
+		switch {
+		case p.isReferenced:
+			p.isReferenced = false
+		case p.isDirty():
+			batch.addPage(p, p.revision, p.data, nil)
+		default:
+			s.evictPage(p)
+		}
+		p.mutex.Unlock()
+		if s.evictionKey = p.keyRange.End; s.evictionKey == keyspace.MaxBound {
+			s.evictionKey = ""
+		}
+	}
+	s.evictedBytes.Add(int64(len(batch.buffer)))
+	return batch.writePages()
+}
+
+// pageBatch writes copies of several pages at once. Its user holds ioLock.
+type pageBatch struct {
+	store       *Store
+	buffer      []byte
+	items       []batchItem
+	shouldEvict bool
+}
+
+type batchItem struct {
+	page     *page
+	revision uint64
+	length   int
+	// result, if not nil, receives the location even if the page has changed meanwhile.
+	result *location
+}
+
+func (b *pageBatch) addPage(p *page, revision uint64, data []byte, result *location) {
+	b.buffer, b.items = append(b.buffer, data...), append(b.items, batchItem{page: p, revision: revision, length: len(data), result: result})
+}
+
+// writePages empties the batch. The pages that have not changed since addPage become clean.
+func (b *pageBatch) writePages() error {
+	if len(b.items) == 0 {
+		return nil
+	}
+	written, err := b.store.files.write(pageStream, b.buffer)
+	if err != nil {
+		return err
+	}
+	offset := 0
+	for _, item := range b.items {
+		stored, p := written.locatePart(offset, b.buffer[offset:][:item.length]), item.page
+		if offset += item.length; item.result != nil {
+			*item.result = stored
+		}
+		p.mutex.Lock()
+		if p.revision == item.revision {
+			if p.location = stored; b.shouldEvict {
+				b.store.evictPage(p)
+			}
+		}
+		p.mutex.Unlock()
+	}
+	b.store.ioBuffer, b.buffer, b.items = b.buffer, b.buffer[:0], b.items[:0]
+	return nil
+}

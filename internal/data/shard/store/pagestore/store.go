@@ -1,0 +1,158 @@
+package pagestore
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+var errClosed = errors.New("shard store is closed")
+
+// semaphore is a mutex that may be held during I/O.
+type semaphore chan struct{}
+
+func (s semaphore) acquire() { s <- struct{}{} }
+func (s semaphore) release() { <-s }
+
+// Store is a store.DeferringStore on pages.
+type Store struct {
+	config    store.Config
+	options   Options
+	files     fileSet
+	directory directory
+	history   history
+	buffers   bufferPool
+	floors    atomic.Pointer[versionmap.Map]
+	// cachedBytes is the size of the buffers of all pages in the directory.
+	cachedBytes atomic.Int64
+	// applyCount counts the calls of Apply that had commits.
+	applyCount atomic.Uint64
+	// isCheckpointFinishing is set while a checkpoint lists the history and replaces the manifest.
+	isCheckpointFinishing atomic.Bool
+	// hasGarbage is set if a checkpoint could free space although no commit was applied.
+	hasGarbage atomic.Bool
+	// evictedBytes counts the pages that eviction wrote since the last checkpoint began, and
+	// storedPageBytes those that the last checkpoint lists.
+	evictedBytes, storedPageBytes atomic.Int64
+
+	// writeLock makes its holder "the writer", and guards the fields in this block. It is taken
+	// before ioLock.
+	writeLock      semaphore
+	appliedVersion keyspace.Version
+	// epoch numbers the last checkpoint that began.
+	epoch          uint64
+	lastGeneration uint64
+	workers        []worker
+	runningWorkers sync.WaitGroup
+	// openCheckpoints have begun, and are neither finished nor canceled.
+	openCheckpoints []*checkpointWriter
+	// lastImported is the position of the last entry of Import.
+	lastImported store.Cursor
+
+	// ioLock serializes the writes to files, and guards the fields in this block.
+	ioLock   semaphore
+	ioBuffer []byte
+	// evictionKey is where the eviction scan continues.
+	evictionKey string
+	checkpoint  checkpointState
+	reclaimer   reclaimer
+
+	flushSignal lifetime.Signal
+	tasks       *lifetime.Group
+}
+
+// Open is a store.OpenFunc with the default Options.
+func Open(config store.Config) (store.Store, error) { return Options{}.Open(config) }
+
+// Open is a store.OpenFunc.
+func (o Options) Open(config store.Config) (store.Store, error) {
+	o = o.applyDefaults()
+	s := &Store{
+		config: config, options: o, writeLock: make(semaphore, 1), ioLock: make(semaphore, 1),
+		files:       fileSet{fs: config.FS, disk: config.Disk, directory: config.Directory, fileBytes: o.FileBytes},
+		directory:   directory{groupPageCount: o.GroupPageCount},
+		history:     history{buffers: newSegmentPool(o.SegmentBytes)},
+		buffers:     bufferPool{bufferBytes: o.PageBytes},
+		flushSignal: lifetime.NewSignal(), tasks: lifetime.NewGroup(),
+	}
+	s.workers = slices.Repeat([]worker{{Store: s}}, max(o.WorkerCount, min(runtime.GOMAXPROCS(0), maxReplayWorkerCount)))
+	if err := s.recoverState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open shard store %s: %w", config.Directory, err), s.Close())
+	}
+	s.tasks.Start(s.runFlusher)
+	return s, nil
+}
+
+func (s *Store) recoverState() error {
+	if err := durable.MakeDirectory(s.config.FS, s.config.Directory); err != nil {
+		return err
+	}
+	// A process that crashed may have left a manifest that is visible but not durable.
+	if err := durable.SyncDirectory(s.config.FS, s.config.Directory); err != nil {
+		return err
+	}
+	if err := s.files.openFiles(); err != nil {
+		return err
+	}
+	return s.loadCheckpoint()
+}
+
+// RaiseFloors implements store.Writer.
+func (s *Store) RaiseFloors(floors versionmap.Map) error {
+	raised := s.GetFloors().Raise(floors)
+	s.floors.Store(&raised)
+	return nil
+}
+
+// GetFloors implements store.Writer.
+func (s *Store) GetFloors() versionmap.Map { return *s.floors.Load() }
+
+// ReadMetadata implements store.Writer.
+func (s *Store) ReadMetadata() ([]byte, error) {
+	s.ioLock.acquire()
+	defer s.ioLock.release()
+	return s.checkpoint.metadata, nil
+}
+
+// Reset implements store.Writer.
+func (s *Store) Reset() error {
+	s.writeLock.acquire()
+	defer s.writeLock.release()
+	s.ioLock.acquire()
+	defer s.ioLock.release()
+	s.history.sealSegment()
+	if err := s.writeManifest(manifest{lastSegment: s.history.sealedNumber.Load()}); err != nil {
+		return err
+	}
+	s.replacePages(s.newEmptyPage(keyspace.FullRange))
+	s.history.removeSegments(*s.history.segments.Load())
+	s.floors.Store(&versionmap.Map{})
+	s.appliedVersion, s.lastImported, s.checkpoint, s.reclaimer = 0, store.Cursor{}, checkpointState{}, reclaimer{}
+	return s.files.removeFiles(s.files.detachFiles(nil))
+}
+
+// Close implements store.Store. Later reads fail.
+func (s *Store) Close() error {
+	s.tasks.Stop()
+	for _, file := range s.files.detachFiles(errClosed) {
+		s.files.dropReference(file)
+	}
+	if s.directory.root.Load() != nil {
+		s.replacePages(s.newPage(keyspace.FullRange, 0, pageImage{size: 1, location: damagedLocation}))
+		s.history.freeMemory()
+	}
+	for index := range s.workers {
+		s.workers[index].spareBuffer = nil
+	}
+	s.buffers.freeSlabs()
+	return nil
+}

@@ -1,0 +1,209 @@
+package turn
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+const (
+	// maxEntryCount bounds the turns of a partition, and separately its writes.
+	maxEntryCount = 4096
+	// A folder is shared once sharedTurnCount consecutive turns have not written into it. Its readers
+	// do not conflict with each other, so it gets no optional turns until ResetSharing.
+	sharedTurnCount  = 4
+	sharingSlotCount = 64
+)
+
+// partition is the part of a Table that one mutex guards. Its methods require that mutex.
+type partition struct {
+	keyQueueCount *atomic.Int64
+
+	mutex sync.Mutex
+	// queues is indexed by the seeded hash of the name. Names that collide would only share a queue.
+	queues       map[uint64]*queue
+	turns        map[Ticket]*turn
+	writes       map[Ticket]*write
+	listingBytes int
+	// expiryTimer fires at expiryTime, which is not after any deadline, or is zero if none is set.
+	expiryTimer *time.Timer
+	expiryTime  time.Time
+	// sharingSlots is a direct-mapped cache.
+	sharingSlots [sharingSlotCount]sharingSlot
+}
+
+type sharingSlot struct {
+	nameHash          uint64
+	readOnlyTurnCount int
+}
+
+// queue exists while its name has a holder, a waiter or a write.
+type queue struct {
+	name     string
+	nameHash uint64
+	holder   *turn
+	waiters  []*turn
+	// The next turn begins when no write is active.
+	blockedWrites    []*write
+	activeWriteCount int
+	// version is the newest that a turn or a write has ended with.
+	version keyspace.Version
+}
+
+type turn struct {
+	ticket     Ticket
+	queue      *queue
+	hold       time.Duration
+	isOptional bool
+	phase      Phase
+	// deadline is set by the grant.
+	deadline time.Time
+	// waitEnded is closed when a waiter is granted or removed. It is nil if the turn never waited.
+	waitEnded chan struct{}
+	// A waiter is removed if it has been outside WaitForTurn for longer than hold when its turn comes.
+	waitCallCount int
+	leftAt        time.Time
+	listing       Listing
+}
+
+// scheduleExpiry returns the deadline that is timeout from now, and makes the timer fire by then.
+func (p *partition) scheduleExpiry(timeout time.Duration) time.Time {
+	deadline := time.Now().Add(timeout)
+	switch {
+	case p.expiryTimer == nil:
+		p.expiryTimer, p.expiryTime = time.AfterFunc(timeout, p.lockAndExpire), deadline
+	case p.expiryTime.IsZero() || deadline.Before(p.expiryTime):
+		p.expiryTimer.Reset(timeout)
+		p.expiryTime = deadline
+	}
+	return deadline
+}
+
+// lockAndExpire ends the turns and writes that are past their deadline.
+func (p *partition) lockAndExpire() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.expiryTime = time.Time{}
+	checkExpiry := func(deadline time.Time) (isExpired bool) {
+		if deadline.IsZero() {
+			return false
+		}
+		remaining := time.Until(deadline)
+		if remaining > 0 {
+			p.scheduleExpiry(remaining)
+		}
+		return remaining <= 0
+	}
+	for _, own := range p.turns {
+		if checkExpiry(own.deadline) {
+			p.endTurn(own, 0, false)
+		}
+	}
+	for _, own := range p.writes {
+		if checkExpiry(own.deadline) {
+			p.endWrite(own, 0)
+		}
+	}
+}
+
+// findHolder returns the turn of ticket if it is granted, or nil.
+func (p *partition) findHolder(ticket Ticket) *turn {
+	if own := p.turns[ticket]; own != nil && own.queue.holder == own {
+		return own
+	}
+	return nil
+}
+
+func (p *partition) endTurn(own *turn, version keyspace.Version, isWriter bool) {
+	q := own.queue
+	if q.holder != own {
+		p.removeWaiters(q, func(waiter *turn) bool { return waiter == own })
+	} else {
+		delete(p.turns, own.ticket)
+		p.listingBytes -= own.listing.getByteCount()
+		q.holder, q.version = nil, max(q.version, version)
+		p.releaseWrites(q)
+		p.updateSharing(q, isWriter)
+	}
+	p.advanceQueue(q)
+}
+
+func (p *partition) getSharingSlot(nameHash uint64) *sharingSlot {
+	return &p.sharingSlots[nameHash/partitionCount%sharingSlotCount]
+}
+
+func (p *partition) resetSharing(nameHash uint64) {
+	if slot := p.getSharingSlot(nameHash); slot.nameHash == nameHash {
+		*slot = sharingSlot{}
+	}
+}
+
+func (p *partition) updateSharing(q *queue, isWriter bool) {
+	if isWriter {
+		p.resetSharing(q.nameHash)
+		return
+	}
+	slot := p.getSharingSlot(q.nameHash)
+	if slot.nameHash != q.nameHash {
+		*slot = sharingSlot{nameHash: q.nameHash}
+	}
+	if slot.readOnlyTurnCount++; slot.readOnlyTurnCount >= sharedTurnCount {
+		p.removeWaiters(q, func(waiter *turn) bool { return waiter.isOptional })
+	}
+}
+
+func isKeyName(name string) bool { return name != "" && name[len(name)-1] != keyspace.Delimiter }
+
+func (p *partition) openQueue(name string, nameHash uint64) *queue {
+	q := p.queues[nameHash]
+	if q == nil {
+		q = &queue{name: strings.Clone(name), nameHash: nameHash}
+		p.queues[nameHash] = q
+		if isKeyName(name) {
+			p.keyQueueCount.Add(1)
+		}
+	}
+	return q
+}
+
+func (p *partition) grantTurn(next *turn) {
+	next.queue.holder, next.deadline = next, p.scheduleExpiry(next.hold)
+}
+
+func (p *partition) removeWaiters(q *queue, isRemoved func(*turn) bool) {
+	q.waiters = slices.DeleteFunc(q.waiters, func(waiter *turn) bool {
+		if !isRemoved(waiter) {
+			return false
+		}
+		delete(p.turns, waiter.ticket)
+		close(waiter.waitEnded)
+		return true
+	})
+}
+
+// advanceQueue grants the next turn if it can, and removes a queue that has become empty.
+func (p *partition) advanceQueue(q *queue) {
+	for q.holder == nil && q.activeWriteCount == 0 && len(q.waiters) > 0 {
+		next := q.waiters[0]
+		q.waiters[0], q.waiters = nil, q.waiters[1:]
+		if next.waitCallCount > 0 || time.Since(next.leftAt) <= next.hold {
+			p.grantTurn(next)
+		} else {
+			delete(p.turns, next.ticket)
+		}
+		close(next.waitEnded)
+	}
+	if q.holder != nil || len(q.waiters) > 0 {
+		return
+	}
+	if p.releaseWrites(q); q.activeWriteCount == 0 {
+		delete(p.queues, q.nameHash)
+		if isKeyName(q.name) {
+			p.keyQueueCount.Add(-1)
+		}
+	}
+}

@@ -1,6 +1,0 @@
-// Package faulttest holds the tests that inject faults into a whole cluster. It has no other code.
-//
-// Each test runs under the randomized load of package chaos, and ends by checking the history.
-// All but the test of a suspended process run inside testing/synctest, on internal/testcluster.
-// docs/testing.md lists the tests and their flags.
-package faulttest

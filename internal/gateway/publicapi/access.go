@@ -1,0 +1,80 @@
+package publicapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+)
+
+type handlerFunc[Request, Response any] = func(context.Context, *Request) (*Response, error)
+
+func (s *Server) getBackend() (*Backend, error) {
+	if backend := s.backend.Load(); backend != nil {
+		return backend, nil
+	}
+	return nil, errcode.New(errcode.Unavailable, `the node is starting, or is waiting for "quire cluster init"`)
+}
+
+// Authenticate returns the caller of request. key is nil on a cluster without a key, where a request
+// without a credential is from root.
+func (s *Server) Authenticate(request *http.Request, key *auth.ClusterKey) (auth.Principal, error) {
+	switch credential := auth.GetBearerCredential(request.Header); {
+	case auth.ExtractAccessKeyID(credential) != "":
+		backend, err := s.getBackend()
+		if err != nil {
+			return auth.Principal{}, err
+		}
+		return backend.Authenticate(request.Context(), credential)
+	case key != nil:
+		return key.Authenticate(request.Header)
+	case request.Header.Get("Authorization") != "":
+		return auth.Principal{}, errcode.New(errcode.Unauthenticated, `the credential is not a secret from "quire token create"; omit it to call this cluster, which has no key, as root`)
+	default:
+		return auth.Root, nil
+	}
+}
+
+// CheckReadiness returns nil if the node can take a fresh snapshot.
+func (s *Server) CheckReadiness(ctx context.Context) error {
+	backend, err := s.getBackend()
+	if err == nil {
+		_, err = backend.ChooseSnapshot(ctx, 0)
+	}
+	return err
+}
+
+// guardHandler returns handler behind the rule of its method. Every call of every protocol passes
+// through the result. A framed connection is authenticated once, so each call checks for revocation.
+func guardHandler[Request, Response any](s *Server, methodName string, handler handlerFunc[Request, Response]) handlerFunc[Request, Response] {
+	methodRule := getRule(methodName)
+	return func(ctx context.Context, request *Request) (*Response, error) {
+		principal, _ := auth.GetPrincipal(ctx)
+		if principal.IsRoot() {
+			return handler(ctx, request)
+		}
+		backend, err := s.getBackend()
+		if err != nil {
+			return nil, err
+		}
+		validity, err := backend.CheckToken(ctx, principal.Name)
+		if err != nil {
+			return nil, err
+		}
+		if err := methodRule.authorizeRequest(principal, request); err != nil {
+			return nil, err
+		}
+		if !methodRule.mayWait {
+			return handler(ctx, request)
+		}
+		callCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(validity, cancel)()
+		response, err := handler(callCtx, request)
+		if _, err := backend.CheckToken(ctx, principal.Name); err != nil {
+			return nil, err
+		}
+		return response, err
+	}
+}

@@ -1,0 +1,99 @@
+package publicapi
+
+import (
+	"encoding/hex"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// formatETag returns the strong entity tag of an object: the SHA-256 of its body.
+func formatETag(object *quirev1.ObjectInfo) string {
+	return `"` + hex.EncodeToString(object.Sha256) + `"`
+}
+
+// conditions holds the entity tags of If-Match and If-None-Match. An absent header is nil.
+type conditions struct{ ifMatch, ifNoneMatch []string }
+
+// parseConditions refuses a malformed tag: ignoring one would turn a guarded write into a blind one.
+func parseConditions(header http.Header) (parsed conditions, err error) {
+	if parsed.ifMatch, err = parseETags(header, "If-Match"); err == nil {
+		parsed.ifNoneMatch, err = parseETags(header, "If-None-Match")
+	}
+	return parsed, err
+}
+
+func parseETags(header http.Header, name string) (tags []string, err error) {
+	for _, line := range header.Values(name) {
+		for tag := range strings.SplitSeq(line, ",") {
+			tag = strings.TrimSpace(tag)
+			if quoted := strings.TrimPrefix(tag, "W/"); tag != "*" && (len(quoted) < 2 || quoted[0] != '"' || quoted[len(quoted)-1] != '"') {
+				return nil, errcode.New(errcode.InvalidArgument, "header %s has %.80q; expected * or an ETag with its double quotes", name, tag)
+			}
+			tags = append(tags, tag)
+		}
+	}
+	return tags, nil
+}
+
+func (c conditions) isEmpty() bool { return c.ifMatch == nil && c.ifNoneMatch == nil }
+
+// matchesAnyTag reports whether object, which may be nil, exists and has one of tags.
+func matchesAnyTag(object *quirev1.ObjectInfo, tags []string, allowsWeak bool) bool {
+	for _, tag := range tags {
+		if allowsWeak {
+			tag = strings.TrimPrefix(tag, "W/")
+		}
+		if object != nil && (tag == "*" || tag == formatETag(object)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c conditions) checkIfMatch(key string, object *quirev1.ObjectInfo) error {
+	switch {
+	case c.ifMatch == nil || matchesAnyTag(object, c.ifMatch, false):
+		return nil
+	case object == nil:
+		return errcode.New(errcode.PreconditionFailed, "If-Match is set, and key %q does not exist", key)
+	default:
+		return errcode.New(errcode.PreconditionFailed, "key %q has ETag %s, which If-Match does not list", key, formatETag(object))
+	}
+}
+
+func (c conditions) checkWrite(key string, object *quirev1.ObjectInfo) error {
+	if matchesAnyTag(object, c.ifNoneMatch, true) {
+		return errcode.New(errcode.PreconditionFailed, "key %q exists with ETag %s, which If-None-Match excludes", key, formatETag(object))
+	}
+	return c.checkIfMatch(key, object)
+}
+
+// byteRange is the half-open interval [start, end) of a body.
+type byteRange struct{ start, end uint64 }
+
+// parseRange returns the part of a body that a Range header selects. As RFC 9110 allows, a header
+// that is malformed or has several ranges selects the whole body, and isPartial is false.
+func parseRange(header string, size uint64) (selected byteRange, isPartial bool, err error) {
+	specification, hasUnit := strings.CutPrefix(header, "bytes=")
+	firstText, lastText, hasDash := strings.Cut(strings.TrimSpace(specification), "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 64)
+	last, lastErr := strconv.ParseUint(lastText, 10, 64)
+	switch hasForm := hasUnit && hasDash && size > 0; {
+	case hasForm && firstText == "" && lastErr == nil:
+		selected = byteRange{size - min(last, size), size}
+	case hasForm && firstErr == nil && lastText == "":
+		selected = byteRange{first, size}
+	case hasForm && firstErr == nil && lastErr == nil && first <= last:
+		selected = byteRange{first, min(last, size-1) + 1}
+	default:
+		return byteRange{0, size}, false, nil
+	}
+	if selected.start >= size {
+		return byteRange{}, false, errcode.New(errcode.RangeNotSatisfiable, "range %.80q selects nothing of a body of %d bytes", header, size)
+	}
+	return selected, true, nil
+}

@@ -1,0 +1,210 @@
+package publicapi
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	prefetchChunkCount = 2
+	// writeBytes is how much a caller must receive within stallTimeout.
+	writeBytes = 256 << 10
+	// minPinDelay applies to a snapshot of unknown age. It spares a short download two log entries.
+	minPinDelay  = 100 * time.Millisecond
+	pinTimeout   = 2 * time.Second
+	unpinTimeout = time.Second
+)
+
+// scriptDestinations are the values of Sec-Fetch-Dest with which a browser executes a response.
+var scriptDestinations = []string{"script", "worker", "sharedworker", "serviceworker", "audioworklet", "paintworklet", "xslt"}
+
+// getObject serves GET and HEAD.
+func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Request, key string, query url.Values) error {
+	if destination := request.Header.Get("Sec-Fetch-Dest"); slices.Contains(scriptDestinations, destination) {
+		// The response headers do not stop a page of the node's own origin from running an object.
+		return errcode.New(errcode.PermissionDenied, "a browser may not load an object as a %.40s", destination)
+	}
+	expected, err := parseConditions(request.Header)
+	if err != nil {
+		return err
+	}
+	rangeHeader, isGet := request.Header.Get("Range"), request.Method == http.MethodGet
+	read := &quirev1.ReadRequest{Gets: []*quirev1.Get{{Key: key, WithBody: isGet && rangeHeader == "" && expected.ifNoneMatch == nil}}}
+	if query.Has("snapshot") {
+		if read.Snapshot, err = strconv.ParseUint(query.Get("snapshot"), 10, 64); err != nil || read.Snapshot == 0 {
+			return errcode.New(errcode.InvalidArgument, "snapshot is %.40q; expected a version of at least 1", query.Get("snapshot"))
+		}
+	}
+	response, err := o.read(request.Context(), read)
+	if err != nil {
+		return err
+	}
+	object, header := response.Gets[0].Object, writer.Header()
+	header.Set(snapshotHeader, strconv.FormatUint(response.Snapshot, 10))
+	if object == nil {
+		return errcode.New(errcode.NotFound, "key %q does not exist at version %d", key, response.Snapshot)
+	}
+	if err := expected.checkIfMatch(key, object); err != nil {
+		return err
+	}
+	if matchesAnyTag(object, expected.ifNoneMatch, true) {
+		describeObject(header, object)
+		writer.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	if ifRange := request.Header.Get("If-Range"); !isGet || ifRange != "" && ifRange != formatETag(object) {
+		rangeHeader = ""
+	}
+	selected, isPartial, err := parseRange(rangeHeader, object.Size)
+	if err != nil {
+		header.Set("Content-Range", fmt.Sprintf("bytes */%d", object.Size))
+		return err
+	}
+	body := &bodyWriter{writer: writer, object: object, selected: selected, isPartial: isPartial}
+	release, err := o.reserveBuffers(int64(min(selected.end-selected.start, (prefetchChunkCount+1)*chunkBytes)))
+	if err != nil {
+		return err
+	}
+	defer release()
+	if attached := response.Gets[0].Body; !isGet || !isPartial && uint64(len(attached)) == object.Size {
+		err = body.writeData(attached)
+	} else {
+		err = o.streamBody(request.Context(), body, response.Snapshot, read.Snapshot == 0)
+	}
+	if err != nil && body.hasHeader {
+		// Breaking the connection is the only way left to report that the body is incomplete.
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// describeObject also keeps a browser from rendering the body or running it as a script.
+func describeObject(header http.Header, object *quirev1.ObjectInfo) {
+	header.Set("Etag", formatETag(object))
+	header.Set(versionHeader, strconv.FormatUint(object.Version, 10))
+	header.Set("Content-Type", object.ContentType)
+	header.Set("Accept-Ranges", "bytes")
+	header.Set("Cache-Control", "private, no-cache")
+	header.Set("Content-Disposition", "attachment")
+	header.Set("Content-Security-Policy", "sandbox; default-src 'none'; frame-ancestors 'none'")
+	if len(object.Metadata) > 0 {
+		metadata := url.Values{}
+		for name, value := range object.Metadata {
+			metadata.Set(name, value)
+		}
+		header.Set(metadataHeader, metadata.Encode())
+	}
+}
+
+// bodyWriter sends the header with the first data, so that an earlier failure gets its own status.
+type bodyWriter struct {
+	writer    http.ResponseWriter
+	object    *quirev1.ObjectInfo
+	selected  byteRange
+	isPartial bool
+	hasHeader bool
+}
+
+func (w *bodyWriter) writeData(data []byte) error {
+	if !w.hasHeader {
+		w.hasHeader = true
+		header, status := w.writer.Header(), http.StatusOK
+		describeObject(header, w.object)
+		header.Set("Content-Length", strconv.FormatUint(w.selected.end-w.selected.start, 10))
+		if w.isPartial {
+			header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", w.selected.start, w.selected.end-1, w.object.Size))
+			status = http.StatusPartialContent
+		}
+		w.writer.WriteHeader(status)
+	}
+	controller := http.NewResponseController(w.writer)
+	// Both protocols of the node's server support deadlines.
+	defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
+	for len(data) > 0 {
+		_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout))
+		count, err := w.writer.Write(data[:min(len(data), writeBytes)])
+		if err != nil {
+			return err
+		}
+		data = data[count:]
+	}
+	return nil
+}
+
+// fetchedChunk is one ReadBody call. Closing done publishes the other fields.
+type fetchedChunk struct {
+	done     chan struct{}
+	response *quirev1.ReadBodyResponse
+	err      error
+}
+
+// streamBody writes the selected range while it fetches the next chunks.
+func (o *objectServer) streamBody(ctx context.Context, body *bodyWriter, snapshot uint64, isFresh bool) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { o.holdPin(ctx, body.object.Key, snapshot, isFresh) })
+
+	var pending []*fetchedChunk
+	offset, end := body.selected.start, body.selected.end
+	prefetchChunks := func() {
+		for len(pending) < prefetchChunkCount && offset < end {
+			request := &quirev1.ReadBodyRequest{Snapshot: snapshot, Key: body.object.Key, Offset: offset, Length: min(chunkBytes-offset%chunkBytes, end-offset)}
+			chunk := &fetchedChunk{done: make(chan struct{})}
+			pending, offset = append(pending, chunk), offset+request.Length
+			tasks.Go(func() {
+				defer close(chunk.done)
+				chunk.response, chunk.err = callWithRetry(ctx, o.readBody, request)
+			})
+		}
+	}
+	for prefetchChunks(); len(pending) > 0; {
+		chunk := pending[0]
+		if <-chunk.done; chunk.err != nil {
+			return chunk.err
+		}
+		pending[0], pending = nil, pending[1:]
+		prefetchChunks()
+		if err := body.writeData(chunk.response.Data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// holdPin keeps key readable at snapshot until ctx ends. A short download never creates the pin.
+func (o *objectServer) holdPin(ctx context.Context, key string, snapshot uint64, isFresh bool) {
+	delay := minPinDelay
+	if backend, err := o.getBackend(); err == nil && isFresh {
+		delay = getRenewalDelay(backend.View.GetState().Map.Settings.ReadWindowMs)
+	}
+	request, mayExist := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: snapshot, Prefix: key}, false
+	renewLease(ctx, delay, func() (uint64, error) {
+		mayExist = true
+		// A request that was canceled could reach the log after the removal.
+		pinContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), pinTimeout)
+		defer cancel()
+		response, err := o.pinSnapshot(pinContext, request)
+		if err != nil {
+			return 0, err
+		}
+		return response.LeaseMs, nil
+	})
+	if mayExist {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unpinTimeout)
+		defer cancel()
+		// A pin that is not removed expires.
+		_, _ = o.unpinSnapshot(ctx, &quirev1.UnpinSnapshotRequest{PinId: request.PinId})
+	}
+}

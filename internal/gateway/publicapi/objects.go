@@ -1,0 +1,137 @@
+package publicapi
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	// PlainPathPrefix starts the paths of the plain HTTP calls. They contain keys, so they must not
+	// pass through an http.ServeMux, which removes "//" and "..".
+	PlainPathPrefix = "/v1/"
+	objectsPath     = PlainPathPrefix + "objects/"
+	uploadsPath     = PlainPathPrefix + "uploads"
+
+	versionHeader       = "Quire-Version"
+	snapshotHeader      = "Quire-Snapshot"
+	metadataHeader      = "Quire-Metadata"
+	sha256Header        = "Quire-Sha256"
+	transactionIDHeader = "Quire-Transaction-Id"
+
+	chunkBytes = keyspace.MaxChunkBytes
+	// maxBufferedBytes is shared by the bodies of all plain HTTP calls on a node.
+	maxBufferedBytes = 1 << 30
+	// stallTimeout ends a transfer whose caller neither sends nor receives.
+	stallTimeout = time.Minute
+	// retryTimeout bounds the retries of one step of a transfer.
+	retryTimeout = 10 * time.Second
+	retryDelay   = 100 * time.Millisecond
+)
+
+// objectServer translates plain HTTP calls into the methods of StoreService, behind their rules.
+type objectServer struct {
+	read          handlerFunc[quirev1.ReadRequest, quirev1.ReadResponse]
+	readBody      handlerFunc[quirev1.ReadBodyRequest, quirev1.ReadBodyResponse]
+	uploadPart    handlerFunc[quirev1.UploadPartRequest, quirev1.UploadPartResponse]
+	finishUpload  handlerFunc[quirev1.FinishUploadRequest, quirev1.FinishUploadResponse]
+	renewUpload   handlerFunc[quirev1.RenewUploadRequest, quirev1.RenewUploadResponse]
+	commit        handlerFunc[quirev1.CommitRequest, quirev1.CommitResponse]
+	pinSnapshot   handlerFunc[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse]
+	unpinSnapshot handlerFunc[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse]
+	getBackend    func() (*Backend, error)
+	bufferBudget  *semaphore.Weighted
+}
+
+func (o *objectServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if err := o.routeRequest(writer, request); err != nil {
+		WriteError(writer, request, err)
+	}
+}
+
+// routeRequest returns an error only if it has written nothing.
+func (o *objectServer) routeRequest(writer http.ResponseWriter, request *http.Request) error {
+	key, isObject := strings.CutPrefix(request.URL.Path, objectsPath)
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
+	query, err := parseQuery(request.URL.RawQuery, isObject && key == "", isObject && isRead)
+	if err != nil {
+		return err
+	}
+	if key == "" {
+		key = query.Get("key")
+	}
+	switch {
+	case isObject && isRead:
+		return o.getObject(writer, request, key, query)
+	case isObject && request.Method == http.MethodPut:
+		return o.putObject(writer, request, key)
+	case isObject && request.Method == http.MethodDelete:
+		return o.deleteObject(writer, request, key)
+	case request.URL.Path == uploadsPath && request.Method == http.MethodPost:
+		return o.postUpload(writer, request)
+	default:
+		return errcode.New(errcode.UnknownEndpoint, "there is no endpoint %s %.200q; expected GET, HEAD, PUT or DELETE %sKEY, or POST %s",
+			request.Method, request.URL.Path, objectsPath, uploadsPath)
+	}
+}
+
+// parseQuery refuses an unknown parameter, which is usually the rest of a key with an unescaped "?".
+func parseQuery(rawQuery string, allowsKey, allowsSnapshot bool) (url.Values, error) {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "the query string is malformed: %v", err)
+	}
+	for name, values := range query {
+		if isAllowed := name == "key" && allowsKey || name == "snapshot" && allowsSnapshot; !isAllowed || len(values) > 1 {
+			return nil, errcode.New(errcode.InvalidArgument, `query parameter %.40q is unexpected or repeated; write a "?" in a key as %%3F`, name)
+		}
+	}
+	return query, nil
+}
+
+// reserveBuffers charges the memory of one transfer to the node's budget.
+func (o *objectServer) reserveBuffers(byteCount int64) (release func(), err error) {
+	if !o.bufferBudget.TryAcquire(byteCount) {
+		return nil, errcode.New(errcode.Overloaded, "the node has %d MiB of HTTP transfer buffers in use; retry later", maxBufferedBytes>>20)
+	}
+	return func() { o.bufferBudget.Release(byteCount) }, nil
+}
+
+func isTransient(err error) bool {
+	return errcode.Has(err, errcode.Unavailable) || errcode.Has(err, errcode.Overloaded)
+}
+
+// callWithRetry repeats an idempotent call, so that a failover does not end a long transfer.
+func callWithRetry[Request, Response any](ctx context.Context, handler handlerFunc[Request, Response], request *Request) (*Response, error) {
+	for deadline := time.Now().Add(retryTimeout); ; {
+		response, err := handler(ctx, request)
+		if !isTransient(err) || time.Now().After(deadline) || !lifetime.Sleep(ctx, retryDelay) {
+			return response, err
+		}
+	}
+}
+
+// renewLease calls renew after delay, and then after each third of the lease, until ctx ends or a
+// renewal is refused. The step that needs the lease reports its loss.
+func renewLease(ctx context.Context, delay time.Duration, renew func() (leaseMs uint64, err error)) {
+	for lifetime.Sleep(ctx, delay) {
+		leaseMs, err := renew()
+		if err != nil && !isTransient(err) {
+			return
+		}
+		delay = max(getRenewalDelay(leaseMs), retryDelay)
+	}
+}
+
+func getRenewalDelay(leaseMs uint64) time.Duration {
+	return time.Duration(leaseMs) * time.Millisecond / 3
+}

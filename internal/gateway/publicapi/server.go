@@ -1,0 +1,157 @@
+package publicapi
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/controller"
+	"github.com/palisade-docs/quire/internal/cluster/statistics"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/gateway"
+	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// Backend is what serves the calls once the node is a running member.
+type Backend struct {
+	*gateway.Gateway
+	*controller.Client
+	*tokenregistry.Registry
+	*statistics.Aggregator
+	Searcher
+	IndexAdmin
+	NodeID topology.NodeID
+	View   *topology.View
+}
+
+// Searcher answers queries from the indexes.
+type Searcher interface {
+	Search(context.Context, *quirev1.SearchRequest) (*quirev1.SearchResponse, error)
+}
+
+// IndexAdmin inspects and replaces the indexes.
+type IndexAdmin interface {
+	GetIndexStatus(context.Context, *quirev1.GetIndexStatusRequest) (*quirev1.GetIndexStatusResponse, error)
+	DropIndexes(context.Context, *quirev1.DropIndexesRequest) (*quirev1.DropIndexesResponse, error)
+	RebuildIndexes(context.Context, *quirev1.RebuildIndexesRequest) (*quirev1.RebuildIndexesResponse, error)
+}
+
+// Server is the http.Handler of the public API.
+type Server struct {
+	framed  *transport.Server
+	mux     *http.ServeMux
+	objects objectServer
+	backend atomic.Pointer[Backend]
+}
+
+// NewServer returns a Server that serves only InitCluster until SetBackend is called.
+func NewServer(logger *slog.Logger, initCluster func(context.Context, *quirev1.InitClusterRequest) (*quirev1.InitClusterResponse, error)) *Server {
+	s := &Server{framed: transport.NewServer(logger), mux: http.NewServeMux()}
+	s.objects = objectServer{getBackend: s.getBackend, bufferBudget: semaphore.NewWeighted(maxBufferedBytes)}
+	s.mux.Handle(transport.ClientPath, s.framed)
+	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		WriteError(writer, request, errcode.New(errcode.UnknownEndpoint, "there is no endpoint %q", request.URL.Path))
+	})
+	handleMethod(s, api.InitCluster, initCluster)
+	routeMethod(s, api.GetEndpoints, (*Backend).getEndpoints)
+	routeMethod(s, api.GetClusterStatus, (*Backend).GetClusterStatus)
+	routeMethod(s, api.GetStatistics, (*Backend).GetStatistics)
+	routeMethod(s, api.ConfigureCluster, (*Backend).ConfigureCluster)
+	routeMethod(s, api.DrainNode, (*Backend).DrainNode)
+	routeMethod(s, api.RemoveNode, (*Backend).RemoveNode)
+	routeMethod(s, api.RecoverCluster, (*Backend).RecoverCluster)
+	s.objects.read = routeMethod(s, api.Read, (*Backend).Read)
+	s.objects.readBody = routeMethod(s, api.ReadBody, (*Backend).ReadBody)
+	s.objects.uploadPart = routeMethod(s, api.UploadPart, (*Backend).UploadPart)
+	s.objects.finishUpload = routeMethod(s, api.FinishUpload, (*Backend).FinishUpload)
+	s.objects.renewUpload = routeMethod(s, api.RenewUpload, (*Backend).RenewUpload)
+	s.objects.commit = routeMethod(s, api.Commit, (*Backend).Commit)
+	routeMethod(s, api.LocateShards, (*Backend).LocateShards)
+	routeMethod(s, api.ResolveVersions, (*Backend).ResolveVersions)
+	routeMethod(s, api.ReadApplied, (*Backend).ReadApplied)
+	routeMethod(s, api.TakeTurn, (*Backend).TakeTurn)
+	routeMethod(s, api.EndTurn, (*Backend).EndTurn)
+	routeMethod(s, api.GetOutcome, (*Backend).GetOutcome)
+	routeMethod(s, api.ResolveOutcome, (*Backend).ResolveOutcome)
+	s.objects.pinSnapshot = routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)
+	s.objects.unpinSnapshot = routeMethod(s, api.UnpinSnapshot, (*Backend).UnpinSnapshot)
+	routeMethod(s, api.Search, (*Backend).Search)
+	routeMethod(s, api.Watch, (*Backend).Watch)
+	routeMethod(s, api.GetIndexStatus, (*Backend).GetIndexStatus)
+	routeMethod(s, api.DropIndexes, (*Backend).DropIndexes)
+	routeMethod(s, api.RebuildIndexes, (*Backend).RebuildIndexes)
+	routeMethod(s, api.CreateToken, (*Backend).CreateToken)
+	routeMethod(s, api.ListTokens, (*Backend).ListTokens)
+	routeMethod(s, api.LookupToken, (*Backend).LookupToken)
+	routeMethod(s, api.RevokeToken, (*Backend).RevokeToken)
+	return s
+}
+
+// SetBackend starts serving every method.
+func (s *Server) SetBackend(backend *Backend) {
+	s.framed.SetIdentity(backend.View.GetState().Map.ClusterId, backend.NodeID)
+	s.backend.Store(backend)
+}
+
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if strings.HasPrefix(request.URL.Path, PlainPathPrefix) {
+		s.objects.ServeHTTP(writer, request)
+		return
+	}
+	s.mux.ServeHTTP(writer, request)
+}
+
+// Close closes the framed connections and waits for their calls.
+func (s *Server) Close() { s.framed.Close() }
+
+// handleMethod serves handler on every protocol, and returns it behind the method's rule.
+func handleMethod[Request, Response any, RequestPointer transport.MessagePointer[Request], ResponsePointer transport.MessagePointer[Response]](
+	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
+	handler func(context.Context, *Request) (*Response, error),
+) handlerFunc[Request, Response] {
+	handler = guardHandler(s, method.GetName(), handler)
+	method.Handle(s.framed, handler)
+	procedure := "/" + method.GetName()
+	s.mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, request *Request) (*Response, error) {
+		response, err := handler(ctx, request)
+		if err != nil {
+			return nil, convertError(err)
+		}
+		return response, nil
+	}, getHandlerOptions()...))
+	return handler
+}
+
+func routeMethod[Request, Response any, RequestPointer transport.MessagePointer[Request], ResponsePointer transport.MessagePointer[Response]](
+	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
+	handler func(*Backend, context.Context, *Request) (*Response, error),
+) handlerFunc[Request, Response] {
+	return handleMethod(s, method, func(ctx context.Context, request *Request) (*Response, error) {
+		backend, err := s.getBackend()
+		if err != nil {
+			return nil, err
+		}
+		return handler(backend, ctx, request)
+	})
+}
+
+func (b *Backend) getEndpoints(context.Context, *quirev1.GetEndpointsRequest) (*quirev1.GetEndpointsResponse, error) {
+	state := b.View.GetState()
+	response, transactionGatewayID := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId}, gateway.FindTransactionGateway(state)
+	for _, node := range state.Map.Nodes {
+		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{
+			NodeId: node.Id, Address: node.Address, IsCommitGateway: node.IsCommitGateway, IsDown: state.IsDown(node.Id),
+			IsTransactionGateway: node.Id == transactionGatewayID,
+		})
+	}
+	return response, nil
+}

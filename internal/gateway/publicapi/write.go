@@ -1,0 +1,187 @@
+package publicapi
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// maxEmbeddedBodyBytes is the largest body that travels in the commit. A retry stores it again.
+const maxEmbeddedBodyBytes = 256 << 10
+
+// objectWrite is a transaction with one put or delete.
+type objectWrite struct {
+	key      string
+	expected conditions
+	writes   []*quirev1.Write
+}
+
+func newObjectWrite(request *http.Request, key string, write *quirev1.Write) (*objectWrite, error) {
+	expected, err := parseConditions(request.Header)
+	if err != nil {
+		return nil, err
+	}
+	if err := keyspace.ValidateKey(key); err != nil {
+		return nil, err
+	}
+	writes := []*quirev1.Write{write}
+	return &objectWrite{key: key, expected: expected, writes: writes}, authorizeEarly(request.Context(), api.Commit.GetName(), &quirev1.CommitRequest{Writes: writes})
+}
+
+func (o *objectServer) deleteObject(writer http.ResponseWriter, request *http.Request, key string) error {
+	write, err := newObjectWrite(request, key, &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: key}}})
+	if err != nil {
+		return err
+	}
+	outcome, err := o.commitWrite(request.Context(), writer.Header(), write)
+	if err == nil {
+		writeOutcome(writer, outcome)
+	}
+	return err
+}
+
+func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Request, key string) error {
+	ctx, put := request.Context(), &quirev1.Put{Key: key, ContentType: request.Header.Get("Content-Type")}
+	write, err := newObjectWrite(request, key, &quirev1.Write{Operation: &quirev1.Write_Put{Put: put}})
+	if err != nil {
+		return err
+	}
+	if put.Metadata, err = parseMetadata(request.Header); err != nil {
+		return err
+	}
+	body, err := openRequestBody(writer, request)
+	if err != nil {
+		return err
+	}
+	if !write.expected.isEmpty() && (body.size < 0 || body.size > maxEmbeddedBodyBytes) {
+		// A condition that is already false saves the transfer. The commit checks it again.
+		if _, err := o.checkConditions(ctx, write); err != nil {
+			return err
+		}
+	}
+	release, err := o.reserveBuffers(body.getBufferBytes())
+	if err != nil {
+		return err
+	}
+	defer release()
+	renewals := lifetime.NewGroup()
+	defer renewals.Stop()
+	digest, err := o.receiveBody(ctx, body, put, renewals)
+	if err != nil {
+		return err
+	}
+	outcome, err := o.commitWrite(ctx, writer.Header(), write)
+	if err == nil {
+		writer.Header().Set("Etag", formatETag(&quirev1.ObjectInfo{Sha256: digest}))
+		writeOutcome(writer, outcome)
+	}
+	return err
+}
+
+func parseMetadata(header http.Header) (map[string]string, error) {
+	values, err := url.ParseQuery(strings.Join(header.Values(metadataHeader), "&"))
+	if err != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "header %s must have the form of a query string: %v", metadataHeader, err)
+	}
+	metadata := map[string]string{}
+	for name, repeated := range values {
+		if len(repeated) > 1 {
+			return nil, errcode.New(errcode.InvalidArgument, "header %s has the name %.40q more than once", metadataHeader, name)
+		}
+		metadata[name] = repeated[0]
+	}
+	return metadata, nil
+}
+
+// receiveBody sets the body or the upload handle of put, and returns the SHA-256 of the body.
+func (o *objectServer) receiveBody(ctx context.Context, body *requestBody, put *quirev1.Put, renewals *lifetime.Group) ([]byte, error) {
+	data, err := body.readPart()
+	if err != nil {
+		return nil, err
+	}
+	if len(data) <= maxEmbeddedBodyBytes {
+		put.Body, put.ExpectedSha256 = data, body.expectedSHA256
+		digest := sha256.Sum256(data)
+		return digest[:], nil
+	}
+	finished, err := o.uploadBody(ctx, body, data, renewals)
+	put.UploadHandle = finished.GetHandle()
+	return finished.GetSha256(), err
+}
+
+// checkConditions returns a fresh snapshot at which the conditions of write hold.
+func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) (snapshot uint64, err error) {
+	if write.expected.isEmpty() {
+		response, err := callWithRetry(ctx, o.read, &quirev1.ReadRequest{})
+		return response.GetSnapshot(), err
+	}
+	response, err := callWithRetry(ctx, o.read, &quirev1.ReadRequest{Gets: []*quirev1.Get{{Key: write.key}}})
+	if err != nil {
+		return 0, err
+	}
+	return response.Snapshot, write.expected.checkWrite(write.key, response.Gets[0].Object)
+}
+
+// commitWrite commits write if its conditions hold at the commit, and evaluates them again after a
+// conflict. It names the last attempt in header, so that the caller can resolve an unknown outcome.
+func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (*quirev1.Outcome, error) {
+	var reads []*quirev1.ReadDependency
+	if !write.expected.isEmpty() {
+		reads = append(reads, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Key{Key: write.key}})
+	}
+	for deadline := time.Now().Add(retryTimeout); ; {
+		snapshot, err := o.checkConditions(ctx, write)
+		if err != nil {
+			return nil, err
+		}
+		id := keyspace.FormatGeneratedID(snapshot, rand.Uint32(), rand.Uint64())
+		header.Set(transactionIDHeader, id)
+		outcome, err := o.obtainOutcome(ctx, &quirev1.CommitRequest{Id: id, Snapshot: snapshot, Reads: reads, Writes: write.writes})
+		switch {
+		case err != nil || outcome.Committed:
+			return outcome, err
+		case outcome.Reason == string(errcode.UploadExpired):
+			return nil, errcode.New(errcode.UploadExpired, "the lease of the body expired before the commit; send it again")
+		case time.Now().After(deadline):
+			return nil, errcode.New(errcode.Aborted, "every attempt within %v was aborted, the last with the reason %s", retryTimeout, outcome.Reason)
+		}
+	}
+}
+
+// obtainOutcome resends request until it is decided. Once a send may have taken effect, no later
+// refusal proves that the transaction did not commit.
+func (o *objectServer) obtainOutcome(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.Outcome, error) {
+	hasUnknownEffect := false
+	for deadline := time.Now().Add(retryTimeout); ; {
+		response, err := o.commit(ctx, request)
+		if err == nil {
+			return response.Outcome, nil
+		}
+		isUnknown := errcode.Has(err, errcode.OutcomeUnknown) || errcode.From(err).Code == errcode.Internal
+		hasUnknownEffect = hasUnknownEffect || isUnknown
+		if (isUnknown || isTransient(err)) && time.Now().Before(deadline) && lifetime.Sleep(ctx, retryDelay) {
+			continue
+		}
+		if hasUnknownEffect {
+			return nil, errcode.New(errcode.OutcomeUnknown, "transaction %q may have committed; call ResolveOutcome with this id (%v)", request.Id, err)
+		}
+		return nil, err
+	}
+}
+
+func writeOutcome(writer http.ResponseWriter, outcome *quirev1.Outcome) {
+	writer.Header().Set(versionHeader, strconv.FormatUint(outcome.Version, 10))
+	writeJSON(writer, fmt.Appendf(nil, `{"id":%q,"committed":true,"version":"%d"}`, outcome.Id, outcome.Version))
+}

@@ -1,0 +1,92 @@
+package tokenregistry
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypb"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// MaxTokenCount bounds the tokens' share of the cluster map, which every map change copies.
+const MaxTokenCount = 1000
+
+var (
+	fetchMethod  = transport.NewMethod[tokenregistrypb.FetchRequest, tokenregistrypb.FetchResponse]("tokenregistry.Fetch", transport.LaneCommit)
+	addMethod    = transport.NewMethod[topologypb.AccessToken, topologypb.AccessToken]("tokenregistry.Add", transport.LaneRead)
+	removeMethod = transport.NewMethod[tokenregistrypb.RemoveRequest, tokenregistrypb.RemoveResponse]("tokenregistry.Remove", transport.LaneRead)
+)
+
+// Leader is a voter's side of the registry. Its functions fail unless the voter leads.
+type Leader struct {
+	// ReadIndex returns once GetMap reflects every change that was committed before the call.
+	ReadIndex func(context.Context) error
+	GetMap    func() *topologypb.ClusterMap
+	// ChangeMap commits the map that change derives from the current one, unless that is its argument.
+	ChangeMap func(ctx context.Context, change func(*topologypb.ClusterMap) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error)
+}
+
+// Serve registers the leader's calls.
+func (l Leader) Serve(server *transport.Server) {
+	fetchMethod.Handle(server, l.fetchTokens)
+	addMethod.Handle(server, l.addToken)
+	removeMethod.Handle(server, l.removeToken)
+}
+
+func (l Leader) fetchTokens(ctx context.Context, request *tokenregistrypb.FetchRequest) (*tokenregistrypb.FetchResponse, error) {
+	if err := l.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	clusterMap := l.GetMap()
+	response := &tokenregistrypb.FetchResponse{Epoch: clusterMap.Epoch}
+	if clusterMap.Epoch > request.KnownEpoch {
+		response.Tokens = clusterMap.AccessTokens
+	}
+	return response, nil
+}
+
+// addToken chooses the access key id, so a request that is delayed past the revocation of its token
+// cannot make that token's secret valid again.
+func (l Leader) addToken(ctx context.Context, request *topologypb.AccessToken) (*topologypb.AccessToken, error) {
+	token := request.CloneVT()
+	_, err := l.ChangeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
+		for _, existing := range current.AccessTokens {
+			if existing.RequestId != token.RequestId {
+				continue
+			}
+			if token.AccessKeyId = existing.AccessKeyId; !proto.Equal(token, existing) {
+				return nil, errcode.New(errcode.AlreadyExists, "request_id %q created token %s with other parameters", token.RequestId, existing.AccessKeyId)
+			}
+			return current, nil
+		}
+		if len(current.AccessTokens) >= MaxTokenCount {
+			return nil, errcode.New(errcode.TooLarge, "the cluster has reached its limit of %d tokens; revoke one first", MaxTokenCount)
+		}
+		token.AccessKeyId = auth.GenerateAccessKeyID()
+		next := current.CloneVT()
+		next.Epoch++
+		next.AccessTokens = append(next.AccessTokens, token)
+		return next, nil
+	})
+	return token, err
+}
+
+func (l Leader) removeToken(ctx context.Context, request *tokenregistrypb.RemoveRequest) (*tokenregistrypb.RemoveResponse, error) {
+	response := &tokenregistrypb.RemoveResponse{}
+	_, err := l.ChangeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
+		index := slices.IndexFunc(current.AccessTokens, func(token *topologypb.AccessToken) bool { return token.AccessKeyId == request.AccessKeyId })
+		if response.WasPresent = index >= 0; !response.WasPresent {
+			return current, nil
+		}
+		next := current.CloneVT()
+		next.Epoch++
+		next.AccessTokens = slices.Delete(next.AccessTokens, index, index+1)
+		return next, nil
+	})
+	return response, err
+}

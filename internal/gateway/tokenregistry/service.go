@@ -1,0 +1,119 @@
+package tokenregistry
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"unicode/utf8"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypb"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// maxTextBytes limits a description and a request id.
+const maxTextBytes = 128
+
+// CreateToken adds a token to the cluster map.
+func (r *Registry) CreateToken(ctx context.Context, request *quirev1.CreateTokenRequest) (*quirev1.CreateTokenResponse, error) {
+	rights, err := auth.ParseRights(request.Rights, request.Prefix)
+	err = cmp.Or(err, keyspace.ValidatePrefix(request.Prefix), validateText("description", request.Description), validateText("request_id", request.RequestId))
+	if err != nil {
+		return nil, err
+	}
+	if keyspace.IsHidden(request.Prefix) {
+		return nil, errcode.New(errcode.InvalidArgument, "prefix %q is not valid UTF-8", request.Prefix)
+	}
+	token := &topologypb.AccessToken{
+		Prefix: request.Prefix, Rights: uint32(rights), Description: request.Description, RequestId: cmp.Or(request.RequestId, rand.Text()),
+	}
+	created, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*topologypb.AccessToken, error) {
+		return addMethod.Call(ctx, peer, token)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &quirev1.CreateTokenResponse{Token: r.describeWithSecret(created)}, nil
+}
+
+func validateText(parameter, text string) error {
+	if len(text) > maxTextBytes || !utf8.ValidString(text) {
+		return errcode.New(errcode.InvalidArgument, "%s must be UTF-8 of at most %d bytes", parameter, maxTextBytes)
+	}
+	return nil
+}
+
+// ListTokens returns every token, without secrets.
+func (r *Registry) ListTokens(ctx context.Context, _ *quirev1.ListTokensRequest) (*quirev1.ListTokensResponse, error) {
+	current, err := r.fetchTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &quirev1.ListTokensResponse{}
+	for _, token := range current.tokens {
+		response.Tokens = append(response.Tokens, describeToken(token))
+	}
+	return response, nil
+}
+
+// LookupToken returns one token with its secret.
+func (r *Registry) LookupToken(ctx context.Context, request *quirev1.LookupTokenRequest) (*quirev1.LookupTokenResponse, error) {
+	if !auth.IsAccessKeyID(request.AccessKeyId) {
+		return nil, newNotFoundError(request.AccessKeyId)
+	}
+	current, err := r.fetchTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found := current.entries[request.AccessKeyId]
+	if found == nil {
+		return nil, newNotFoundError(request.AccessKeyId)
+	}
+	return &quirev1.LookupTokenResponse{Token: r.describeWithSecret(found.token)}, nil
+}
+
+// RevokeToken removes a token from the cluster map.
+func (r *Registry) RevokeToken(ctx context.Context, request *quirev1.RevokeTokenRequest) (*quirev1.RevokeTokenResponse, error) {
+	if !auth.IsAccessKeyID(request.AccessKeyId) {
+		return nil, newNotFoundError(request.AccessKeyId)
+	}
+	hasUnknownEffect := false
+	response, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.RemoveResponse, error) {
+		response, err := removeMethod.Call(ctx, peer, &tokenregistrypb.RemoveRequest{AccessKeyId: request.AccessKeyId})
+		hasUnknownEffect = hasUnknownEffect || errors.Is(err, transport.ErrNoReply) || errcode.Has(err, errcode.OutcomeUnknown)
+		return response, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !response.WasPresent && !hasUnknownEffect {
+		return nil, newNotFoundError(request.AccessKeyId)
+	}
+	// This node rejects the token at once. If the fetch fails, it learns like the other nodes.
+	_, _ = r.fetchTable(ctx)
+	return &quirev1.RevokeTokenResponse{}, nil
+}
+
+// newNotFoundError does not quote a malformed id, which may be a secret passed by mistake.
+func newNotFoundError(accessKeyID string) error {
+	if !auth.IsAccessKeyID(accessKeyID) {
+		return errcode.New(errcode.NotFound, `access_key_id does not have the form of an access key id: "QK" and 18 capital letters or digits`)
+	}
+	return errcode.New(errcode.NotFound, "token %s does not exist or has been revoked", accessKeyID)
+}
+
+func describeToken(token *topologypb.AccessToken) *quirev1.Token {
+	return &quirev1.Token{AccessKeyId: token.AccessKeyId, Prefix: token.Prefix, Rights: auth.Rights(token.Rights).GetNames(), Description: token.Description}
+}
+
+func (r *Registry) describeWithSecret(token *topologypb.AccessToken) *quirev1.Token {
+	described := describeToken(token)
+	described.Secret = r.signingKey.DeriveTokenSecret(token.AccessKeyId)
+	return described
+}

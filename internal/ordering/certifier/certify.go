@@ -1,0 +1,200 @@
+package certifier
+
+import (
+	"fmt"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
+)
+
+const (
+	// Up to decodeAheadCount records are decoded and prefetched together, since cache misses are most
+	// of a record's cost. A record that brings the group to decodeAheadBytes ends it.
+	decodeAheadCount = 16
+	decodeAheadBytes = 64 << 10
+)
+
+// applyBatch decides the records in order, and returns their outcomes and the indexes of those that
+// committed. entry is the encoding of batch.
+func (m *Machine) applyBatch(batch Batch, entry []byte) ([]Outcome, []uint32, error) {
+	var decoded []decodedRecord
+	if prepared := m.preparer.takeEntry(m.state.Watermarks.LogIndex, entry); prepared != nil {
+		defer prepared.release()
+		decoded = prepared.records
+	}
+	outcomes, committed := make([]Outcome, len(batch.Records)), make([]uint32, 0, len(batch.Records))
+	for index := 0; index < len(outcomes); {
+		if len(decoded) == 0 {
+			decoded = decodeRecords(m.decoded[:], batch.Records[index:], decodeAheadBytes)
+		}
+		records := decoded[:min(len(decoded), decodeAheadCount)]
+		decoded = decoded[len(records):]
+		m.prefetchRecords(records)
+		for position := range records {
+			outcome := &outcomes[index]
+			if err := m.applyRecord(&records[position], index, outcome); err != nil {
+				return nil, nil, err
+			}
+			if outcome.Status == StatusCommitted && !outcome.IsDuplicate {
+				committed = append(committed, uint32(index))
+			}
+			records[position].releaseLargeBuffers()
+			index++
+		}
+	}
+	return outcomes, committed, nil
+}
+
+// decodeRecords decodes the leading records into buffer, until it is full or their keys reach maxKeyBytes.
+func decodeRecords(buffer []decodedRecord, encoded []EncodedRecord, maxKeyBytes int) []decodedRecord {
+	count := 0
+	for byteCount := 0; count < min(len(encoded), len(buffer)) && byteCount < maxKeyBytes; count++ {
+		buffer[count].decode(encoded[count])
+		byteCount += len(buffer[count].keyBytes)
+	}
+	return buffer[:count]
+}
+
+func (m *Machine) prefetchRecords(records []decodedRecord) {
+	var outcomeKeys [decodeAheadCount]outcomestore.Key
+	for index := range records {
+		record := &records[index]
+		m.history.QueuePrefetch(&record.writeList)
+		outcomeKeys[index] = outcomestore.NewKey(record.id.Snapshot, record.id.Hash)
+	}
+	m.history.Prefetch()
+	m.outcomes.Prefetch(outcomeKeys[:len(records)])
+}
+
+// applyRecord sets outcome for the record at the given index of the current entry.
+func (m *Machine) applyRecord(record *decodedRecord, index int, outcome *Outcome) (err error) {
+	if record.isMalformed {
+		outcome.Status = StatusInvalid
+		return nil
+	}
+	logIndex := m.state.Watermarks.LogIndex
+	isReplay := logIndex <= m.recovered.index
+	var v verdict
+	if isReplay {
+		v = m.verdicts.takeReplayed(logIndex, index)
+	} else if v, err = m.decideRecord(record); err != nil {
+		return err
+	}
+	if v == commitVerdict {
+		m.commitRecord(record)
+	} else {
+		m.verdicts.add(logIndex, index, v)
+	}
+	if err = m.fillOutcome(outcome, record, v); err == nil && !isReplay {
+		m.storeOutcome(record.id, outcome)
+	}
+	return err
+}
+
+// decideRecord changes no replicated state.
+func (m *Machine) decideRecord(record *decodedRecord) (verdict, error) {
+	earlier, isDecided, err := m.findOutcome(record.id)
+	if err != nil || isDecided {
+		return verdict{status: earlier.Status, reason: earlier.Reason, isDuplicate: true, version: earlier.Version, writesDigest: earlier.WritesDigest}, err
+	}
+	marks := m.state.Watermarks
+	switch {
+	case record.snapshot == 0 || max(record.snapshot, record.id.Snapshot) > marks.Version:
+		return verdict{status: StatusInvalid}, nil
+	case record.snapshot < marks.OutcomeFloor || isIDExpired(record.id, marks.OutcomeFloor):
+		return verdict{status: StatusExpired}, nil
+	case record.isResolve:
+		return verdict{status: StatusAborted, reason: ReasonResolved}, nil
+	case record.snapshot < marks.ConflictFloor:
+		return verdict{status: StatusAborted, reason: ReasonSnapshotTooOld}, nil
+	case record.hasUploads && record.oldestLeaseEpoch < marks.LeaseFloor:
+		return verdict{status: StatusAborted, reason: ReasonUploadExpired}, nil
+	}
+	if index := m.findConflict(record); index >= 0 {
+		return verdict{status: StatusAborted, reason: ReasonConflict, conflictIndex: uint64(index)}, nil
+	}
+	return commitVerdict, nil
+}
+
+func isIDExpired(id TransactionID, outcomeFloor uint64) bool {
+	return id.Snapshot != 0 && id.Snapshot < outcomeFloor
+}
+
+// findConflict returns a verdict's conflictIndex, or -1.
+func (m *Machine) findConflict(record *decodedRecord) int {
+	rangeCount := len(record.rangeBounds) / 2
+	for index := range rangeCount {
+		if m.history.IsRangeWritten(record.rangeBounds[2*index], record.rangeBounds[2*index+1], record.snapshot) {
+			return index
+		}
+	}
+	if index := m.history.FindWrittenKey(record.readList, record.snapshot); index >= 0 {
+		return rangeCount + index
+	}
+	return -1
+}
+
+func (m *Machine) commitRecord(record *decodedRecord) {
+	m.state.Watermarks.Version++
+	m.state.WrittenKeyCount += uint64(len(record.writeKeys))
+	m.history.Add(&record.writeList, m.state.Watermarks.Version)
+}
+
+// fillOutcome is called after commitRecord, if v commits.
+func (m *Machine) fillOutcome(outcome *Outcome, record *decodedRecord, v verdict) error {
+	outcome.Status, outcome.Reason, outcome.IsDuplicate = v.status, v.reason, v.isDuplicate
+	switch {
+	case v.isDuplicate:
+		outcome.Version, outcome.WritesDigest = v.version, v.writesDigest
+	case v.status == StatusCommitted:
+		outcome.Version, outcome.WritesDigest = m.state.Watermarks.Version, record.writesDigest
+	case v.status == StatusAborted:
+		outcome.WritesDigest = record.writesDigest
+	}
+	if v.isDuplicate || v.reason != ReasonConflict {
+		return nil
+	}
+	switch index, rangeCount := v.conflictIndex, uint64(len(record.rangeBounds)/2); {
+	case index < rangeCount:
+		outcome.ConflictRange = keyspace.Range{Start: string(record.rangeBounds[2*index]), End: string(record.rangeBounds[2*index+1])}
+	case index-rangeCount < uint64(len(record.readKeys)):
+		outcome.ConflictKey = string(record.readKeys[index-rangeCount])
+	default:
+		return fmt.Errorf("stored verdict names read item %d, which the record lacks: %w", index, ErrCorrupt)
+	}
+	return nil
+}
+
+// storeOutcome remembers outcome if it is a new decision.
+func (m *Machine) storeOutcome(id TransactionID, outcome *Outcome) {
+	if !outcome.IsDuplicate && (outcome.Status == StatusCommitted || outcome.Status == StatusAborted) {
+		m.outcomes.Put(outcomestore.NewKey(id.Snapshot, id.Hash),
+			outcomestore.Value{Version: m.state.Watermarks.Version, WritesDigest: outcome.WritesDigest, Reason: uint8(outcome.Reason)})
+	}
+}
+
+func (m *Machine) findOutcome(id TransactionID) (outcome Outcome, isDecided bool, err error) {
+	value, isDecided, err := m.outcomes.Get(outcomestore.NewKey(id.Snapshot, id.Hash))
+	switch {
+	case !isDecided:
+		return Outcome{}, false, err
+	case Reason(value.Reason) == ReasonNone:
+		return Outcome{Status: StatusCommitted, Version: value.Version, WritesDigest: value.WritesDigest, IsDuplicate: true}, true, nil
+	default:
+		return Outcome{Status: StatusAborted, Reason: Reason(value.Reason), WritesDigest: value.WritesDigest, IsDuplicate: true}, true, nil
+	}
+}
+
+// LookupOutcome returns the decision for id, with IsDuplicate set. Without one, the status is
+// StatusExpired for a generated id whose snapshot is below the outcome floor, else StatusUnknown.
+// During the replay after a restart it answers as of the last entry that the checkpoint covers.
+func (m *Machine) LookupOutcome(id TransactionID) (Outcome, error) {
+	outcome, isDecided, err := m.findOutcome(id)
+	if err != nil {
+		return Outcome{}, m.reportCorruption(err)
+	}
+	if !isDecided && isIDExpired(id, m.outcomes.GetFloor()) {
+		outcome.Status = StatusExpired
+	}
+	return outcome, nil
+}

@@ -1,0 +1,137 @@
+package conflict
+
+import (
+	"bytes"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+const (
+	// maxGenerationBytes keeps arena offsets within 32 bits, even if every chunk is indexed later.
+	maxGenerationBytes = 1 << 30
+	maxFolderSlotCount = 1 << 23
+)
+
+// limits trade time for memory, and change no answer.
+type limits struct {
+	// generationKeyCount ends a generation. A check visits each generation that ends after its
+	// snapshot, and the oldest generation is partly garbage.
+	generationKeyCount int
+	// pendingCount bounds what one check moves to the tree for one folder. Further writes to that
+	// folder go to the tree at once.
+	pendingCount int
+	// scanCount bounds the names that a check compares in one folder before it uses the tree instead.
+	scanCount int
+}
+
+// History is the set of recent writes. It is not safe for concurrent use.
+type History struct {
+	// generations are in version order. The last one takes new writes.
+	generations []*generation
+	floor       keyspace.Version
+	limits      limits
+	prefetcher  prefetcher
+}
+
+// NewHistory returns an empty History.
+func NewHistory() *History {
+	return &History{limits: limits{generationKeyCount: 4 << 20, pendingCount: 4096, scanCount: 256}}
+}
+
+// Add records that keys were written at version, which is above every earlier version. Keys have at
+// most keyspace.MaxKeyBytes bytes.
+func (h *History) Add(keys *KeyList, version keyspace.Version) {
+	for _, group := range keys.groups {
+		h.getActiveGeneration(version).addGroup(group.folder, group.keys, version)
+	}
+}
+
+// getActiveGeneration returns a generation with room for one group of keys at version. A new
+// generation sizes its folder table from the previous one.
+func (h *History) getActiveGeneration(version keyspace.Version) *generation {
+	slotCount := foldersPerPage
+	if len(h.generations) > 0 {
+		switch active := h.generations[len(h.generations)-1]; {
+		case active.folders.isFull():
+			slotCount = 8 * active.folders.getSlotCount()
+		case active.keyCount >= h.limits.generationKeyCount || active.getMemoryBytes() >= maxGenerationBytes ||
+			h.floor > active.baseVersion || version-active.baseVersion > math.MaxUint32:
+			slotCount = max(slotCount, 1<<bits.Len(uint(2*active.folders.folderCount)))
+		default:
+			return active
+		}
+	}
+	next := &generation{baseVersion: version - 1, limits: &h.limits, folders: newFolderTable(min(slotCount, maxFolderSlotCount))}
+	h.generations = append(h.generations, next)
+	return next
+}
+
+// FindWrittenKey returns the index of the first of keys that was written after snapshot, or -1.
+func (h *History) FindWrittenKey(keys *KeyList, snapshot keyspace.Version) int {
+	generations, offset := h.getGenerationsAfter(snapshot), 0
+	for _, group := range keys.groups {
+		cleanCount := len(group.keys)
+		for _, g := range generations {
+			cleanCount = g.countCleanKeys(group.folder, group.keys[:cleanCount], g.getRelativeSnapshot(snapshot))
+		}
+		if offset += cleanCount; cleanCount < len(group.keys) {
+			return offset
+		}
+	}
+	return -1
+}
+
+// IsRangeWritten reports whether a key in [start, end) was written after snapshot.
+func (h *History) IsRangeWritten(start, end []byte, snapshot keyspace.Version) bool {
+	generations := h.getGenerationsAfter(snapshot)
+	if len(generations) == 0 || bytes.Compare(start, end) >= 0 {
+		return false
+	}
+	path, isWholeFolder := findEnclosingFolder(start, end)
+	folder := hashPath(path)
+	for _, g := range slices.Backward(generations) {
+		if isWholeFolder && g.folders.findNewerFolder(folder, g.getRelativeSnapshot(snapshot)) != nil ||
+			!isWholeFolder && g.isRangeWritten(folder, start, end, g.getRelativeSnapshot(snapshot)) {
+			return true
+		}
+	}
+	return false
+}
+
+// findEnclosingFolder returns a folder path that every key in the non-empty range [start, end)
+// starts with, and whether the range holds every key that starts with it.
+func findEnclosingFolder(start, end []byte) (path []byte, isWholeFolder bool) {
+	length := getCommonPrefixLength(start, end)
+	endsWithFolder := length < len(start) && length == len(end)-1 && start[length] == keyspace.Delimiter && end[length] == keyspace.Delimiter+1
+	if endsWithFolder {
+		length++
+	}
+	path = getFolderPath(start[:length])
+	return path, endsWithFolder && len(path) == len(start)
+}
+
+// Trim declares that no later check has a snapshot below floor.
+func (h *History) Trim(floor keyspace.Version) {
+	h.floor = floor
+	h.generations = slices.Delete(h.generations, 0, len(h.generations)-len(h.getGenerationsAfter(floor)))
+}
+
+// GetMemoryBytes returns the size of the allocated pages.
+func (h *History) GetMemoryBytes() int {
+	total := 0
+	for _, g := range h.generations {
+		total += g.getMemoryBytes()
+	}
+	return total
+}
+
+func (h *History) getGenerationsAfter(snapshot keyspace.Version) []*generation {
+	index := len(h.generations)
+	for index > 0 && h.generations[index-1].lastVersion > snapshot {
+		index--
+	}
+	return h.generations[index:]
+}

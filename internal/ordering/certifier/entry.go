@@ -1,0 +1,95 @@
+package certifier
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+)
+
+// A log entry is the format version, the increment of log time as a varint, and a body. A body is
+// its kind followed by an encoded Command, or by the group id, the batch id and the records.
+const (
+	entryFormatVersion = 1
+	bodyKindBatch      = 1
+	bodyKindCommand    = 2
+	// maxElapsedMs caps the increment of one entry, so that a paused leader expires nothing.
+	maxElapsedMs = 2000
+)
+
+// Batch is a decoded batch entry. Record i belongs to bundle i of Ref.
+type Batch struct {
+	Ref     object.BatchRef
+	Records []EncodedRecord
+}
+
+// EncodeBatch returns the entry body for records, each encoded by AppendRecord.
+func EncodeBatch(batch object.BatchRef, records [][]byte) []byte {
+	size := 1 + 3*binary.MaxVarintLen64
+	for _, record := range records {
+		size += binary.MaxVarintLen32 + len(record)
+	}
+	body := append(make([]byte, 0, size), bodyKindBatch)
+	body = binary.AppendUvarint(body, batch.GroupID)
+	body = binary.LittleEndian.AppendUint64(body, batch.BatchID)
+	body = binary.AppendUvarint(body, uint64(len(records)))
+	for _, record := range records {
+		body = codec.AppendBytes(body, record)
+	}
+	return body
+}
+
+// EncodeCommand returns the entry body for command.
+func EncodeCommand(command *certifierpb.Command) []byte {
+	return append([]byte{bodyKindCommand}, marshalMessage(command)...)
+}
+
+// marshalMessage encodes a generated message. Generated encoders have no failing path.
+func marshalMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	return data
+}
+
+// StampEntry returns the log entry that advances log time by elapsedMs and then applies body.
+func StampEntry(elapsedMs uint64, body []byte) []byte {
+	entry := append(make([]byte, 0, 1+binary.MaxVarintLen64+len(body)), entryFormatVersion)
+	return append(binary.AppendUvarint(entry, elapsedMs), body...)
+}
+
+// splitEntry parses the header of entry. The kind is 0 if the header is malformed.
+func splitEntry(entry []byte) (elapsedMs uint64, kind uint8, payload []byte) {
+	reader := codec.NewReader(entry)
+	if reader.ReadUint8() != entryFormatVersion {
+		return 0, 0, nil
+	}
+	elapsedMs = min(reader.ReadUvarint(), maxElapsedMs)
+	kind = reader.ReadUint8()
+	return elapsedMs, kind, reader.GetRemaining()
+}
+
+// DecodeEntry splits a batch entry into records that alias entry. It fails for any other entry.
+func DecodeEntry(entry []byte) (Batch, error) {
+	_, kind, payload := splitEntry(entry)
+	if kind != bodyKindBatch {
+		return Batch{}, fmt.Errorf("entry has body kind %d, expected %d: %w", kind, bodyKindBatch, codec.ErrMalformed)
+	}
+	return decodeBatch(payload)
+}
+
+func decodeBatch(payload []byte) (Batch, error) {
+	reader := codec.NewReader(payload)
+	batch := Batch{Ref: object.BatchRef{GroupID: reader.ReadUvarint(), BatchID: reader.ReadUint64()}}
+	batch.Records = make([]EncodedRecord, reader.ReadCount())
+	for index := range batch.Records {
+		batch.Records[index] = reader.ReadBytes()
+	}
+	if err := reader.Finish(); err != nil {
+		return Batch{}, fmt.Errorf("batch of %d bytes: %w", len(payload), err)
+	}
+	return batch, nil
+}

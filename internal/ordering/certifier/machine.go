@@ -1,0 +1,191 @@
+package certifier
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/conflict"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+// ErrCorrupt is wrapped by every error that reports a damaged or missing checkpoint or outcome
+// file. The voter must then take its state from a peer.
+var ErrCorrupt = durable.ErrCorrupt
+
+// Config configures a Machine. Listener, Logger, Metrics and OnFatal may be nil.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// InitialMap is the map at log index 1, so it must be the cluster's first map on every voter,
+	// also on one that joins later. It is ignored once Directory holds a checkpoint.
+	InitialMap *topologypb.ClusterMap
+	Listener   Listener
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
+	// OnFatal is called at most once, when a checkpoint fails or a read outside Apply finds damage.
+	// It must not call Close.
+	OnFatal func(error)
+}
+
+// Machine implements consensus.StateMachine. Apply, RestoreSnapshot and Close exclude each other.
+// All other methods are safe for concurrent use.
+type Machine struct {
+	config       Config
+	metrics      *metrics
+	outcomes     *outcomestore.Store
+	checkpointer *checkpointer
+	preparer     preparer
+
+	// These fields belong to the caller of Apply.
+	state    state
+	history  *conflict.History
+	verdicts verdictLog
+	schedule checkpointSchedule
+	decoded  [decodeAheadCount]decodedRecord
+	// recovered is the last entry whose verdicts come from the loaded checkpoint.
+	recovered struct{ index, version uint64 }
+
+	watermarks atomic.Pointer[topologypb.Watermarks]
+	clusterMap atomic.Pointer[topologypb.ClusterMap]
+	failure    atomic.Pointer[error]
+}
+
+// Open loads the checkpoint in config.Directory, or creates the initial one. The caller then applies
+// the entries above GetCheckpointIndex.
+func Open(config Config) (*Machine, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	checkpoint, message, err := loadCheckpoint(config)
+	if err != nil {
+		return nil, fmt.Errorf("open certifier in %s: %w", config.Directory, err)
+	}
+	outcomes, err := outcomestore.Open(config.FS, config.Directory, checkpoint.OutcomeRuns, checkpoint.OutcomeFloor)
+	if err != nil {
+		return nil, fmt.Errorf("open certifier in %s: %w", config.Directory, err)
+	}
+	m := &Machine{config: config, metrics: newMetrics(config.Metrics), outcomes: outcomes, preparer: preparer{tasks: lifetime.NewGroup()}}
+	m.checkpointer = newCheckpointer(config, outcomes, m.metrics, m.fail)
+	m.checkpointer.publish(message.Watermarks.LogIndex, checkpoint)
+	m.resetState(checkpoint, message)
+	return m, nil
+}
+
+// Close stops any checkpoint in progress and closes the files.
+func (m *Machine) Close() error {
+	m.preparer.tasks.Stop()
+	m.checkpointer.stop()
+	return m.outcomes.Close()
+}
+
+// resetState moves the machine to the checkpoint index, whose state is message.
+func (m *Machine) resetState(checkpoint *certifierpb.Checkpoint, message *certifierpb.State) {
+	m.state, m.history = newState(message), conflict.NewHistory()
+	m.verdicts = verdictLog{replay: checkpoint.Verdicts}
+	m.schedule = newCheckpointSchedule(message.Watermarks, checkpoint.State)
+	m.recovered.index, m.recovered.version = checkpoint.DecidedIndex, checkpoint.DecidedVersion
+	if m.config.Listener != nil {
+		m.config.Listener.Reset(message.Watermarks.Version)
+	}
+	m.publishState()
+}
+
+func (m *Machine) publishState() {
+	m.clusterMap.Store(m.state.Map)
+	m.watermarks.Store(m.state.copyWatermarks())
+}
+
+// GetVersion returns the newest applied commit.
+func (m *Machine) GetVersion() uint64 { return m.watermarks.Load().Version }
+
+// GetWatermarks returns the immutable watermarks of the last applied entry. After a restart they
+// begin again at the checkpoint index.
+func (m *Machine) GetWatermarks() *topologypb.Watermarks { return m.watermarks.Load() }
+
+// GetMap returns the immutable current map.
+func (m *Machine) GetMap() *topologypb.ClusterMap { return m.clusterMap.Load() }
+
+// Apply applies the entry at index and returns a *Result. An error means that the stored state is
+// damaged or cannot be written, and every later call fails too.
+func (m *Machine) Apply(index uint64, entry []byte) (any, error) {
+	if failure := m.failure.Load(); failure != nil {
+		return nil, *failure
+	}
+	startTime := time.Now()
+	result, err := m.applyEntry(index, entry)
+	if err != nil {
+		err = fmt.Errorf("certify entry %d: %w", index, err)
+		m.failure.CompareAndSwap(nil, &err)
+		return nil, err
+	}
+	m.scheduleCheckpoint()
+	m.metrics.observeEntry(result, m.history.GetMemoryBytes(), time.Since(startTime))
+	return result, nil
+}
+
+func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
+	marks := m.state.Watermarks
+	previousIndex, previousVersion := marks.LogIndex, marks.Version
+	if index <= previousIndex {
+		return nil, fmt.Errorf("index is not above the applied index %d", previousIndex)
+	}
+	if previousIndex < m.recovered.index && index > m.recovered.index {
+		return nil, fmt.Errorf("the log skipped entry %d of the checkpoint: %w", m.recovered.index, ErrCorrupt)
+	}
+	elapsedMs, kind, payload := splitEntry(entry)
+	m.state.beginEntry(index, elapsedMs)
+	m.outcomes.Advance(marks.OutcomeFloor, marks.ConflictFloor)
+
+	result := &Result{}
+	var committed []uint32
+	if kind == bodyKindCommand {
+		result.Err = m.state.applyCommand(payload)
+	} else if batch, err := DecodeEntry(entry); err != nil {
+		result.Err = errcode.New(errcode.InvalidArgument, "entry %d: %v", index, err)
+	} else if result.Outcomes, committed, err = m.applyBatch(batch, entry); err != nil {
+		return nil, err
+	}
+	result.Version = marks.Version
+	if index == m.recovered.index && (marks.Version != m.recovered.version || len(m.verdicts.replay) > 0) {
+		return nil, fmt.Errorf("replay reached version %d with %d bytes of verdicts left, expected version %d: %w",
+			marks.Version, len(m.verdicts.replay), m.recovered.version, ErrCorrupt)
+	}
+
+	m.state.finishEntry(previousVersion)
+	m.outcomes.Advance(marks.OutcomeFloor, marks.ConflictFloor)
+	m.history.Trim(marks.ConflictFloor)
+	if len(committed) > 0 && m.config.Listener != nil {
+		m.config.Listener.Publish(Decision{LogIndex: index, FirstVersion: previousVersion + 1, Committed: committed}, entry)
+	}
+	m.publishState()
+	return result, nil
+}
+
+// fail makes every later Apply return err.
+func (m *Machine) fail(err error) {
+	if m.failure.CompareAndSwap(nil, &err) {
+		m.config.Logger.Error("certifier failed", "error", err)
+		if m.config.OnFatal != nil {
+			m.config.OnFatal(err)
+		}
+	}
+}
+
+// reportCorruption fails the machine if err reports damage to its files, and returns err.
+func (m *Machine) reportCorruption(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		m.fail(err)
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package certifier
+
+import (
+	"crypto/sha256"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+// TransactionID is the fixed-size form of a principal's transaction id.
+type TransactionID struct {
+	// Snapshot is the version that a generated id embeds, or 0 for an id that the caller chose.
+	Snapshot uint64
+	Hash     [16]byte
+}
+
+// NewTransactionID returns the TransactionID of id in the scope of principal.
+func NewTransactionID(principal, id string) TransactionID {
+	var buffer [192]byte
+	sum := sha256.Sum256(append(codec.AppendBytes(buffer[:0], principal), id...))
+	return TransactionID{Snapshot: keyspace.GetEmbeddedSnapshot(id), Hash: [16]byte(sum[:])}
+}
+
+// Status is the state of a transaction.
+type Status uint8
+
+const (
+	// StatusUnknown reports that a lookup found no decision. The transaction may still commit.
+	StatusUnknown Status = iota
+	// StatusCommitted reports a logged decision to commit.
+	StatusCommitted
+	// StatusAborted reports a logged decision to abort.
+	StatusAborted
+	// StatusExpired reports a snapshot below the outcome floor: an earlier decision may have been
+	// dropped, and no new one is made.
+	StatusExpired
+	// StatusInvalid reports a malformed record, or a snapshot that is 0 or above the current
+	// version. No decision is made.
+	StatusInvalid
+)
+
+func (s Status) String() string {
+	return [...]string{"unknown", "committed", "aborted", "expired", "invalid"}[min(s, StatusInvalid)]
+}
+
+// Reason is the cause of an abort. The numbers are stored on disk.
+type Reason uint8
+
+const (
+	// ReasonNone is the Reason of every Status but StatusAborted.
+	ReasonNone Reason = iota
+	// ReasonConflict reports a write to the read set after the snapshot.
+	ReasonConflict
+	// ReasonSnapshotTooOld reports a snapshot below the conflict floor.
+	ReasonSnapshotTooOld
+	// ReasonUploadExpired reports a lease epoch below the lease floor.
+	ReasonUploadExpired
+	// ReasonResolved reports that a resolve record preceded the transaction's own.
+	ReasonResolved
+)
+
+// String returns the name of r in the public API.
+func (r Reason) String() string {
+	return [...]string{"", "conflict", "snapshot_too_old", "upload_expired", "resolved"}[min(r, ReasonResolved)]
+}
+
+// Outcome is the answer to a record or a lookup.
+type Outcome struct {
+	Status Status
+	// Version is the commit version, or 0 unless Status is StatusCommitted.
+	Version uint64
+	Reason  Reason
+	// WritesDigest comes from the record that was decided. It is zero for ReasonResolved.
+	WritesDigest [8]byte
+	// IsDuplicate reports that the id had a decision before this record, and this is that decision.
+	IsDuplicate bool
+	// ConflictKey or else ConflictRange is what was overwritten. They are set only for a conflict
+	// that this record decided.
+	ConflictKey   string
+	ConflictRange keyspace.Range
+}
+
+// Result is what Machine.Apply returns for an entry.
+type Result struct {
+	// Outcomes has one element for each record of a batch.
+	Outcomes []Outcome
+	// Version is the newest commit after the entry.
+	Version uint64
+	// Err is an *errcode.Error for a refused command or a malformed entry.
+	Err error
+}
+
+// Decision lists the commits of one log entry.
+type Decision struct {
+	LogIndex, FirstVersion uint64
+	// Committed holds the indexes of the committed records. Their versions count up from FirstVersion.
+	Committed []uint32
+}
+
+// Listener observes the commits in version order. Its methods must not block.
+type Listener interface {
+	// Reset is called by Open and RestoreSnapshot: decisions continue above version.
+	Reset(version uint64)
+	// Publish is called by Apply for each entry with a commit, also during the replay after a
+	// restart, and before GetVersion reflects the entry. It may retain its arguments.
+	Publish(decision Decision, entry []byte)
+}

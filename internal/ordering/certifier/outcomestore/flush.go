@@ -1,0 +1,122 @@
+package outcomestore
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+)
+
+const (
+	// mergeWidth adjacent runs of one level become one run of the next level. At a flush every 5 s,
+	// the levels span 5 s, 80 s and 21 minutes, and six hours are fewer than 50 runs.
+	mergeWidth = 16
+	// maxMergeCount bounds the outcomes, and thus the duration, of one merge.
+	maxMergeCount = 100_000_000
+)
+
+// Flush writes table, which may be nil, to a run, merges runs, and drops those that end below
+// floor. It then calls commit, which must make the given list of runs and floor durable, and
+// finally removes the files that the list no longer names. Tables are flushed in Freeze order.
+func (s *Store) Flush(ctx context.Context, table *Table, floor keyspace.Version, commit func([]*certifierpb.OutcomeRun) error) (err error) {
+	openRuns := slices.Clone(s.runs)
+	defer func() { err = errors.Join(err, s.releaseRuns(openRuns)) }()
+	runs := slices.DeleteFunc(slices.Clone(s.runs), func(r *run) bool { return r.info.MaxVersion < floor })
+	if table != nil {
+		flushed, err := s.writeTable(table)
+		if err != nil {
+			return err
+		}
+		runs, openRuns = append(runs, flushed), append(openRuns, flushed)
+	}
+	for needsMerge(runs) {
+		start := len(runs) - mergeWidth
+		merged, err := s.mergeRuns(ctx, runs[start:], floor)
+		if err != nil {
+			return err
+		}
+		runs, openRuns = append(runs[:start], merged), append(openRuns, merged)
+	}
+	if err := s.commitRuns(runs, commit); err != nil {
+		return err
+	}
+	if table != nil {
+		s.tableMutex.Lock()
+		table.isFlushed = true
+		s.tableMutex.Unlock()
+	}
+	return s.removeUnusedFiles()
+}
+
+func (s *Store) writeTable(table *Table) (*run, error) {
+	info := &certifierpb.OutcomeRun{MinVersion: table.minVersion, MaxVersion: table.maxVersion}
+	return s.writeRun(info, table.chosenIDCount, func(writer *runWriter) error {
+		for _, it := range table.getSortedItems() {
+			writer.add(it)
+		}
+		return nil
+	})
+}
+
+// needsMerge reports whether the last mergeWidth runs should be merged.
+func needsMerge(runs []*run) bool {
+	if len(runs) < mergeWidth {
+		return false
+	}
+	var outcomeCount uint64
+	for _, r := range runs[len(runs)-mergeWidth:] {
+		if r.info.Level != runs[len(runs)-1].info.Level {
+			return false
+		}
+		outcomeCount += r.info.OutcomeCount
+	}
+	return outcomeCount <= maxMergeCount
+}
+
+// mergeRuns writes the decisions of inputs that are at or above floor to one run. Of two decisions
+// for one key it keeps the newer: the older one was invisible when the newer one was made.
+func (s *Store) mergeRuns(ctx context.Context, inputs []*run, floor keyspace.Version) (*run, error) {
+	oldest, newest := inputs[0].info, inputs[len(inputs)-1].info
+	info := &certifierpb.OutcomeRun{Level: newest.Level + 1, MinVersion: oldest.MinVersion, MaxVersion: newest.MaxVersion}
+	var chosenIDCount uint64
+	var cursors []*runCursor
+	for _, input := range slices.Backward(inputs) {
+		chosenIDCount += input.info.ChosenIdCount
+		if cursor := (&runCursor{run: input, blocks: input.blocks}); cursor.advance() {
+			cursors = append(cursors, cursor)
+		} else if cursor.err != nil {
+			return nil, cursor.err
+		}
+	}
+	return s.writeRun(info, chosenIDCount, func(writer *runWriter) error {
+		var previous Key
+		for len(cursors) > 0 && ctx.Err() == nil {
+			index := findSmallestCursor(cursors)
+			cursor := cursors[index]
+			if cursor.item.value.Version >= floor && (info.OutcomeCount == 0 || cursor.item.key != previous) {
+				writer.add(cursor.item)
+				previous = cursor.item.key
+			}
+			if !cursor.advance() {
+				if cursor.err != nil {
+					return cursor.err
+				}
+				cursors = slices.Delete(cursors, index, index+1)
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// findSmallestCursor returns the index of the first cursor that is at the smallest key.
+func findSmallestCursor(cursors []*runCursor) int {
+	smallest := 0
+	for index := 1; index < len(cursors); index++ {
+		if compareKeys(cursors[index].item.key, cursors[smallest].item.key) < 0 {
+			smallest = index
+		}
+	}
+	return smallest
+}

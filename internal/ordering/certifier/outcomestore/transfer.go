@@ -1,0 +1,120 @@
+package outcomestore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+)
+
+// verifyingReader passes the bytes of one run file through. It fails instead of returning the last
+// of them if the checksum is wrong.
+type verifyingReader struct {
+	source    io.Reader
+	name      string
+	info      *certifierpb.OutcomeRun
+	byteCount uint64
+	checksum  uint32
+}
+
+func (r *verifyingReader) Read(buffer []byte) (int, error) {
+	if r.byteCount == r.info.FileBytes {
+		return 0, io.EOF
+	}
+	count, err := r.source.Read(buffer[:min(uint64(len(buffer)), r.info.FileBytes-r.byteCount)])
+	r.byteCount += uint64(count)
+	r.checksum = codec.UpdateChecksum(r.checksum, buffer[:count])
+	switch isComplete := r.byteCount == r.info.FileBytes; {
+	case isComplete && r.checksum != r.info.FileChecksum:
+		return 0, newCorruptError(r.name, "fails its file checksum")
+	case isComplete:
+		return count, nil
+	case errors.Is(err, io.EOF):
+		return 0, newCorruptError(r.name, "ends after %d of %d bytes", r.byteCount, r.info.FileBytes)
+	}
+	return count, err
+}
+
+// runStream is the concatenation of some open run files.
+type runStream struct {
+	io.Reader
+	files []vfs.File
+}
+
+func (s *runStream) Close() error {
+	var err error
+	for _, file := range s.files {
+		err = errors.Join(err, file.Close())
+	}
+	s.files = nil
+	return err
+}
+
+// OpenRuns returns the verified concatenation of the given runs. The caller ensures that they are
+// the last committed list during the call. The stream stays readable when they are removed later.
+func (s *Store) OpenRuns(infos []*certifierpb.OutcomeRun) (io.ReadCloser, error) {
+	stream := &runStream{}
+	var readers []io.Reader
+	for _, info := range infos {
+		path := s.getPath(info.FileNumber)
+		file, err := s.fileSystem.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = newCorruptError(path, "is missing")
+		}
+		if err != nil {
+			return nil, errors.Join(err, stream.Close())
+		}
+		stream.files = append(stream.files, file)
+		readers = append(readers, &verifyingReader{source: file, name: path, info: info})
+	}
+	stream.Reader = io.MultiReader(readers...)
+	return stream, nil
+}
+
+// Restore replaces the floor and all decisions with the runs in source, a stream from OpenRuns of
+// another store. It calls commit like Flush, with local file numbers. If it fails before that,
+// the store is unchanged. It is not concurrent with Put, Freeze or Advance.
+func (s *Store) Restore(source io.Reader, infos []*certifierpb.OutcomeRun, floor keyspace.Version, commit func([]*certifierpb.OutcomeRun) error) (err error) {
+	previousRuns := s.runs
+	var runs []*run
+	defer func() { err = errors.Join(err, s.releaseRuns(slices.Concat(previousRuns, runs))) }()
+	for _, info := range infos {
+		received, err := s.receiveRun(source, info)
+		if err != nil {
+			return errors.Join(err, s.removeUnusedFiles())
+		}
+		runs = append(runs, received)
+	}
+	// A concurrent Get must not take the absence of a dropped decision for "undecided".
+	if err := s.commitRuns(runs, func(infos []*certifierpb.OutcomeRun) error {
+		err := commit(infos)
+		if err == nil {
+			s.floor.Store(max(s.floor.Load(), floor))
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	s.resetTables(runs, floor)
+	return s.removeUnusedFiles()
+}
+
+func (s *Store) receiveRun(source io.Reader, remoteInfo *certifierpb.OutcomeRun) (*run, error) {
+	info := remoteInfo.CloneVT()
+	info.FileNumber = s.allocateFileNumber()
+	if err := s.createFile(info.FileNumber, func(file vfs.File) error {
+		name := fmt.Sprintf("%d of the snapshot", remoteInfo.FileNumber)
+		_, err := io.Copy(file, &verifyingReader{source: source, name: name, info: info})
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return openRun(s.fileSystem, s.getPath(info.FileNumber), info)
+}

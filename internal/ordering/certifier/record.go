@@ -1,0 +1,199 @@
+package certifier
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+)
+
+// An encoded record is:
+//
+//	flags, id hash, snapshot
+//	id snapshot                 if flagOtherIDSnapshot
+//	(a resolve record ends here)
+//	oldest lease epoch          if flagHasUploads
+//	bundle hash, writes digest
+//	write keys                  count; each is shared length << 1 | is read, suffix (see writekeys.go)
+//	read keys, not written      count; each is base, shared length, suffix
+//	ranges                      count; each is base, shared length, suffix, shared length, suffix
+//
+// A key shares a prefix with the one before it. A non-zero base names a write key (base - 1) to
+// share with instead, so the path of a folder that is both read and written is stored once.
+const (
+	flagIsResolve = 1 << iota
+	flagHasUploads
+	flagSameIDSnapshot
+	flagOtherIDSnapshot
+	// flagHasCopies selects the encoding of write keys. Release 0.1.0 wrote records without it.
+	flagHasCopies
+	flagLimit
+)
+
+// Record is what the log holds of a transaction.
+type Record struct {
+	ID       TransactionID
+	Snapshot uint64
+	// IsResolve logs an abort if ID has no decision. The remaining fields are then ignored.
+	IsResolve bool
+	// ReadKeys and WriteKeys are sorted and distinct. A record without WriteKeys still gets a version.
+	ReadKeys, WriteKeys []string
+	// ReadRanges is a keyspace.RangeSet whose bounds have at most keyspace.MaxKeyBytes + 1 bytes.
+	ReadRanges []keyspace.Range
+	// HasUploads makes the record abort if OldestLeaseEpoch is below the lease floor.
+	HasUploads       bool
+	OldestLeaseEpoch uint64
+	BundleHash       object.BundleHash
+	// WritesDigest identifies the logical writes, so that a gateway can detect a reused id.
+	WritesDigest [8]byte
+}
+
+// AppendRecord appends the encoding of record.
+func AppendRecord(buffer []byte, record *Record) []byte {
+	recordStart := len(buffer)
+	buffer = appendRecordHeader(buffer, record)
+	if record.IsResolve {
+		return buffer
+	}
+	var stackBuffer [16]string
+	unwrittenKeys, readKeys := stackBuffer[:0], record.ReadKeys
+	buffer = binary.AppendUvarint(buffer, uint64(len(record.WriteKeys)))
+	var slots [smallTailTableSize]uint32
+	previous, tails := "", newTailTable(slots[:], len(record.WriteKeys), recordStart)
+	for _, key := range record.WriteKeys {
+		for len(readKeys) > 0 && readKeys[0] < key {
+			unwrittenKeys, readKeys = append(unwrittenKeys, readKeys[0]), readKeys[1:]
+		}
+		sharedLength := keyspace.GetCommonPrefixLength(previous, key)
+		head := uint64(sharedLength) << 1
+		if len(readKeys) > 0 && readKeys[0] == key {
+			head, readKeys = head|1, readKeys[1:]
+		}
+		buffer = tails.appendSuffix(binary.AppendUvarint(buffer, head), key, sharedLength)
+		previous = key
+	}
+	unwrittenKeys = append(unwrittenKeys, readKeys...)
+
+	buffer = binary.AppendUvarint(buffer, uint64(len(unwrittenKeys)))
+	previous = ""
+	for _, key := range unwrittenKeys {
+		buffer = appendBasedKey(buffer, record.WriteKeys, previous, key)
+		previous = key
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(record.ReadRanges)))
+	previous = ""
+	for _, readRange := range record.ReadRanges {
+		buffer = appendBasedKey(buffer, record.WriteKeys, previous, readRange.Start)
+		buffer = codec.AppendKey(buffer, readRange.Start, readRange.End)
+		previous = readRange.End
+	}
+	return buffer
+}
+
+func appendRecordHeader(buffer []byte, record *Record) []byte {
+	var flags byte = flagHasCopies
+	if record.IsResolve {
+		flags = flagIsResolve
+	} else if record.HasUploads {
+		flags |= flagHasUploads
+	}
+	if record.ID.Snapshot == record.Snapshot {
+		flags |= flagSameIDSnapshot
+	} else if record.ID.Snapshot != 0 {
+		flags |= flagOtherIDSnapshot
+	}
+	buffer = binary.AppendUvarint(append(append(buffer, flags), record.ID.Hash[:]...), record.Snapshot)
+	if flags&flagOtherIDSnapshot != 0 {
+		buffer = binary.AppendUvarint(buffer, record.ID.Snapshot)
+	}
+	if record.IsResolve {
+		return buffer
+	}
+	if record.HasUploads {
+		buffer = binary.AppendUvarint(buffer, record.OldestLeaseEpoch)
+	}
+	return append(append(buffer, record.BundleHash[:]...), record.WritesDigest[:]...)
+}
+
+// appendBasedKey encodes key against previous or the next write key, whichever shares more.
+func appendBasedKey(buffer []byte, writeKeys []string, previous, key string) []byte {
+	base := 0
+	if len(writeKeys) > 0 {
+		index, _ := slices.BinarySearch(writeKeys[:len(writeKeys)-1], key)
+		if keyspace.GetCommonPrefixLength(writeKeys[index], key) > keyspace.GetCommonPrefixLength(previous, key) {
+			base, previous = index+1, writeKeys[index]
+		}
+	}
+	return codec.AppendKey(binary.AppendUvarint(buffer, uint64(base)), previous, key)
+}
+
+// recordHeader is the part of a record before its keys.
+type recordHeader struct {
+	id                               TransactionID
+	snapshot                         uint64
+	isResolve, hasUploads, hasCopies bool
+	oldestLeaseEpoch                 uint64
+	bundleHash                       object.BundleHash
+	writesDigest                     [8]byte
+}
+
+func (h *recordHeader) decode(reader *codec.Reader) {
+	flags := reader.ReadUint8()
+	if flags >= flagLimit {
+		reader.Fail()
+	}
+	*h = recordHeader{isResolve: flags&flagIsResolve != 0, hasUploads: flags&flagHasUploads != 0, hasCopies: flags&flagHasCopies != 0}
+	copy(h.id.Hash[:], reader.ReadFixed(len(h.id.Hash)))
+	h.snapshot = reader.ReadUvarint()
+	if flags&flagOtherIDSnapshot != 0 {
+		h.id.Snapshot = reader.ReadUvarint()
+	} else if flags&flagSameIDSnapshot != 0 {
+		h.id.Snapshot = h.snapshot
+	}
+	if h.isResolve {
+		return
+	}
+	if h.hasUploads {
+		h.oldestLeaseEpoch = reader.ReadUvarint()
+	}
+	copy(h.bundleHash[:], reader.ReadFixed(len(h.bundleHash)))
+	copy(h.writesDigest[:], reader.ReadFixed(len(h.writesDigest)))
+}
+
+// EncodedRecord is a record as AppendRecord wrote it. Its methods are exact for a record that
+// committed, and safe for any bytes.
+type EncodedRecord []byte
+
+// GetBundleHash returns the hash of the record's bundle.
+func (r EncodedRecord) GetBundleHash() object.BundleHash {
+	reader := codec.NewReader(r)
+	var header recordHeader
+	header.decode(&reader)
+	return header.bundleHash
+}
+
+var keyBufferPool = sync.Pool{New: func() any { return new([keyspace.MaxKeyBytes]byte) }}
+
+// VisitWriteKeys calls visit with each write key in ascending order, until it returns false. The
+// key is valid only during the call, and visit must not modify it.
+func (r EncodedRecord) VisitWriteKeys(visit func(key []byte) bool) {
+	reader := codec.NewReader(r)
+	var header recordHeader
+	header.decode(&reader)
+	buffer := keyBufferPool.Get().(*[keyspace.MaxKeyBytes]byte)
+	defer keyBufferPool.Put(buffer)
+	key := buffer[:0]
+	for range reader.ReadCount() {
+		sharedLength := reader.ReadUvarint() >> 1
+		literal, copied := r.readSuffix(&reader, header.hasCopies)
+		if reader.Err() != nil || sharedLength > uint64(len(key)) {
+			return
+		}
+		if key = append(append(key[:sharedLength], literal...), copied...); !visit(key) {
+			return
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package certifier
+
+import (
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/conflict"
+)
+
+const (
+	// maxDecodedBytes bounds the keys of one record after decompression. It is above what the
+	// largest request can carry.
+	maxDecodedBytes = 256 << 20
+	// maxRetainedBytes bounds the buffers that a decodedRecord keeps between entries.
+	maxRetainedBytes = 64 << 10
+)
+
+// decodedRecord is a record with decompressed keys. Each decode reuses its buffers.
+type decodedRecord struct {
+	// isMalformed makes the other fields meaningless.
+	isMalformed bool
+	recordHeader
+	writeKeys [][]byte
+	// readKeys holds the read keys that are also written, then the others.
+	readKeys [][]byte
+	// rangeBounds holds the start and the end of each read range.
+	rangeBounds [][]byte
+	keyBytes    []byte
+	// writeList and readList hold writeKeys and readKeys. readList may point to writeList.
+	writeList, separateReadList conflict.KeyList
+	readList                    *conflict.KeyList
+}
+
+// decode replaces the contents of d.
+func (d *decodedRecord) decode(encoded EncodedRecord) {
+	reader := codec.NewReader(encoded)
+	d.recordHeader.decode(&reader)
+	d.writeKeys, d.readKeys, d.rangeBounds, d.keyBytes = d.writeKeys[:0], d.readKeys[:0], d.rangeBounds[:0], d.keyBytes[:0]
+	if !d.isResolve {
+		d.decodeWriteKeys(encoded, &reader)
+	}
+	writtenReadCount := len(d.readKeys)
+	if !d.isResolve {
+		d.decodeReads(&reader)
+	}
+	d.writeList.Assign(d.writeKeys)
+	d.readList = &d.writeList
+	if writtenReadCount != len(d.writeKeys) || writtenReadCount != len(d.readKeys) {
+		d.separateReadList.Assign(d.readKeys)
+		d.readList = &d.separateReadList
+	}
+	d.isMalformed = reader.Finish() != nil
+}
+
+func (d *decodedRecord) decodeWriteKeys(encoded EncodedRecord, reader *codec.Reader) {
+	var key []byte
+	for range reader.ReadCount() {
+		head := reader.ReadUvarint()
+		literal, copied := encoded.readSuffix(reader, d.hasCopies)
+		key = d.appendKey(reader, key, head>>1, literal, copied)
+		if len(key) == 0 || len(key) > keyspace.MaxKeyBytes || len(d.writeKeys) == keyspace.MaxWriteCount {
+			reader.Fail()
+			return
+		}
+		d.writeKeys = append(d.writeKeys, key)
+		if head&1 != 0 {
+			d.readKeys = append(d.readKeys, key)
+		}
+	}
+}
+
+func (d *decodedRecord) decodeReads(reader *codec.Reader) {
+	var key []byte
+	for range reader.ReadCount() {
+		key = d.readBasedKey(reader, key)
+		d.readKeys = append(d.readKeys, key)
+	}
+	var end []byte
+	for range reader.ReadCount() {
+		start := d.readBasedKey(reader, end)
+		end = d.readKey(reader, start)
+		d.rangeBounds = append(d.rangeBounds, start, end)
+	}
+}
+
+func (d *decodedRecord) readBasedKey(reader *codec.Reader, previous []byte) []byte {
+	if base := reader.ReadUvarint(); base > uint64(len(d.writeKeys)) {
+		reader.Fail()
+	} else if base > 0 {
+		previous = d.writeKeys[base-1]
+	}
+	return d.readKey(reader, previous)
+}
+
+func (d *decodedRecord) readKey(reader *codec.Reader, previous []byte) []byte {
+	sharedLength := reader.ReadUvarint()
+	return d.appendKey(reader, previous, sharedLength, reader.ReadBytes(), nil)
+}
+
+// appendKey stores and returns the first sharedLength bytes of previous, literal and copied.
+func (d *decodedRecord) appendKey(reader *codec.Reader, previous []byte, sharedLength uint64, literal, copied []byte) []byte {
+	offset := len(d.keyBytes)
+	if sharedLength > uint64(len(previous)) || int(sharedLength)+len(literal)+len(copied) > keyspace.MaxKeyBytes+1 || offset > maxDecodedBytes {
+		reader.Fail()
+		return nil
+	}
+	d.keyBytes = append(append(append(d.keyBytes, previous[:sharedLength]...), literal...), copied...)
+	return d.keyBytes[offset:]
+}
+
+// releaseLargeBuffers frees the buffers that an unusually large record left behind.
+func (d *decodedRecord) releaseLargeBuffers() {
+	const sliceHeaderBytes = 24
+	if cap(d.keyBytes)+sliceHeaderBytes*(cap(d.writeKeys)+cap(d.readKeys)+cap(d.rangeBounds)) > maxRetainedBytes {
+		*d = decodedRecord{}
+	}
+}

@@ -1,0 +1,86 @@
+package certifier
+
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+)
+
+const (
+	// checkpointIntervalMs is the log time between candidates, and between checkpoints under load.
+	checkpointIntervalMs = 5000
+	// idleCheckpointIntervalMs is the log time between checkpoints that only truncate commands.
+	idleCheckpointIntervalMs = 60_000
+	// maxUnflushedOutcomeCount starts a checkpoint before its interval has passed.
+	maxUnflushedOutcomeCount = 1 << 19
+	maxCandidateCount        = 64
+)
+
+// candidate is a past log index that can become the checkpoint index once both the conflict floor
+// and the feed floor have reached its version.
+type candidate struct {
+	index, version uint64
+	encodedState   []byte
+	// verdictOffset is where the verdicts of the entries above index begin.
+	verdictOffset int
+}
+
+// checkpointSchedule is local to one voter and has no effect on any Result.
+type checkpointSchedule struct {
+	// candidates are ascending. The first is that of the last checkpoint that was started.
+	candidates                            []candidate
+	lastCandidateTimeMs, lastCheckpointMs uint64
+}
+
+func newCheckpointSchedule(marks *topologypb.Watermarks, encodedState []byte) checkpointSchedule {
+	return checkpointSchedule{
+		candidates:          []candidate{{index: marks.LogIndex, version: marks.Version, encodedState: encodedState}},
+		lastCandidateTimeMs: marks.LogTimeMs,
+		lastCheckpointMs:    marks.LogTimeMs,
+	}
+}
+
+// addCandidate replaces the newest candidate if the list is full.
+func (s *checkpointSchedule) addCandidate(next candidate) {
+	s.candidates = append(s.candidates[:min(len(s.candidates), maxCandidateCount-1)], next)
+}
+
+// findEligibleCandidate returns the position of the newest candidate that can be checkpointed.
+func (s *checkpointSchedule) findEligibleCandidate(marks *topologypb.Watermarks) int {
+	position := 0
+	for position+1 < len(s.candidates) && s.candidates[position+1].version <= min(marks.ConflictFloor, marks.FeedFloor) {
+		position++
+	}
+	return position
+}
+
+// scheduleCheckpoint runs after each entry. It does no I/O and never waits.
+func (m *Machine) scheduleCheckpoint() {
+	schedule, marks := &m.schedule, m.state.Watermarks
+	isIntervalOver := marks.LogTimeMs-schedule.lastCandidateTimeMs >= checkpointIntervalMs
+	unflushedCount := m.outcomes.GetUnfrozenCount()
+	if !isIntervalOver && (unflushedCount < maxUnflushedOutcomeCount || m.checkpointer.isBusy()) {
+		return
+	}
+	schedule.lastCandidateTimeMs = marks.LogTimeMs
+	schedule.addCandidate(candidate{
+		index: marks.LogIndex, version: marks.Version, encodedState: marshalMessage(m.state.State), verdictOffset: m.verdicts.getEndOffset(),
+	})
+	if marks.LogIndex < m.recovered.index || m.checkpointer.isBusy() {
+		return
+	}
+	position := schedule.findEligibleCandidate(marks)
+	chosen := schedule.candidates[position]
+	releasesCommits := chosen.version > schedule.candidates[0].version
+	releasesCommands := position > 0 && marks.LogTimeMs-schedule.lastCheckpointMs >= idleCheckpointIntervalMs
+	if unflushedCount == 0 && !releasesCommits && !releasesCommands {
+		return
+	}
+	schedule.candidates, schedule.lastCheckpointMs = slices.Delete(schedule.candidates, 0, position), marks.LogTimeMs
+	m.verdicts.discardBefore(chosen.verdictOffset)
+	m.checkpointer.start(chosen.index, m.outcomes.Freeze(), &certifierpb.Checkpoint{
+		State: chosen.encodedState, DecidedIndex: marks.LogIndex, DecidedVersion: marks.Version,
+		OutcomeFloor: marks.OutcomeFloor, Verdicts: m.verdicts.data,
+	})
+}

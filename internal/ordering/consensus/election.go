@@ -1,0 +1,210 @@
+package consensus
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
+)
+
+const transferPollInterval = 2 * time.Millisecond
+
+// leadership is the state of a leader in one term.
+type leadership struct {
+	term uint64
+	// firstIndex is that of the term's first entry.
+	firstIndex uint64
+	// previousCommitIndex is the commit index at the previous tick.
+	previousCommitIndex uint64
+	reads               reads
+	deferral            deferral
+	// ctx ends with the leadership.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// election holds the votes that a candidate has not yet given to Raft.
+type election struct {
+	term  uint64
+	votes map[uint64]heldVote
+}
+
+type heldVote struct {
+	message     *raftpb.Message
+	incarnation uint64
+}
+
+// follower is the leader's view of another member.
+type follower struct {
+	id, matchIndex uint64
+	// isLive means that the follower sent a message within the election timeout.
+	isLive bool
+}
+
+func (n *Node) startLeadership() {
+	ctx, cancel := context.WithCancel(n.group.GetContext())
+	lastIndex := n.log.GetLastIndex()
+	n.leadership = &leadership{term: n.log.State.Term, firstIndex: lastIndex, previousCommitIndex: lastIndex, ctx: ctx, cancel: cancel}
+	n.config.Logger.Info("became the Raft leader", "term", n.log.State.Term, "index", lastIndex)
+}
+
+func (n *Node) endLeadership() {
+	if l := n.leadership; l != nil {
+		n.leadership = nil
+		l.cancel()
+		l.reads.failRounds(n.newNotLeaderError())
+		n.failProposalsAbove(n.log.State.Commit)
+	}
+}
+
+// canCampaign reports whether the node is fit to lead. A log that ends below the applied index lacks
+// committed entries.
+func (n *Node) canCampaign() bool {
+	return n.recovery.isComplete() && !n.writes.isStalled() && n.log.GetLastIndex() >= n.appliedIndex.Load()
+}
+
+// campaignEagerly skips the election timeout for a sole voter, and for the first voter of a cluster
+// that has never had a leader.
+func (n *Node) campaignEagerly() {
+	voters := n.configuration.Voters
+	isEager := voters[0] == n.config.NodeID && (len(voters) == 1 || n.log.State.Term == 1)
+	isWaiting := n.role == raft.StateCandidate || n.role == raft.StatePreCandidate && n.writes.isWriting
+	if isEager && !isWaiting && n.leaderID == 0 && n.canCampaign() {
+		_ = n.raft.Campaign()
+	}
+}
+
+// shouldYieldTo reports whether a pre-vote request comes from a simultaneous pre-candidate with a more
+// recent log, or with an equal log and a lower id. Both would otherwise become candidates of one term
+// and split the vote.
+func (n *Node) shouldYieldTo(request *raftpb.Message) bool {
+	if n.role != raft.StatePreCandidate || request.GetTerm() != n.log.State.Term+1 {
+		return false
+	}
+	own, other := n.getOwnPosition(), LogPosition{request.GetLogTerm(), request.GetIndex()}
+	return own.IsBefore(other) || own == other && request.GetFrom() < n.config.NodeID
+}
+
+// stepOwnResponse gives Raft the node's vote for itself, or its acknowledgement of its own entries.
+func (n *Node) stepOwnResponse(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgPreVoteResp && !n.canCampaign() {
+		return
+	}
+	if message.GetType() == raftpb.MsgVoteResp {
+		n.metrics.elections.Inc()
+	}
+	n.stepRaft(message)
+}
+
+// holdVote keeps a granted vote from Raft until all votes of the quorum are known to have existed at
+// one instant, and reports whether it did. Otherwise a voter could vote, return on an old image and
+// recover before the rest of the quorum knows the term, and its forgotten vote would still count.
+// One vote besides the candidate's own needs no check.
+func (n *Node) holdVote(message *raftpb.Message) bool {
+	neededCount := len(n.configuration.Voters) / 2
+	term := n.log.State.Term
+	if neededCount < 2 || n.role != raft.StateCandidate || message.GetTerm() != term {
+		return false
+	}
+	if n.election.term != term {
+		n.election = election{term: term, votes: map[uint64]heldVote{}}
+	}
+	if from := message.GetFrom(); n.isVoter(from) && len(n.election.votes) < neededCount {
+		n.election.votes[from] = heldVote{message, n.getPeer(from).incarnation}
+		if votes := n.election.votes; len(votes) == neededCount {
+			n.group.Start(func(ctx context.Context) { n.confirmVotes(ctx, votes) })
+		}
+	}
+	return true
+}
+
+// confirmVotes counts votes if none of their voters has restarted since. If one has, the election
+// times out.
+func (n *Node) confirmVotes(ctx context.Context, votes map[uint64]heldVote) {
+	answers := n.queryPeers(ctx, slices.Collect(maps.Keys(votes)), &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
+	for id, vote := range votes {
+		if answers[id].GetIncarnation() != vote.incarnation {
+			return
+		}
+	}
+	n.runLocked(func() {
+		for _, vote := range votes {
+			n.stepRaft(vote.message)
+		}
+	})
+}
+
+// listFollowers returns the other members, or nil unless the node is the leader.
+func (n *Node) listFollowers() []follower {
+	if n.leadership == nil {
+		return nil
+	}
+	var followers []follower
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != n.config.NodeID {
+			followers = append(followers, follower{id, progress.Match, n.getPeer(id).silentTicks < electionTicks})
+		}
+	})
+	return followers
+}
+
+// startTransfer hands leadership to the live voter with the longest log, if that log reaches
+// minIndex. It prefers desired voters, and reports whether a transfer is in progress.
+func (n *Node) startTransfer(minIndex uint64) bool {
+	if n.raft.BasicStatus().LeadTransferee != raft.None {
+		return true
+	}
+	var best follower
+	for _, f := range n.listFollowers() {
+		isEligible := f.isLive && n.isVoter(f.id) && f.matchIndex >= minIndex
+		isBetter := f.matchIndex > best.matchIndex
+		if isDesired := slices.Contains(n.desiredVoters, f.id); isDesired != slices.Contains(n.desiredVoters, best.id) {
+			isBetter = isDesired
+		}
+		if isEligible && (best.id == 0 || isBetter) {
+			best = f
+		}
+	}
+	if best.id != 0 {
+		n.raft.TransferLeader(best.id)
+	}
+	return best.id != 0
+}
+
+// leaveIfStalled transfers leadership if the disk is stalled and another voter's disk is ahead.
+func (n *Node) leaveIfStalled() {
+	if n.writes.isStalled() {
+		n.startTransfer(n.log.GetSyncedIndex() + 1)
+	}
+}
+
+// TransferLeadership returns once another voter leads, or at once if the node is not the leader or is
+// the only voter. It fails with errcode.Unavailable if no other voter is live, or when ctx ends.
+func (n *Node) TransferLeadership(ctx context.Context) error {
+	for hasStarted := false; ; hasStarted = true {
+		isDone, hasTarget := true, true
+		n.runLocked(func() {
+			if n.leadership == nil {
+				isDone = !hasStarted || n.leaderID != 0
+			} else if len(n.configuration.Voters) > 1 {
+				isDone, hasTarget = false, n.startTransfer(0)
+			}
+		})
+		switch {
+		case isDone:
+			return nil
+		case !hasTarget:
+			return errcode.New(errcode.Unavailable, "node %d has no live voter to transfer its leadership to", n.config.NodeID)
+		case !lifetime.Sleep(ctx, transferPollInterval):
+			return errcode.New(errcode.Unavailable, "the leadership transfer did not finish: %v", ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package logstore
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+// Version 2 has the layout of version 1. It keeps release 0.1.0 from opening a log with proposals that
+// its state machine would reject.
+const (
+	oldestMetadataFormatVersion = 1
+	metadataFormatVersion       = 2
+)
+
+// Write is one change to the stored log.
+type Write struct {
+	// Base, unless it is nil, replaces the whole log before Entries are appended.
+	Base    *consensuspb.Base
+	Entries []*raftpb.Entry
+	// State is the hard state after the write.
+	State     HardState
+	positions []wal.Position
+}
+
+// Batch is a sequence of writes that share one sync.
+type Batch struct{ Writes []Write }
+
+// Files is the disk side of the log. WriteBatch has one caller at a time; the other methods may run
+// concurrently with it.
+type Files struct {
+	fs           vfs.FS
+	metadataPath string
+	wal          *wal.Log
+	// metadataLock guards metadata. It is a channel because it is held across I/O.
+	metadataLock chan struct{}
+	metadata     *consensuspb.LogMetadata
+	headers      []byte
+}
+
+// WriteBatch makes the writes of batch durable.
+func (f *Files) WriteBatch(batch *Batch) error {
+	writes := batch.Writes
+	for i := len(writes) - 1; i >= 0; i-- {
+		if writes[i].Base != nil {
+			writes = writes[i:]
+			if err := f.reset(writes[0].Base, writes[0].State); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	if err := f.appendWrites(writes); err != nil {
+		return err
+	}
+	return f.wal.Sync()
+}
+
+func (f *Files) appendWrites(writes []Write) error {
+	var records [][][]byte
+	f.headers = f.headers[:0]
+	addRecord := func(r record) {
+		start := len(f.headers)
+		f.headers = appendRecordHeader(f.headers, r)
+		records = append(records, [][]byte{f.headers[start:], r.data})
+	}
+	for _, write := range writes {
+		for _, entry := range write.Entries {
+			addRecord(newEntryRecord(entry, write.State))
+		}
+	}
+	if last := writes[len(writes)-1]; len(last.Entries) == 0 {
+		addRecord(record{kind: kindState, state: last.State})
+	}
+	positions, err := f.wal.AppendRecords(records)
+	if err != nil {
+		return err
+	}
+	for i := range writes {
+		entryCount := len(writes[i].Entries)
+		writes[i].positions, positions = positions[:entryCount], positions[entryCount:]
+	}
+	return nil
+}
+
+// reset atomically replaces the stored log with an empty one at base.
+func (f *Files) reset(base *consensuspb.Base, state HardState) error {
+	segment, err := f.wal.Rotate()
+	if err != nil {
+		return err
+	}
+	return f.Compact(base, wal.Position{Segment: segment}, state)
+}
+
+// Compact stores base, and removes the segments before position, which is that of the base's record.
+// It does nothing if a later base is stored already.
+func (f *Files) Compact(base *consensuspb.Base, position wal.Position, state HardState) error {
+	return f.updateMetadata(func(metadata *consensuspb.LogMetadata) {
+		if base.Index >= metadata.Base.Index {
+			metadata.Base, metadata.StartSegment, metadata.StartOffset = base, position.Segment, position.Offset
+			metadata.Term, metadata.Vote = state.Term, state.Vote
+		}
+	})
+}
+
+// MarkRepaired records that the log again holds everything that damage removed from it.
+func (f *Files) MarkRepaired() error {
+	return f.updateMetadata(func(metadata *consensuspb.LogMetadata) { metadata.RepairPeers = nil })
+}
+
+func (f *Files) updateMetadata(update func(*consensuspb.LogMetadata)) error {
+	f.metadataLock <- struct{}{}
+	defer func() { <-f.metadataLock }()
+	update(f.metadata)
+	if err := f.writeMetadata(); err != nil {
+		return err
+	}
+	return f.wal.RemoveSegmentsBefore(f.metadata.StartSegment)
+}
+
+func (f *Files) writeMetadata() error {
+	encoded, err := f.metadata.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(f.fs, f.metadataPath, metadataFormatVersion, encoded)
+}
+
+// ReadData returns the data of the entry at position. The error wraps wal.ErrSegmentRemoved if the
+// entry was compacted meanwhile.
+func (f *Files) ReadData(position wal.Position) ([]byte, error) {
+	payload, err := f.wal.Read(position)
+	if err != nil {
+		return nil, err
+	}
+	r, err := decodeRecord(payload)
+	if err != nil {
+		return nil, fmt.Errorf("record in segment %d at offset %d: %w", position.Segment, position.Offset, err)
+	}
+	return r.data, nil
+}
+
+// Close closes the files.
+func (f *Files) Close() error { return f.wal.Close() }

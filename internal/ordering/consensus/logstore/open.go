@@ -1,0 +1,236 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+const (
+	defaultSegmentBytes = 32 << 20
+	repairBatchBytes    = 4 << 20
+)
+
+// ErrUnrepairable reports a damaged log that no other voter can repair.
+var ErrUnrepairable = errors.New("the Raft log is damaged and the node knows no other voter to repair it from; " +
+	"restore the data directory from a backup")
+
+// Options configure Open.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// SegmentBytes is the target size of a segment; 0 selects the default.
+	SegmentBytes int
+	NodeID       uint64
+	// InitialVoters is the configuration at index 1 and term 1, where a new log starts.
+	InitialVoters []uint64
+	// KnownVoters are voters known from outside the log. They matter only if the log is damaged.
+	KnownVoters []uint64
+	// CheckpointIndex is the state machine's. A log that starts above it counts as damaged.
+	CheckpointIndex uint64
+}
+
+// Store is an opened log.
+type Store struct {
+	Log   *Log
+	Files *Files
+	// Damage describes the damage that this Open found, or is nil. Log then holds the intact prefix.
+	Damage error
+	// RepairPeers is not empty from the detection of damage until Files.MarkRepaired.
+	RepairPeers []uint64
+}
+
+// replayer rebuilds a Log from its records.
+type replayer struct {
+	log      *Log
+	metadata *consensuspb.LogMetadata
+	// damage is the first damage found. Later records contribute only their term and their voters.
+	damage error
+	// newestVoters are the voters of the last configuration in any intact record.
+	newestVoters []uint64
+	// isMetadataCurrent is false if the metadata file is missing or has an older format version.
+	isMetadataCurrent bool
+}
+
+// Open opens or creates the log in options.Directory. It reduces a damaged log to its intact prefix,
+// or fails with ErrUnrepairable if the node is the only voter.
+func Open(options Options) (*Store, error) {
+	if options.SegmentBytes == 0 {
+		options.SegmentBytes = defaultSegmentBytes
+	}
+	files := &Files{
+		fs: options.FS, metadataPath: options.FS.PathJoin(options.Directory, "metadata"), metadataLock: make(chan struct{}, 1),
+	}
+	r, isNew, err := newReplayer(options, files.metadataPath)
+	if err != nil {
+		return nil, err
+	}
+	files.metadata = r.metadata
+	files.wal, err = wal.Open(wal.Options{
+		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, "log"), SegmentBytes: options.SegmentBytes,
+		Recycle: true, ReplayFrom: r.metadata.StartSegment, OnDamage: func(_ uint64, err error) { r.noteDamage(err) },
+	}, func(position wal.Position, payload []byte) error {
+		if isNew {
+			r.noteDamage(fmt.Errorf("%s is missing", files.metadataPath))
+		}
+		return r.replayRecord(position, payload)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.finishOpen(options, files); err != nil {
+		return nil, errors.Join(err, files.Close())
+	}
+	return &Store{Log: r.log, Files: files, Damage: r.damage, RepairPeers: files.metadata.RepairPeers}, nil
+}
+
+func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool, err error) {
+	if err := durable.MakeDirectory(options.FS, options.Directory); err != nil {
+		return nil, false, err
+	}
+	initial := &consensuspb.Configuration{Index: 1, Voters: slices.Sorted(slices.Values(options.InitialVoters))}
+	r = &replayer{
+		metadata:     &consensuspb.LogMetadata{Base: &consensuspb.Base{Index: 1, Term: 1, Configuration: initial}},
+		newestVoters: initial.Voters,
+	}
+	encoded, version, err := durable.ReadFileSince(options.FS, metadataPath, oldestMetadataFormatVersion, metadataFormatVersion)
+	r.isMetadataCurrent = version == metadataFormatVersion
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		isNew = true
+	case errors.Is(err, durable.ErrCorrupt):
+		r.noteDamage(err)
+	case err != nil:
+		return nil, false, err
+	default:
+		stored := &consensuspb.LogMetadata{}
+		if err := stored.UnmarshalVT(encoded); err != nil || stored.GetBase().GetConfiguration() == nil {
+			return nil, false, fmt.Errorf("%s has a valid checksum but is malformed", metadataPath)
+		}
+		r.newestVoters = stored.Base.Configuration.Voters
+		if stored.Base.Index > options.CheckpointIndex {
+			r.noteDamage(fmt.Errorf("the log starts after index %d, but the checkpoint is at index %d",
+				stored.Base.Index, options.CheckpointIndex))
+			stored.Base = r.metadata.Base
+		}
+		r.metadata = stored
+	}
+	r.log = newLog(r.metadata.Base)
+	r.mergeVote(HardState{Term: r.metadata.Term, Vote: r.metadata.Vote})
+	return r, isNew, nil
+}
+
+func (r *replayer) noteDamage(err error) {
+	if r.damage == nil {
+		r.damage = err
+	}
+}
+
+func (r *replayer) mergeVote(state HardState) {
+	if current := &r.log.State; state.Term > current.Term || state.Term == current.Term && state.Vote != 0 {
+		current.Term, current.Vote = state.Term, state.Vote
+	}
+}
+
+func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
+	decoded, err := decodeRecord(payload)
+	if err != nil {
+		return fmt.Errorf("record in segment %d at offset %d: %w", position.Segment, position.Offset, err)
+	}
+	r.mergeVote(decoded.state)
+	if position.Segment == r.metadata.StartSegment && position.Offset <= r.metadata.StartOffset {
+		return nil
+	}
+	entry := &raftpb.Entry{Index: &decoded.index, Term: &decoded.term, Data: decoded.data}
+	if decoded.kind == kindConfiguration {
+		entry.Type, entry.Data = raftpb.EntryConfChange.Enum(), slices.Clone(decoded.data)
+		_, configuration, err := DecodeConfigurationChange(entry.Data)
+		if err != nil {
+			return err
+		}
+		r.newestVoters = configuration.Voters
+	}
+	log := r.log
+	if decoded.kind != kindState && (decoded.index <= log.State.Commit || decoded.index > log.lastIndex+1) {
+		r.noteDamage(fmt.Errorf("entry %d follows last index %d and commit index %d", decoded.index, log.lastIndex, log.State.Commit))
+	}
+	if decoded.kind == kindState && decoded.state.Commit > log.lastIndex {
+		r.noteDamage(fmt.Errorf("commit index %d follows last index %d", decoded.state.Commit, log.lastIndex))
+	}
+	if r.damage != nil {
+		return nil
+	}
+	if decoded.kind != kindState {
+		if err := log.appendSlot(entry); err != nil {
+			return err
+		}
+		log.getSlot(decoded.index).position, log.syncedIndex = position, decoded.index
+	}
+	log.State.Commit = max(log.State.Commit, decoded.state.Commit)
+	return nil
+}
+
+func (r *replayer) finishOpen(options Options, files *Files) error {
+	// A sole voter syncs each entry before it commits it, so its checkpoint is never ahead of its log.
+	isSoleVoter := slices.Equal(r.newestVoters, []uint64{options.NodeID}) && len(r.metadata.RepairPeers) == 0 &&
+		slices.Equal(r.log.GetConfiguration(r.log.State.Commit).Voters, r.newestVoters)
+	if isSoleVoter && options.CheckpointIndex > r.log.lastIndex {
+		r.noteDamage(fmt.Errorf("the log ends at index %d, but the checkpoint is at index %d", r.log.lastIndex, options.CheckpointIndex))
+	}
+	if r.damage == nil {
+		if !r.isMetadataCurrent {
+			if err := files.writeMetadata(); err != nil {
+				return err
+			}
+		}
+		return files.wal.RemoveSegmentsBefore(r.metadata.StartSegment)
+	}
+	peers := slices.Concat(r.newestVoters, options.KnownVoters, r.metadata.RepairPeers)
+	peers = slices.DeleteFunc(peers, func(id uint64) bool { return id == options.NodeID })
+	if len(peers) == 0 {
+		return fmt.Errorf("open %s: %w: %w", options.Directory, ErrUnrepairable, r.damage)
+	}
+	slices.Sort(peers)
+	r.metadata.RepairPeers = slices.Compact(peers)
+	return rewriteLog(r.log, files)
+}
+
+// rewriteLog copies the entries of log to new segments and then switches the metadata to them.
+// After a crash before the switch, the next Open finds the same damage and ignores the copies.
+func rewriteLog(log *Log, files *Files) error {
+	segment, err := files.wal.Rotate()
+	if err != nil {
+		return err
+	}
+	for index := log.base.Index + 1; index <= log.lastIndex; {
+		entries, err := log.Entries(index, log.lastIndex+1, repairBatchBytes)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if entry.Data, err = files.ReadData(log.getSlot(entry.GetIndex()).position); err != nil {
+				return err
+			}
+		}
+		writes := []Write{{Entries: entries, State: log.State}}
+		if err := files.appendWrites(writes); err != nil {
+			return err
+		}
+		for _, position := range writes[0].positions {
+			log.getSlot(index).position = position
+			index++
+		}
+	}
+	if err := files.wal.Sync(); err != nil {
+		return err
+	}
+	return files.Compact(log.base, wal.Position{Segment: segment}, log.State)
+}

@@ -1,0 +1,305 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
+)
+
+const (
+	// MaxProposalBytes bounds the data of one proposal.
+	MaxProposalBytes = logstore.MaxEntryBytes
+
+	// Timeouts are counted in ticks. A starved process drops ticks, so its own pause does not expire them.
+	tickInterval = 30 * time.Millisecond
+	// A follower campaigns after between one and two times electionTicks without a leader.
+	electionTicks  = 10
+	heartbeatTicks = 2
+
+	maxMessageBytes     = 1 << 20
+	maxInflightMessages = 4096
+	maxInflightBytes    = 16 << 20
+	// maxBacklogBytes bounds both the unsynced entries and a leader's unapplied ones.
+	maxBacklogBytes = 128 << 20
+)
+
+// ErrCompacted reports an entry that a checkpoint has replaced, or that is not committed yet.
+var ErrCompacted = errors.New("log entry is compacted or not committed")
+
+var errStopped = errcode.New(errcode.NotLeader, "the consensus node has stopped")
+
+// StateMachine is the replicated state.
+type StateMachine interface {
+	// Prepare gets each proposal when it enters the log, which may later replace it. It must not block.
+	Prepare(index uint64, data []byte)
+	// Apply gets each committed proposal in log order from one goroutine. data is immutable and may be
+	// retained. The result goes to the local proposer, if any. An error is fatal.
+	Apply(index uint64, data []byte) (result any, err error)
+	// GetCheckpointIndex returns the index above which the machine needs the entries again after a
+	// restart. It is durable, only rises, and is safe for concurrent use. A fresh machine returns 1.
+	GetCheckpointIndex() uint64
+	// OpenSnapshot streams the durable checkpoint, concurrently with Apply.
+	OpenSnapshot() (index uint64, reader io.ReadCloser, err error)
+	// RestoreSnapshot replaces all state, durably and atomically, and not concurrently with Apply.
+	// After an error, such as one from reader, the machine has its old state.
+	RestoreSnapshot(index uint64, reader io.Reader) error
+}
+
+// Config configures Open.
+type Config struct {
+	environment.Environment
+	Directory string
+	Machine   StateMachine
+	// InitialVoters are the cluster's first voters, the same on every node: the configuration at index 1
+	// and term 1. A node that is not listed starts as a non-member and waits for the leader.
+	InitialVoters []uint64
+	// IsFirstStart states that this process formatted the data directory, so it is not an old image.
+	IsFirstStart bool
+	// IsDiskLost, if set, reports whether a voter that does not answer has lost its disk for good.
+	IsDiskLost func(ctx context.Context, id uint64) bool
+	// SegmentBytes is the target size of a log segment; 0 selects the default.
+	SegmentBytes int
+}
+
+// Status describes a Node. Its slices are immutable.
+type Status struct {
+	// LeaderID is 0 while no leader is known.
+	LeaderID, Term uint64
+	AppliedIndex   uint64
+	// AppendedBytes is the total data length of the entries appended since Open.
+	AppendedBytes uint64
+	IsLeader      bool
+	// IsRecovering is true until the node holds everything that it may have acknowledged before Open.
+	IsRecovering bool
+	// Voters and Learners are the newest configuration known to be committed, in ascending order.
+	Voters, Learners []uint64
+	// WaitReason says what a recovering node waits for.
+	WaitReason string
+}
+
+// Node is one member of the Raft group. It is safe for concurrent use.
+type Node struct {
+	config  Config
+	metrics metrics
+	files   *logstore.Files
+	group   *lifetime.Group
+	// incarnation distinguishes this Open from every other one with the same node id.
+	incarnation uint64
+	// machineLock is held around Apply and RestoreSnapshot.
+	machineLock chan struct{}
+	// applySignal, writeSignal and notifySignal wake the applier, the writer and the ticker.
+	applySignal, writeSignal, notifySignal lifetime.Signal
+
+	status        atomic.Pointer[Status]
+	appendedBytes atomic.Uint64
+	// appliedIndex is written with machineLock and mutex held. It may exceed the log's last index.
+	appliedIndex atomic.Uint64
+	// commitTerm and commitIndex are those of GetCommitPosition. They are written with the mutex held.
+	commitTerm, commitIndex atomic.Uint64
+
+	// mutex guards the fields below.
+	mutex     sync.Mutex
+	isStopped bool
+	raft      *raft.RawNode
+	log       *logstore.Log
+	leaderID  uint64
+	role      raft.StateType
+	// configuration is the one that Raft uses.
+	configuration *consensuspb.Configuration
+	// leadership is nil unless the node is the leader.
+	leadership *leadership
+	proposals  map[uint64]*proposal
+	// readRoundCount numbers the read rounds of all terms, because Raft may answer an earlier term's.
+	readRoundCount uint64
+	// isYielding drops granted pre-votes until the next tick. See shouldYieldTo.
+	isYielding bool
+	peers      map[uint64]*peer
+	writes     writeQueue
+	outbox     outbox
+	election   election
+	recovery   recovery
+	snapshots  snapshots
+	// desiredVoters is empty until SetDesiredVoters.
+	desiredVoters []uint64
+}
+
+// Open starts a Node on the log in config.Directory. It does not wait for a leader.
+func Open(config Config) (*Node, error) {
+	if len(config.InitialVoters) == 0 || slices.Contains(config.InitialVoters, 0) {
+		return nil, fmt.Errorf("InitialVoters is %v; it needs at least one node id and no 0", config.InitialVoters)
+	}
+	checkpointIndex := config.Machine.GetCheckpointIndex()
+	store, err := logstore.Open(logstore.Options{
+		FS: config.FS, Directory: config.Directory, SegmentBytes: config.SegmentBytes, NodeID: config.NodeID,
+		InitialVoters: config.InitialVoters, KnownVoters: config.View.GetState().Map.GetVoterIDs(), CheckpointIndex: checkpointIndex,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if store.Damage != nil {
+		config.Logger.Error("the Raft log is damaged and will be repaired from other voters",
+			"error", store.Damage, "intact_through_index", store.Log.GetLastIndex())
+	}
+	n := &Node{
+		config: config, metrics: newMetrics(config.Metrics), files: store.Files, log: store.Log, group: lifetime.NewGroup(),
+		incarnation: rand.Uint64() | 1, machineLock: make(chan struct{}, 1),
+		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
+		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
+		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(),
+	}
+	n.appliedIndex.Store(checkpointIndex)
+	n.advanceCommitPosition(max(checkpointIndex, n.log.State.Commit))
+	if n.raft, err = raft.NewRawNode(newRaftConfig(config.NodeID, store.Log)); err != nil {
+		return nil, errors.Join(err, store.Files.Close())
+	}
+
+	n.runLocked(func() {
+		n.startRecovery(store.RepairPeers)
+		n.campaignEagerly()
+		n.publishStatus()
+	})
+	raftMethod.HandleInOrder(config.Server, n.handleMessage)
+	queryMethod.Handle(config.Server, n.handleQuery)
+	snapshotMethod.Handle(config.Server, n.handleSnapshotPiece)
+	n.applySignal.Send()
+	n.group.Start(n.runWriter)
+	n.group.Start(n.runApplier)
+	n.group.Start(n.runTicker)
+	n.group.StartPeriodic(compactionInterval, n.compactLog)
+	return n, nil
+}
+
+func newRaftConfig(id uint64, raftLog *logstore.Log) *raft.Config {
+	return &raft.Config{
+		ID: id, Storage: raftLog, Applied: raftLog.State.Commit, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxBacklogBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	}
+}
+
+// Close stops the node and waits for its goroutines. It does not transfer leadership.
+func (n *Node) Close() error {
+	n.mutex.Lock()
+	hasFailed := n.isStopped
+	n.stop()
+	n.mutex.Unlock()
+	n.group.Stop()
+	if err := n.files.Close(); err != nil && !hasFailed {
+		return err
+	}
+	return nil
+}
+
+// GetStatus returns the node's status. It takes no lock.
+func (n *Node) GetStatus() Status {
+	status := *n.status.Load()
+	status.AppliedIndex, status.AppendedBytes = n.appliedIndex.Load(), n.appendedBytes.Load()
+	return status
+}
+
+// IsLeader returns GetStatus().IsLeader.
+func (n *Node) IsLeader() bool { return n.status.Load().IsLeader }
+
+func (n *Node) publishStatus() {
+	waitReason := n.describeWait()
+	n.status.Store(&Status{
+		LeaderID: n.leaderID, Term: n.log.State.Term, IsLeader: n.leadership != nil,
+		IsRecovering: waitReason != "", WaitReason: waitReason,
+		Voters: n.configuration.Voters, Learners: n.configuration.Learners,
+	})
+}
+
+// runLocked runs action under the mutex and then carries out what Raft asks for. It returns false,
+// without running action, if the node has stopped.
+func (n *Node) runLocked(action func()) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isStopped {
+		return false
+	}
+	action()
+	n.processReady()
+	n.writes.mayDefer = false
+	n.flushOutbox()
+	return true
+}
+
+// stop fails every waiter and makes the node ignore all further input.
+func (n *Node) stop() {
+	n.isStopped, n.leaderID = true, 0
+	n.endLeadership()
+	n.failProposalsAbove(0)
+	n.abortIncomingSnapshot(math.MaxUint64)
+	n.publishStatus()
+}
+
+// fail stops the node for good. The caller holds the mutex.
+func (n *Node) fail(err error) {
+	if !n.isStopped {
+		n.stop()
+		n.group.Start(func(context.Context) { n.config.OnFatal(fmt.Errorf("consensus: %w", err)) })
+	}
+}
+
+func (n *Node) runTicker(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			n.runLocked(n.advanceTick)
+		case <-n.notifySignal:
+			n.runLocked(n.sendNotifications)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) advanceTick() {
+	n.isYielding = false
+	n.sendNotifications()
+	for _, p := range n.peers {
+		p.lastSent = messageKey{}
+		p.silentTicks++
+	}
+	if n.writes.isWriting {
+		n.writes.elapsedTicks++
+	}
+	if !n.recovery.isAdmitted {
+		return
+	}
+	n.abortIncomingSnapshot(n.log.State.Term)
+	n.raft.Tick()
+	n.processReady()
+	if n.leadership != nil {
+		n.leaveIfStalled()
+		n.reconcileMembership()
+		return
+	}
+	n.campaignEagerly()
+	// Raft never expires the leader of a node that cannot campaign.
+	if n.leaderID != 0 && n.getPeer(n.leaderID).silentTicks > 2*electionTicks {
+		_ = n.raft.ForgetLeader()
+	}
+}
+
+func (n *Node) isVoter(id uint64) bool { return slices.Contains(n.configuration.Voters, id) }

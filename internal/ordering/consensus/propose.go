@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+// maxPendingProposals bounds the proposals that are appended but not yet applied.
+const maxPendingProposals = 1 << 16
+
+// proposal is a Propose call that waits for its entry to be applied.
+type proposal struct {
+	startTime time.Time
+	// done is closed once result and err are set.
+	done   chan struct{}
+	result any
+	err    error
+}
+
+// Propose appends data to the log and returns the state machine's result. It does not retain data.
+// After errcode.OutcomeUnknown the entry may commit; after any other error it was not appended.
+// It returns promptly when the node loses leadership before the entry commits.
+func (n *Node) Propose(ctx context.Context, data []byte) (result any, err error) {
+	switch {
+	case len(data) == 0:
+		return nil, errcode.New(errcode.InvalidArgument, "the proposal is empty")
+	case len(data) > MaxProposalBytes:
+		return nil, errcode.New(errcode.TooLarge, "the proposal has %d bytes; the limit is %d", len(data), MaxProposalBytes)
+	}
+	p := &proposal{startTime: time.Now(), done: make(chan struct{})}
+	if !n.runLocked(func() { err = n.appendProposal(p, data) }) {
+		return nil, errStopped
+	}
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-p.done:
+		return p.result, p.err
+	case <-ctx.Done():
+		return nil, errcode.New(errcode.OutcomeUnknown, "the proposal was appended but not yet applied: %v", ctx.Err())
+	}
+}
+
+func (n *Node) appendProposal(p *proposal, data []byte) error {
+	if n.leadership == nil {
+		return n.newNotLeaderError()
+	}
+	backlogBytes := n.log.GetBytesAbove(min(n.appliedIndex.Load(), n.log.GetSyncedIndex()))
+	if backlogBytes > maxBacklogBytes || len(n.proposals) >= maxPendingProposals {
+		return errcode.New(errcode.Overloaded, "the leader has %d pending proposals and %d unapplied or unsynced bytes",
+			len(n.proposals), backlogBytes)
+	}
+	n.updateDeferral(p.startTime)
+	n.writes.mayDefer = n.getDeferredID() == n.config.NodeID
+	if err := n.raft.Propose(data); err != nil {
+		return errcode.New(errcode.NotLeader, "node %d is transferring its leadership", n.config.NodeID)
+	}
+	n.proposals[n.log.GetLastIndex()+1] = p
+	return nil
+}
+
+func (n *Node) newNotLeaderError() error {
+	return errcode.New(errcode.NotLeader, "node %d is not the leader of term %d", n.config.NodeID, n.log.State.Term)
+}
+
+// observeCommit records the latency of the proposals that committed above previousIndex.
+func (n *Node) observeCommit(previousIndex uint64) {
+	if n.leadership == nil {
+		return
+	}
+	for index := max(previousIndex, n.leadership.firstIndex) + 1; index <= n.log.State.Commit; index++ {
+		if p := n.proposals[index]; p != nil {
+			n.metrics.commitSeconds.Observe(time.Since(p.startTime).Seconds())
+		}
+	}
+}
+
+func (n *Node) finishProposal(index uint64, result any) {
+	if p := n.proposals[index]; p != nil {
+		delete(n.proposals, index)
+		p.result = result
+		close(p.done)
+	}
+}
+
+func (n *Node) failProposalsAbove(limitIndex uint64) {
+	for index, p := range n.proposals {
+		if index > limitIndex {
+			delete(n.proposals, index)
+			p.err = errcode.New(errcode.OutcomeUnknown, "node %d lost leadership before entry %d was applied", n.config.NodeID, index)
+			close(p.done)
+		}
+	}
+}

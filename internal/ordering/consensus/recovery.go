@@ -1,0 +1,329 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
+)
+
+const (
+	queryTimeout = time.Second
+	// confirmationTimeout is how long a leader waits for a quorum before it answers unconfirmed.
+	confirmationTimeout = 250 * time.Millisecond
+	minQueryInterval    = 10 * time.Millisecond
+	maxQueryInterval    = 250 * time.Millisecond
+	// forcedTermIncrement moves a forced recovery past the terms that absent voters may have used.
+	forcedTermIncrement = 1000
+)
+
+// recovery is the node's progress through the rule in recoveryrule.go.
+type recovery struct {
+	// isAdmitted is false while the node ignores Raft messages.
+	isAdmitted bool
+	// closedTerm is the highest term in which the node may have voted before Open.
+	closedTerm uint64
+	// fenceTerm is 0, or above every term in the first sufficient answers that included a lost disk.
+	fenceTerm uint64
+	// floor is zero before admission, and again once the log has reached it at reachedIndex.
+	floor        LogPosition
+	reachedIndex uint64
+	// repairPeers is not empty while damage to the log is unrepaired.
+	repairPeers []uint64
+	// answers are those of the latest round, including the node's own.
+	answers answerSet
+	// heard holds the latest answer of each peer in any round.
+	heard answerSet
+}
+
+func (r *recovery) isComplete() bool { return r.isAdmitted && r.floor == LogPosition{} }
+
+func (r *recovery) allowsVote(term uint64, candidatePosition LogPosition) bool {
+	return term > r.closedTerm && !candidatePosition.IsBefore(r.floor)
+}
+
+// ReplicaState is what one node has reported about its log.
+type ReplicaState struct {
+	NodeID, Term uint64
+	LastPosition LogPosition
+	// IsReachable means that the node answered the latest query.
+	IsReachable bool
+}
+
+// RecoveryReport is what a node knows for an operator's decision to force its recovery.
+type RecoveryReport struct {
+	IsRecovering bool
+	// Replicas are this node and the peers that it has heard from since Open, by ascending node id.
+	Replicas []ReplicaState
+	// MissingVoters did not answer the latest query.
+	MissingVoters []uint64
+	// RetainedPosition is the most recent log among the reachable voters. A forced recovery loses the
+	// committed entries after it, which only MissingVoters can hold.
+	RetainedPosition LogPosition
+}
+
+func (n *Node) startRecovery(repairPeers []uint64) {
+	r := &n.recovery
+	r.repairPeers, r.heard = repairPeers, answerSet{}
+	r.answers = answerSet{n.config.NodeID: n.describeState()}
+	switch {
+	case n.config.IsFirstStart && len(repairPeers) == 0:
+		r.isAdmitted = true
+	case n.isSufficient(r.answers, r.answers):
+		n.adoptBounds(r.answers.getBounds())
+	default:
+		n.group.Start(n.runRecovery)
+	}
+}
+
+// isSufficient reports whether answers admit the node. A damaged log that names the node as the only
+// voter may merely have lost the later configurations.
+func (n *Node) isSufficient(answers, previous answerSet) bool {
+	isAlone := slices.Equal(answers.listRequiredVoters(), []uint64{n.config.NodeID})
+	return answers.findConfirmedLeader() != nil || answers.isStableSince(previous) && !answers.hasDamagedQuorum() && (!isAlone || len(n.recovery.repairPeers) == 0)
+}
+
+// runRecovery queries peers until the node is admitted. It goes on while there is no leader and the
+// floor is not reached, because the log that set the floor may since have lost an unsynced tail.
+func (n *Node) runRecovery(ctx context.Context) {
+	for interval := minQueryInterval; ; interval = min(2*interval, maxQueryInterval) {
+		isComplete, needsAnswers := true, false
+		n.runLocked(func() {
+			isComplete = n.recovery.isComplete()
+			needsAnswers = !n.recovery.isAdmitted || n.leaderID == 0 && n.isVoter(n.config.NodeID)
+		})
+		if isComplete {
+			return
+		}
+		if needsAnswers {
+			n.runQueryRound(ctx)
+		}
+		if !lifetime.Sleep(ctx, interval) {
+			return
+		}
+	}
+}
+
+func (n *Node) runQueryRound(ctx context.Context) {
+	var peerIDs []uint64
+	var own *consensuspb.QueryResponse
+	request := &consensuspb.QueryRequest{ShouldConfirmLeadership: true}
+	if !n.runLocked(func() { peerIDs, own, request.MinTerm = n.listQueryTargets(), n.describeState(), n.recovery.fenceTerm }) {
+		return
+	}
+	answers := n.queryPeers(ctx, peerIDs, request, func(answers answerSet) bool {
+		answers[n.config.NodeID] = own
+		return answers.findConfirmedLeader() != nil || len(answers.listRequiredVoters()) > 1 && len(answers.listMissingVoters()) == 0
+	})
+	n.runLocked(func() {
+		r := &n.recovery
+		answers[n.config.NodeID] = n.describeState()
+		if !r.isComplete() && n.isSufficient(answers, r.answers) && n.advanceFence(answers) {
+			n.adoptBounds(answers.getBounds())
+		}
+		r.answers = answers
+		maps.Copy(r.heard, answers)
+		n.publishStatus()
+	})
+}
+
+// advanceFence chooses the fence term if the sufficient answers need one, and reports whether they satisfy it.
+func (n *Node) advanceFence(answers answerSet) bool {
+	r := &n.recovery
+	if answers.findConfirmedLeader() != nil || !answers.hasLostDisk() {
+		return true
+	}
+	if r.fenceTerm == 0 {
+		term, _ := answers.getBounds()
+		r.fenceTerm = term + 1
+	}
+	return answers.isFenced(n.config.NodeID, r.fenceTerm)
+}
+
+// listQueryTargets returns every peer that may be a required voter or the leader.
+func (n *Node) listQueryTargets() []uint64 {
+	ids := slices.Concat(n.recovery.answers.listRequiredVoters(), n.recovery.repairPeers, n.config.View.GetState().Map.GetVoterIDs())
+	for id, p := range n.peers {
+		if p.silentTicks < electionTicks {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == n.config.NodeID })
+}
+
+// queryPeers asks the peers concurrently, and returns once all have answered or failed, or once
+// isEnough returns true for the answers so far.
+func (n *Node) queryPeers(ctx context.Context, ids []uint64, request *consensuspb.QueryRequest, isEnough func(answerSet) bool) answerSet {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	answers := answerSet{}
+	var mutex sync.Mutex
+	var waitGroup sync.WaitGroup
+	for _, id := range ids {
+		waitGroup.Go(func() {
+			answer, err := queryMethod.Call(ctx, n.config.Peers.GetPeer(id), request)
+			if err != nil && request.ShouldConfirmLeadership && n.config.IsDiskLost != nil && n.config.IsDiskLost(ctx, id) {
+				answer, err = newLostDiskAnswer(), nil
+			}
+			if err != nil || len(answer.Configurations) == 0 {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if answers[id] = answer; isEnough(answers) {
+				cancel()
+			}
+		})
+	}
+	waitGroup.Wait()
+	return answers
+}
+
+// ListUnreadyVoters queries the other voters, and returns those that are recovering or do not answer
+// within queryTimeout. Such a voter may be unable to vote if the leader fails.
+func (n *Node) ListUnreadyVoters(ctx context.Context) []uint64 {
+	ids := slices.DeleteFunc(slices.Clone(n.GetStatus().Voters), func(id uint64) bool { return id == n.config.NodeID })
+	answers := n.queryPeers(ctx, ids, &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
+	return slices.DeleteFunc(ids, func(id uint64) bool { return answers[id] != nil && !answers[id].IsRecovering })
+}
+
+func (n *Node) handleQuery(ctx context.Context, request *consensuspb.QueryRequest) (*consensuspb.QueryResponse, error) {
+	var answer *consensuspb.QueryResponse
+	var round *readRound
+	if request.MinTerm > 0 {
+		n.runLocked(func() { n.adoptTerm(request.MinTerm) })
+	}
+	isRunning := n.runLocked(func() {
+		if answer = n.describeState(); request.ShouldConfirmLeadership && n.leadership != nil {
+			round, _ = n.joinReadRound(true)
+		}
+	})
+	if !isRunning {
+		return nil, errStopped
+	}
+	if round != nil {
+		ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+		defer cancel()
+		select {
+		case <-round.confirmed:
+			answer.IsConfirmedLeader = true
+		case <-ctx.Done():
+		}
+	}
+	return answer, nil
+}
+
+func (n *Node) getOwnPosition() LogPosition {
+	return LogPosition{n.log.GetTerm(n.log.GetLastIndex()), n.log.GetLastIndex()}
+}
+
+func (n *Node) describeState() *consensuspb.QueryResponse {
+	position := n.getOwnPosition()
+	return &consensuspb.QueryResponse{
+		Incarnation: n.incarnation, Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
+		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(),
+	}
+}
+
+// adoptBounds admits the node, or replaces the floor of an admitted one.
+func (n *Node) adoptBounds(term uint64, floor LogPosition) {
+	r := &n.recovery
+	if !r.isAdmitted {
+		r.isAdmitted, r.closedTerm = true, term
+		n.adoptTerm(term)
+	}
+	r.floor = floor
+	n.checkFloorReached()
+}
+
+// adoptTerm raises the node's term to term, if it is lower.
+func (n *Node) adoptTerm(term uint64) {
+	if term > n.log.State.Term {
+		// Raft adopts the term of any message, and this type has no other effect.
+		n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: new(n.config.NodeID), Term: &term})
+	}
+}
+
+// checkFloorReached completes the recovery if the log has just reached the floor, and reports that.
+func (n *Node) checkFloorReached() bool {
+	r := &n.recovery
+	if r.floor == (LogPosition{}) || n.getOwnPosition().IsBefore(r.floor) {
+		return false
+	}
+	r.floor, r.reachedIndex = LogPosition{}, n.log.GetLastIndex()
+	return true
+}
+
+// describeWait returns Status.WaitReason.
+func (n *Node) describeWait() string {
+	r := &n.recovery
+	if r.isComplete() || r.isAdmitted && !n.isVoter(n.config.NodeID) {
+		return ""
+	}
+	reason := "the disk may be an old image: waiting for a leader with a quorum, or for answers from all other voters"
+	if r.isAdmitted {
+		reason = fmt.Sprintf("waiting for a leader to replicate the log through index %d of term %d", r.floor.Index, r.floor.Term)
+	}
+	missingVoters := r.answers.listMissingVoters()
+	if !r.isAdmitted && r.answers.hasDamagedQuorum() {
+		return "the files of a majority of the voters are damaged or lost, so commits may be lost. Restore a backup into a new cluster"
+	}
+	if n.leaderID != 0 || len(missingVoters) == 0 {
+		return reason
+	}
+	return fmt.Sprintf("%s; voters %v have not answered. If they will not return, `quire cluster recover` "+
+		"continues without them and may lose commits", reason, missingVoters)
+}
+
+// GetRecoveryReport returns what the node's recovery has learned.
+func (n *Node) GetRecoveryReport() RecoveryReport {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	r := &n.recovery
+	r.answers[n.config.NodeID] = n.describeState()
+	maps.Copy(r.heard, r.answers)
+	report := RecoveryReport{IsRecovering: n.describeWait() != ""}
+	if report.IsRecovering {
+		report.MissingVoters = r.answers.listMissingVoters()
+	}
+	_, report.RetainedPosition = r.answers.getBounds()
+	for _, id := range slices.Sorted(maps.Keys(r.heard)) {
+		answer := r.heard[id]
+		report.Replicas = append(report.Replicas, ReplicaState{id, answer.Term, getLastPosition(answer), r.answers[id] != nil})
+	}
+	return report
+}
+
+// ForceRecovery makes a recovering node rely on the voters that it can reach. It is the operator's
+// override: if the others hold the only copies of committed entries, those are lost. Call it on every
+// recovering voter; a quorum of the configuration must still be running. It does nothing on a node
+// that has a leader. It fails if every reachable log is before retained, which the caller has promised to
+// keep, or behind the node's state machine, since later entries would contradict that state.
+func (n *Node) ForceRecovery(retained LogPosition) (err error) {
+	n.runLocked(func() {
+		r := &n.recovery
+		if r.isComplete() || n.leaderID != 0 {
+			return
+		}
+		r.answers[n.config.NodeID] = n.describeState()
+		term, floor := r.answers.getBounds()
+		if appliedIndex := n.appliedIndex.Load(); appliedIndex > floor.Index || floor.IsBefore(retained) {
+			err = errcode.New(errcode.Unavailable, "voter %d reaches no log beyond index %d of term %d, but has applied index %d and must retain index %d of term %d",
+				n.config.NodeID, floor.Index, floor.Term, appliedIndex, retained.Index, retained.Term)
+			return
+		}
+		n.config.Logger.Warn("forced the recovery", "missing_voters", r.answers.listMissingVoters(), "last_index", floor.Index)
+		n.adoptBounds(term+forcedTermIncrement, floor)
+		n.publishStatus()
+	})
+	return err
+}

@@ -1,0 +1,133 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
+)
+
+// The voter recovery rule. After a start, the disk may be an old image that lacks votes and entries
+// that the node has acknowledged. So the node ignores every Raft message, and acknowledges neither
+// appends nor heartbeats, until it has one of these, requested after the start:
+//
+//   - The answer of a leader that a quorum has confirmed since the request arrived. Answers from a
+//     quorum of followers do not suffice: the leader may still count a forgotten acknowledgement.
+//   - Two answers from every other voter, with no restart between them, so that all answers held at
+//     one instant. Recovering nodes answer too, so a cluster returns from a power loss by itself.
+//
+// A voter whose disk is known to be lost answers with an empty log. Its old process may still lead,
+// and count an acknowledgement that this node has forgotten. So every other voter must first have
+// answered from a term above all that were heard: the fence.
+//
+// The node is then admitted. It adopts the highest term heard and votes only in later ones. It votes
+// only for a log at or above the floor, the most recent position heard, and campaigns only once its
+// own log is there. holdVote is the candidate's part of the rule.
+//
+// The rule is safe while at most a minority of the voters lacks acknowledged state at one time.
+// journal/voter-recovery.md has the counterexample for each part.
+
+// LogPosition identifies the last entry of a log.
+type LogPosition struct{ Term, Index uint64 }
+
+// IsBefore reports whether a log that ends at p is less recent than one that ends at other.
+func (p LogPosition) IsBefore(other LogPosition) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+// answerSet holds query responses by node id.
+type answerSet map[uint64]*consensuspb.QueryResponse
+
+// newLostDiskAnswer stands in for a voter that has lost its disk. It is the answer of the oldest
+// possible image, so that voter counts toward the minority that may lack acknowledged state.
+func newLostDiskAnswer() *consensuspb.QueryResponse {
+	return &consensuspb.QueryResponse{Incarnation: 1, IsDiskLost: true, IsDamaged: true, Configurations: []*consensuspb.Configuration{{}}}
+}
+
+func getLastPosition(answer *consensuspb.QueryResponse) LogPosition {
+	return LogPosition{answer.GetLastTerm(), answer.GetLastIndex()}
+}
+
+// findCommittedConfiguration returns the newest configuration that any answer knows as committed.
+func (answers answerSet) findCommittedConfiguration() *consensuspb.Configuration {
+	var newest *consensuspb.Configuration
+	for _, answer := range answers {
+		if committed := answer.Configurations[0]; committed.Index > newest.GetIndex() {
+			newest = committed
+		}
+	}
+	return newest
+}
+
+// listRequiredVoters returns the voters of the newest committed configuration and of every later one.
+func (answers answerSet) listRequiredVoters() []uint64 {
+	committed := answers.findCommittedConfiguration()
+	ids := slices.Clone(committed.GetVoters())
+	for _, answer := range answers {
+		for _, configuration := range answer.Configurations {
+			if configuration.Index > committed.GetIndex() {
+				ids = append(ids, configuration.Voters...)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// listMissingVoters returns the required voters without an answer.
+func (answers answerSet) listMissingVoters() []uint64 {
+	return slices.DeleteFunc(answers.listRequiredVoters(), func(id uint64) bool { return answers[id] != nil })
+}
+
+// hasDamagedQuorum reports whether the voters with known damage or a lost disk could have committed an
+// entry by themselves. The others then prove nothing about it.
+func (answers answerSet) hasDamagedQuorum() bool {
+	voters := answers.findCommittedConfiguration().GetVoters()
+	damaged := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !answers[id].GetIsDamaged() })
+	return len(voters) > 1 && 2*len(damaged) > len(voters)
+}
+
+func (answers answerSet) hasLostDisk() bool {
+	return slices.ContainsFunc(answers.listRequiredVoters(), func(id uint64) bool { return answers[id].GetIsDiskLost() })
+}
+
+// isFenced reports whether every required voter with a disk, except ownID, has answered from fenceTerm or a later one.
+func (answers answerSet) isFenced(ownID, fenceTerm uint64) bool {
+	return !slices.ContainsFunc(answers.listRequiredVoters(), func(id uint64) bool {
+		return id != ownID && !answers[id].GetIsDiskLost() && answers[id].GetTerm() < fenceTerm
+	})
+}
+
+// findConfirmedLeader returns the answer of a confirmed leader, or nil.
+func (answers answerSet) findConfirmedLeader() *consensuspb.QueryResponse {
+	for _, answer := range answers {
+		if answer.IsConfirmedLeader {
+			return answer
+		}
+	}
+	return nil
+}
+
+// isStableSince reports whether every required voter answered both now and in previous, which was
+// complete before these answers were requested, without a restart in between.
+func (answers answerSet) isStableSince(previous answerSet) bool {
+	return !slices.ContainsFunc(answers.listRequiredVoters(), func(id uint64) bool {
+		return answers[id] == nil || answers[id].Incarnation != previous[id].GetIncarnation()
+	})
+}
+
+// getBounds returns the term to adopt and the floor. Only committed voters raise the floor: another
+// node cannot campaign, so nobody might ever reach its position.
+func (answers answerSet) getBounds() (term uint64, floor LogPosition) {
+	if leader := answers.findConfirmedLeader(); leader != nil {
+		return leader.Term, getLastPosition(leader)
+	}
+	for _, answer := range answers {
+		term = max(term, answer.Term)
+	}
+	for _, id := range answers.findCommittedConfiguration().GetVoters() {
+		if position := getLastPosition(answers[id]); floor.IsBefore(position) {
+			floor = position
+		}
+	}
+	return term, floor
+}

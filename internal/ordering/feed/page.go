@@ -1,0 +1,58 @@
+package feed
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+var fetchMethod = transport.NewMethod[feedpb.FetchRequest, feedpb.FetchResponse]("feed.Fetch", transport.LaneCommit)
+
+// minCommitBytes is the size of an encoded commit whose varints have one byte each.
+const minCommitBytes = 3 + 8 + len(object.BundleHash{})
+
+// Commit names the bundle of one committed transaction.
+type Commit struct {
+	Version keyspace.Version
+	Bundle  object.BundleRef
+}
+
+// Page is the answer to one poll.
+type Page struct {
+	// Commits are in version order.
+	Commits []Commit
+	Through keyspace.Version
+}
+
+func appendCommit(buffer []byte, commit Commit) []byte {
+	buffer = binary.AppendUvarint(buffer, commit.Version)
+	buffer = binary.AppendUvarint(buffer, commit.Bundle.Batch.GroupID)
+	buffer = binary.LittleEndian.AppendUint64(buffer, commit.Bundle.Batch.BatchID)
+	buffer = binary.AppendUvarint(buffer, uint64(commit.Bundle.Index))
+	return append(buffer, commit.Bundle.Hash[:]...)
+}
+
+func decodeCommits(encoded []byte) ([]Commit, error) {
+	commits := make([]Commit, 0, len(encoded)/minCommitBytes)
+	reader := codec.NewReader(encoded)
+	for len(reader.GetRemaining()) > 0 {
+		commit := Commit{
+			Version: reader.ReadUvarint(),
+			Bundle: object.BundleRef{
+				Batch: object.BatchRef{GroupID: reader.ReadUvarint(), BatchID: reader.ReadUint64()},
+				Index: uint32(reader.ReadUvarint()),
+			},
+		}
+		copy(commit.Bundle.Hash[:], reader.ReadFixed(len(commit.Bundle.Hash)))
+		commits = append(commits, commit)
+	}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("feed page of %d bytes: %w", len(encoded), err)
+	}
+	return commits, nil
+}

@@ -1,0 +1,228 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+const (
+	// maxCachedEntryBytes bounds the log entries kept in memory. Older ones are read from the log.
+	maxCachedEntryBytes = 32 << 20
+	maxPageBytes        = 2048 * minCommitBytes
+	// maxPageReloads bounds the work of one poll, which is lost if the poll is abandoned.
+	maxPageReloads          = 256
+	maxSummarizedBatches    = 256
+	maxSummarizedEntryBytes = 1 << 20
+	maxSummaryBytes         = 64 << 10
+	maxPollDuration         = 10 * time.Second
+	// idleScanInterval keeps a poll that matches nothing from waking for every log entry. A read
+	// never waits for it, because a poll with an awaited version does not pause.
+	idleScanInterval = 2 * time.Millisecond
+)
+
+// EntryReader reads applied entries from the log.
+type EntryReader interface {
+	ReadEntry(index uint64) ([]byte, error)
+}
+
+// Log is the voter's consensus.Node.
+type Log interface {
+	EntryReader
+	GetCommitPosition() (term, index uint64)
+}
+
+// Server is a voter's side of the feed. It implements certifier.Listener.
+type Server struct {
+	mutex sync.Mutex
+	// batches holds exactly the commits in (floor, version], in order. Elements are never
+	// overwritten, so a poll scans a copy of the slice without the mutex.
+	batches        []*decidedBatch
+	floor, version keyspace.Version
+	// batches[firstCached:] have their entries in memory, cachedBytes in all.
+	firstCached, cachedBytes int
+	// advanced is closed when version changes. It is nil while no poll waits.
+	advanced chan struct{}
+
+	reloaded reloadCache
+}
+
+// NewServer returns a Server that has no commits yet.
+func NewServer() *Server {
+	return &Server{reloaded: reloadCache{slots: make(chan struct{}, maxParallelReloads)}}
+}
+
+// Reset discards all commits. The next published one is version + 1.
+func (s *Server) Reset(version keyspace.Version) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.batches, s.firstCached, s.cachedBytes = nil, 0, 0
+	s.floor = version
+	s.advanceTo(version)
+}
+
+// Publish appends the commits of one log entry.
+func (s *Server) Publish(decision certifier.Decision, entry []byte) {
+	batch := newDecidedBatch(decision, entry)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.batches = append(s.batches, batch)
+	s.cachedBytes += batch.entryBytes
+	for s.cachedBytes > maxCachedEntryBytes {
+		s.evictOldest()
+	}
+	s.advanceTo(batch.getLastVersion())
+}
+
+// Trim drops the batches whose commits are all at or below floor.
+func (s *Server) Trim(floor keyspace.Version) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	dropCount := findFirstAbove(s.batches, floor)
+	if dropCount == 0 {
+		return
+	}
+	for s.firstCached < dropCount {
+		s.evictOldest()
+	}
+	s.floor = s.batches[dropCount-1].getLastVersion()
+	s.batches = s.batches[dropCount:]
+	s.firstCached -= dropCount
+	s.reloaded.evictThrough(s.floor)
+}
+
+func (s *Server) evictOldest() {
+	batch := s.batches[s.firstCached]
+	batch.cached.Store(nil)
+	s.cachedBytes -= batch.entryBytes
+	s.firstCached++
+}
+
+func (s *Server) advanceTo(version keyspace.Version) {
+	s.version = version
+	if s.advanced != nil {
+		close(s.advanced)
+		s.advanced = nil
+	}
+}
+
+func findFirstAbove(batches []*decidedBatch, version keyspace.Version) int {
+	return sort.Search(len(batches), func(index int) bool { return batches[index].getLastVersion() > version })
+}
+
+// SummarizeWrites returns a summary, for package recency, of the commits in (summarizedAfter,
+// through]. summarizedAfter is after, or higher if the earlier commits are too many or too large.
+func (s *Server) SummarizeWrites(after, through keyspace.Version) (summary []byte, summarizedAfter keyspace.Version) {
+	s.mutex.Lock()
+	batches, version := s.batches, s.version
+	s.mutex.Unlock()
+	end := findFirstAbove(batches, through)
+	if through > version || end == 0 || batches[end-1].getLastVersion() != through {
+		return nil, through
+	}
+	summarizedAfter = through
+	var buffer [maxSummarizedBatches][]byte
+	parts, byteCount := buffer[:0], 0
+	for _, batch := range slices.Backward(batches[max(0, end-maxSummarizedBatches):end]) {
+		parsed := batch.cached.Load()
+		if summarizedAfter <= after || parsed == nil || batch.entryBytes > maxSummarizedEntryBytes || byteCount >= maxSummaryBytes {
+			break
+		}
+		parts, summarizedAfter = append(parts, parsed.getSummary()), batch.FirstVersion-1
+		byteCount += len(parsed.getSummary())
+	}
+	return slices.Concat(parts...), summarizedAfter
+}
+
+// Serve answers polls on server, and reads entries that have left memory from log.
+func (s *Server) Serve(server *transport.Server, log Log) {
+	fetchMethod.Handle(server, func(ctx context.Context, request *feedpb.FetchRequest) (*feedpb.FetchResponse, error) {
+		response, err := s.poll(ctx, request, log)
+		// A voter that is behind the caller repeats the caller's version, of which it knows nothing.
+		if err == nil && response.Through > request.After {
+			response.Term, response.LogIndex = log.GetCommitPosition()
+		}
+		return response, err
+	})
+}
+
+func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, log EntryReader) (*feedpb.FetchResponse, error) {
+	ranges := topology.DecodeRangeSet(request.Ranges)
+	response := &feedpb.FetchResponse{Through: request.After}
+	isAwaiting := request.AwaitedVersion > request.After
+	var timeout *time.Timer
+	for {
+		previous := response.Through
+		advanced, err := s.scan(ctx, response, ranges, log)
+		if err != nil {
+			return nil, err
+		}
+		if advanced == nil || response.IsTruncated || len(response.Commits) > 0 || isAwaiting && response.Through >= request.AwaitedVersion {
+			return response, nil
+		}
+		if timeout == nil {
+			timeout = time.NewTimer(min(time.Duration(request.MaxWaitMs)*time.Millisecond, maxPollDuration))
+			defer timeout.Stop()
+		}
+		if !isAwaiting && response.Through > previous {
+			lifetime.Sleep(ctx, idleScanInterval)
+		}
+		select {
+		case <-advanced:
+		case <-timeout.C:
+			_, err := s.scan(ctx, response, ranges, log)
+			return response, err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// scan extends response past response.Through. The channel is closed once there is more to scan,
+// and is nil if the page is full.
+func (s *Server) scan(ctx context.Context, response *feedpb.FetchResponse, ranges keyspace.RangeSet, log EntryReader) (<-chan struct{}, error) {
+	s.mutex.Lock()
+	batches, floor, version := s.batches, s.floor, s.version
+	if s.advanced == nil {
+		s.advanced = make(chan struct{})
+	}
+	advanced := s.advanced
+	s.mutex.Unlock()
+
+	if response.Through < floor {
+		response.IsTruncated, response.Through = true, version
+		return advanced, nil
+	}
+	if len(ranges) == 0 {
+		response.Through = max(response.Through, version)
+		return advanced, nil
+	}
+	reloadCount := 0
+	for _, batch := range batches[findFirstAbove(batches, response.Through):] {
+		parsed, err := batch.cached.Load(), ctx.Err()
+		if parsed == nil && err == nil {
+			reloadCount++
+			parsed, err = s.reloaded.loadEntry(ctx, batch, log)
+		}
+		if err == nil {
+			response.Commits, err = batch.appendMatches(response.Commits, ranges, response.Through, parsed)
+		}
+		if err != nil {
+			return nil, err
+		}
+		response.Through = batch.getLastVersion()
+		if len(response.Commits) >= maxPageBytes || reloadCount >= maxPageReloads {
+			return nil, nil
+		}
+	}
+	return advanced, nil
+}

@@ -1,0 +1,149 @@
+// Package recency tells a gateway when each folder was last written.
+//
+// A replica answers at a version only once it knows that it has missed no commit up to it. In a
+// large cluster the newest version almost never concerns that replica, so it would ask a voter before
+// each read. But a folder that no commit in (b, V] has written looks the same at b as at V, and the
+// replica is usually complete through b already.
+//
+// The leader attaches to each version that it reports a summary: for each log entry, hashes of the
+// folders above its write keys. Folders that share a hash bucket only make a version newer than it
+// need be, which is always correct.
+package recency
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+// The bucket count and the hash are part of the wire format. At 25,000 commits/s other folders write
+// a bucket about every 10 s, which bounds the life of a cached read.
+const bucketCount = 1 << 20
+
+const (
+	// settleDuration exceeds the interval of an idle replica's feed poll, so every healthy replica is
+	// complete through a version of this age, and nothing is gained by reading at an older one.
+	settleDuration = 1200 * time.Millisecond
+	// currentDuration is how long after a summary few folders have been written again.
+	currentDuration = 50 * time.Millisecond
+)
+
+// visitAncestors calls visit with the bucket of each folder above key, the outermost first.
+func visitAncestors(key string, visit func(bucket uint32)) {
+	var checksum uint32
+	for length := strings.IndexByte(key, keyspace.Delimiter) + 1; length > 0; length = strings.IndexByte(key, keyspace.Delimiter) + 1 {
+		checksum = codec.UpdateChecksum(checksum, unsafe.Slice(unsafe.StringData(key), length))
+		visit(checksum % bucketCount)
+		key = key[length:]
+	}
+}
+
+// SummarizeEntry encodes a log entry whose last commit is version. keys has at least one write key
+// of each folder that the entry writes. A summary is the concatenation of such encodings.
+func SummarizeEntry(version keyspace.Version, keys []string) []byte {
+	buckets := make([]uint32, 0, 4*len(keys))
+	for _, key := range keys {
+		visitAncestors(key, func(bucket uint32) { buckets = append(buckets, bucket) })
+	}
+	slices.Sort(buckets)
+	buckets = slices.Compact(buckets)
+	summary := binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 16+2*len(buckets)), version), uint64(len(buckets)))
+	var previous uint32
+	for _, bucket := range buckets {
+		summary, previous = binary.AppendUvarint(summary, uint64(bucket-previous)), bucket
+	}
+	return summary
+}
+
+// Table is one gateway's view of the recent writes. The zero value knows of none.
+type Table struct {
+	mutex sync.RWMutex
+	// No commit in (max(base, versions[bucket]), through] wrote under a folder of that bucket.
+	versions      []keyspace.Version
+	base, through keyspace.Version
+	updatedAt     time.Time
+	// settling becomes settled once it is settleDuration old.
+	settling, settled keyspace.Version
+	settlingSince     time.Time
+}
+
+// GetThrough returns the version after which the next summary must begin, and whether it is so recent
+// that a read at it will probably equal a read at a fresh snapshot.
+func (t *Table) GetThrough() (through keyspace.Version, isCurrent bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.through, time.Since(t.updatedAt) < currentDuration
+}
+
+// ApplySummary records the summary of the commits in (after, through]. Summaries may overlap and
+// arrive in any order. after equals through if the leader sent none.
+func (t *Table) ApplySummary(after, through keyspace.Version, summary []byte) {
+	now := time.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if through < t.through {
+		return
+	}
+	if after > t.through {
+		t.base = after
+	}
+	if t.versions == nil && len(summary) > 0 {
+		t.versions = make([]keyspace.Version, bucketCount)
+	}
+	reader := codec.NewReader(summary)
+	for len(reader.GetRemaining()) > 0 {
+		version, bucket := reader.ReadUvarint(), uint64(0)
+		for range reader.ReadCount() {
+			bucket = (bucket + reader.ReadUvarint()) % bucketCount
+			t.versions[bucket] = max(t.versions[bucket], version)
+		}
+	}
+	if reader.Err() != nil {
+		t.base = through
+	}
+	t.through, t.updatedAt = through, now
+	if now.Sub(t.settlingSince) >= settleDuration {
+		t.settled, t.settling, t.settlingSince = t.settling, through, now
+	}
+}
+
+// FindEquivalentVersion returns a version, at most snapshot, from which through snapshot nothing
+// changed in the folder of any of keys or below it. A key may also be the prefix of a listing.
+// It goes back no further than a replica could need.
+func (t *Table) FindEquivalentVersion(snapshot keyspace.Version, keys ...string) keyspace.Version {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.findVersionFrom(max(t.base, t.settled), snapshot, keys)
+}
+
+// FindOldestEquivalentVersion is FindEquivalentVersion as far back as the table knows.
+func (t *Table) FindOldestEquivalentVersion(snapshot keyspace.Version, keys ...string) keyspace.Version {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.findVersionFrom(t.base, snapshot, keys)
+}
+
+// findVersionFrom requires t.mutex, and a floor at or above t.base.
+func (t *Table) findVersionFrom(floor, snapshot keyspace.Version, keys []string) keyspace.Version {
+	if snapshot > t.through {
+		return snapshot
+	}
+	version, previousFolder := max(floor, keyspace.InitialVersion), ""
+	for _, key := range keys {
+		folder := keyspace.GetFolder(key)
+		if folder == "" {
+			return snapshot
+		}
+		if folder != previousFolder && t.versions != nil {
+			version = max(version, t.versions[codec.ComputeChecksum(unsafe.Slice(unsafe.StringData(folder), len(folder)))%bucketCount])
+		}
+		previousFolder = folder
+	}
+	return min(version, snapshot)
+}

@@ -1,0 +1,191 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/ordering/recency"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+const (
+	// ConfirmationLifetime is how long a node serves versions that it knows without reaching a majority of
+	// the voters. A forced recovery waits this long, since it assigns lost versions to other commits.
+	ConfirmationLifetime = 5 * time.Second
+	// maxLogTimeAge is how old the log time that GetLogTime returns may be.
+	maxLogTimeAge = time.Second
+	// maxProposedBytes bounds the batches in flight from all gateways together, beyond one from each.
+	// The backlog of an outage would otherwise delay a new leader's heartbeats until it is deposed.
+	maxProposedBytes = 4 << 20
+)
+
+// Client is any node's side of the sequencer.
+type Client struct {
+	// RecentWrites covers every version that a read round has returned.
+	RecentWrites recency.Table
+
+	nodeID     topology.NodeID
+	leader     *leaderTracker
+	tasks      *lifetime.Group
+	roundSlots chan struct{}
+	// proposedBytes is charged each batch's size times the number of gateways.
+	proposedBytes *semaphore.Weighted
+	// witnessRotation advances after an unconfirmed read round, which moves off a slow follower.
+	witnessRotation atomic.Uint64
+
+	mutex sync.Mutex
+	// version and logTimeMs are the newest values that a leader has confirmed, at heardAt.
+	version   keyspace.Version
+	logTimeMs uint64
+	heardAt   time.Time
+	// confirmedAt is the start of the latest call that a majority of the voters has confirmed.
+	confirmedAt time.Time
+	// nextRound is the read round that new callers join, and latestRound the last that began.
+	nextRound   *ReadRound
+	latestRound pacing.Batch
+}
+
+// NewClient returns a Client for the node of env.
+func NewClient(env environment.Environment) *Client {
+	tasks := lifetime.NewGroup()
+	return &Client{
+		nodeID: env.NodeID, leader: &leaderTracker{nodeID: env.NodeID, peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks,
+		roundSlots: make(chan struct{}, maxRunningRounds), proposedBytes: semaphore.NewWeighted(maxProposedBytes),
+	}
+}
+
+// Close ends all calls.
+func (c *Client) Close() { c.tasks.Stop() }
+
+// Certify appends an encoded record batch to the log. It returns one outcome for each record, and
+// the version after the batch.
+func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome, keyspace.Version, error) {
+	weight := min(int64(len(batch))*int64(c.leader.getCallerCount()), maxProposedBytes)
+	if !c.proposedBytes.TryAcquire(weight) {
+		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		if c.proposedBytes.Acquire(waitContext, weight) != nil {
+			return nil, 0, errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority in time: earlier proposals are still waiting")
+		}
+	}
+	defer c.proposedBytes.Release(weight)
+	request, startedAt := &sequencerpb.ProposeRequest{Body: batch}, time.Now()
+	// Every call in flight would get nearly the same summary, so frequent read rounds alone carry it.
+	needsSummary := !c.hasFrequentRounds()
+	if needsSummary {
+		request.SummaryAfter = c.getSummaryAfter()
+	}
+	response, err := CallLeader(ctx, c, true, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
+		return certifyMethod.Call(ctx, peer, request)
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	if needsSummary {
+		c.applySummary(response.Position)
+	}
+	c.recordPosition(response.Position, startedAt)
+	outcomes := make([]certifier.Outcome, len(response.Outcomes))
+	for index, message := range response.Outcomes {
+		outcomes[index] = decodeOutcome(message)
+	}
+	return outcomes, response.Position.GetVersion(), nil
+}
+
+// ApplyCommand appends an idempotent command to the log, and returns the certifier's refusal if any.
+func (c *Client) ApplyCommand(ctx context.Context, command *certifierpb.Command) error {
+	request := &sequencerpb.ProposeRequest{Body: certifier.EncodeCommand(command)}
+	_, err := CallLeader(ctx, c, false, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
+		return commandMethod.Call(ctx, peer, request)
+	})
+	return err
+}
+
+// LookupOutcome returns the decision of id as of a moment after the call began.
+func (c *Client) LookupOutcome(ctx context.Context, id certifier.TransactionID) (certifier.Outcome, error) {
+	response, err := CallLeader(ctx, c, false, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.Outcome, error) {
+		return lookupMethod.Call(ctx, peer, &sequencerpb.LookupRequest{Snapshot: id.Snapshot, Hash: id.Hash[:]})
+	})
+	if err != nil {
+		return certifier.Outcome{}, err
+	}
+	return decodeOutcome(response), nil
+}
+
+// GetKnownVersion returns a version that is certainly committed, without a call.
+func (c *Client) GetKnownVersion() keyspace.Version {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(c.version, c.leader.view.GetState().Watermarks.Version)
+}
+
+// IsVersionConfirmed reports whether version is known to be committed, and this node has reached a
+// majority of the voters within ConfirmationLifetime.
+func (c *Client) IsVersionConfirmed(version keyspace.Version) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return version <= max(c.version, c.leader.view.GetState().Watermarks.Version) && time.Since(c.confirmedAt) < ConfirmationLifetime
+}
+
+// GetLogTime returns a log time that a leader confirmed within the last second.
+func (c *Client) GetLogTime(ctx context.Context) (time.Duration, error) {
+	c.mutex.Lock()
+	isStale := time.Since(c.heardAt) > maxLogTimeAge
+	c.mutex.Unlock()
+	if isStale {
+		if _, err := c.ReadVersion(ctx); err != nil {
+			return 0, err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Duration(c.logTimeMs) * time.Millisecond, nil
+}
+
+func (c *Client) getSummaryAfter() keyspace.Version {
+	through, _ := c.RecentWrites.GetThrough()
+	return through
+}
+
+// ScaleInterval returns the spacing of one gateway's calls to the leader: interval, or more if all
+// gateways together would then exceed maxCallsPerSecond. See journal/fleet.md.
+func (c *Client) ScaleInterval(interval time.Duration, maxCallsPerSecond int) time.Duration {
+	return c.leader.scaleInterval(interval, maxCallsPerSecond)
+}
+
+// hasFrequentRounds reports whether a read round is running, or began within the last two round intervals.
+func (c *Client) hasFrequentRounds() bool {
+	interval := c.ScaleInterval(roundInterval, maxRoundsPerSecond)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.roundSlots) > 0 || time.Since(c.latestRound.StartedAt) < 2*interval
+}
+
+func (c *Client) applySummary(position *sequencerpb.Position) {
+	c.RecentWrites.ApplySummary(position.GetSummaryAfter(), position.GetVersion(), position.GetSummary())
+}
+
+func (c *Client) recordPosition(position *sequencerpb.Position, startedAt time.Time) {
+	c.leader.view.Observed.Observe(topology.CommitPosition{Version: position.GetVersion(), Term: position.GetCommitTerm(), LogIndex: position.GetCommitIndex()})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if startedAt.After(c.confirmedAt) {
+		c.confirmedAt = startedAt
+	}
+	c.version = max(c.version, position.GetVersion())
+	c.logTimeMs = max(c.logTimeMs, position.GetLogTimeMs())
+	c.heardAt = time.Now()
+}

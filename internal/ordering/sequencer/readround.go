@@ -1,0 +1,161 @@
+package sequencer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+const (
+	// roundInterval is the spacing of read rounds under load; see journal/batching.md.
+	roundInterval = time.Millisecond
+	// maxRoundsPerSecond bounds the rounds of all gateways together.
+	maxRoundsPerSecond = 7000
+	maxRunningRounds   = 8
+	// witnessTimeout is how long after the leader's answer a round waits for the followers' answers.
+	witnessTimeout = 5 * time.Millisecond
+)
+
+// ReadRound is one request for a fresh version, shared by the callers that arrived before it began.
+type ReadRound struct {
+	callerCount int
+	done        chan struct{}
+	version     keyspace.Version
+	err         error
+}
+
+// ReadVersion returns a version that includes every commit acknowledged before the call.
+// The first caller of a round runs it, so that a lone caller pays for no goroutine handoff.
+func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
+	round, isOwner := c.joinRound()
+	if isOwner {
+		c.runRound(round)
+	}
+	return round.WaitForVersion(ctx)
+}
+
+// BeginReadVersion is ReadVersion for a caller that has other work to do meanwhile.
+func (c *Client) BeginReadVersion() *ReadRound {
+	round, isOwner := c.joinRound()
+	if isOwner && !c.tasks.Start(func(context.Context) { c.runRound(round) }) {
+		c.runRound(round)
+	}
+	return round
+}
+
+// WaitForVersion returns the round's version.
+func (r *ReadRound) WaitForVersion(ctx context.Context) (keyspace.Version, error) {
+	select {
+	case <-r.done:
+		return r.version, r.err
+	case <-ctx.Done():
+		return 0, errcode.New(errcode.Unavailable, "waiting for a fresh snapshot: %v", ctx.Err())
+	}
+}
+
+func (c *Client) joinRound() (round *ReadRound, isOwner bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isOwner = c.nextRound == nil; isOwner {
+		c.nextRound = &ReadRound{done: make(chan struct{})}
+	}
+	c.nextRound.callerCount++
+	return c.nextRound, isOwner
+}
+
+func (c *Client) runRound(round *ReadRound) {
+	defer close(round.done)
+	c.mutex.Lock()
+	previous := c.latestRound
+	c.mutex.Unlock()
+	previous.WaitForNext(c.ScaleInterval(roundInterval, maxRoundsPerSecond))
+	c.roundSlots <- struct{}{}
+	defer func() { <-c.roundSlots }()
+	startedAt := time.Now()
+	c.mutex.Lock()
+	c.nextRound, c.latestRound = nil, pacing.Batch{StartedAt: startedAt, Size: round.callerCount, Done: round.done}
+	c.mutex.Unlock()
+	position, err := CallLeader(c.tasks.GetContext(), c, false, c.readPosition)
+	round.version, round.err = position.GetVersion(), err
+	if err == nil {
+		c.applySummary(position)
+		c.recordPosition(position, startedAt)
+	}
+}
+
+// readPosition asks the leader for its position and, at the same time, enough followers for their
+// leader and term. If a majority is still in the leader's term after the round began, no later
+// leader had committed anything before, which is what the leader's own heartbeat round would prove
+// one round trip later. Otherwise the leader runs that round.
+func (c *Client) readPosition(ctx context.Context, leader *transport.Peer) (*sequencerpb.Position, error) {
+	leaderID := leader.GetTarget().NodeID
+	rotation := c.witnessRotation.Load()
+	if witnesses := c.chooseWitnesses(leaderID, rotation); len(witnesses) > 0 {
+		answers := make(chan witnessAnswer, len(witnesses))
+		for _, id := range witnesses {
+			c.tasks.Start(func(ctx context.Context) { answers <- witnessAnswer{id, c.leader.askVoter(ctx, id)} })
+		}
+		position, err := readPositionMethod.Call(ctx, leader, &sequencerpb.ReadPositionRequest{SummaryAfter: c.getSummaryAfter(), IsUnconfirmed: true})
+		if err != nil || isConfirmed(position, leaderID, answers) {
+			return position, err
+		}
+		c.witnessRotation.CompareAndSwap(rotation, rotation+1)
+	}
+	return readPositionMethod.Call(ctx, leader, &sequencerpb.ReadPositionRequest{SummaryAfter: c.getSummaryAfter()})
+}
+
+// chooseWitnesses returns healthy followers that form a majority with the leader, this node first.
+// It returns none if there are too few, or if this node leads and so would save no round trip.
+func (c *Client) chooseWitnesses(leaderID topology.NodeID, rotation uint64) []topology.NodeID {
+	if leaderID == c.nodeID {
+		return nil
+	}
+	voters := c.leader.view.GetState().Map.GetVoterIDs()
+	neededCount, first := len(voters)/2, slices.Index(voters, c.nodeID)
+	if first < 0 {
+		first = int((c.nodeID + rotation) % uint64(len(voters)))
+	}
+	followers := slices.DeleteFunc(slices.Concat(voters[first:], voters[:first]), func(id topology.NodeID) bool {
+		return id == leaderID || id != c.nodeID && !c.leader.peers.IsHealthy(id)
+	})
+	if len(followers) < neededCount {
+		return nil
+	}
+	return followers[:neededCount]
+}
+
+type witnessAnswer struct {
+	id topology.NodeID
+	// response is nil after a failure.
+	response *sequencerpb.FindLeaderResponse
+}
+
+// isConfirmed counts the answers against the leader's own configuration, since the map may differ.
+func isConfirmed(position *sequencerpb.Position, leaderID topology.NodeID, answers <-chan witnessAnswer) bool {
+	timeout := time.NewTimer(witnessTimeout)
+	defer timeout.Stop()
+	confirmedCount := 0
+	if slices.Contains(position.Voters, leaderID) {
+		confirmedCount++
+	}
+	for range cap(answers) {
+		select {
+		case answer := <-answers:
+			// A recovering voter may have forgotten a vote in a later term.
+			if answer.response.GetLeaderId() == leaderID && answer.response.Term == position.Term && answer.response.WaitReason == "" &&
+				slices.Contains(position.Voters, answer.id) {
+				confirmedCount++
+			}
+		case <-timeout.C:
+			return false
+		}
+	}
+	return 2*confirmedCount > len(position.Voters)
+}

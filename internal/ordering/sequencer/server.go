@@ -1,0 +1,151 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/ordering/consensus"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+)
+
+// tickInterval is the longest that a leader lets log time stand still.
+const tickInterval = time.Second
+
+// Server is a voter's side of the sequencer.
+type Server struct {
+	log             *consensus.Node
+	machine         *certifier.Machine
+	feed            *feed.Server
+	checkMembership func() error
+	tasks           *lifetime.Group
+
+	clockMutex sync.Mutex
+	// clockTime is the instant up to which the leader of clockTerm has added time to the log.
+	clockTerm uint64
+	clockTime time.Time
+}
+
+// NewServer registers the sequencer's calls. checkMembership returns an error while the voter has
+// not heard from a majority of all members.
+func NewServer(env environment.Environment, log *consensus.Node, machine *certifier.Machine, feedServer *feed.Server, checkMembership func() error) *Server {
+	s := &Server{log: log, machine: machine, feed: feedServer, checkMembership: checkMembership, tasks: lifetime.NewGroup()}
+	certifyMethod.Handle(env.Server, s.certify)
+	commandMethod.Handle(env.Server, s.propose)
+	readPositionMethod.Handle(env.Server, s.readPosition)
+	lookupMethod.Handle(env.Server, s.lookupOutcome)
+	findLeaderMethod.Handle(env.Server, s.findLeader)
+	s.tasks.StartPeriodic(tickInterval/4, s.tickIfIdle)
+	return s
+}
+
+// Close stops the log clock.
+func (s *Server) Close() { s.tasks.Stop() }
+
+// ApplyCommand proposes command on this voter, which must be the leader.
+func (s *Server) ApplyCommand(ctx context.Context, command *certifierpb.Command) error {
+	_, err := s.propose(ctx, &sequencerpb.ProposeRequest{Body: certifier.EncodeCommand(command)})
+	return err
+}
+
+func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
+	if err := s.checkMembership(); err != nil {
+		return nil, err
+	}
+	return s.propose(ctx, request)
+}
+
+func (s *Server) propose(ctx context.Context, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
+	applied, err := s.log.Propose(ctx, certifier.StampEntry(s.takeElapsedMs(), request.Body))
+	if err != nil {
+		return nil, err
+	}
+	result := applied.(*certifier.Result)
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	response := &sequencerpb.ProposeResponse{
+		Position: s.buildPosition(result.Version, request.SummaryAfter),
+		Outcomes: make([]*sequencerpb.Outcome, len(result.Outcomes)),
+	}
+	messages := make([]sequencerpb.Outcome, len(result.Outcomes))
+	for index := range result.Outcomes {
+		response.Outcomes[index] = encodeOutcome(&result.Outcomes[index], &messages[index])
+	}
+	return response, nil
+}
+
+// takeElapsedMs returns the monotonic time that this leader has not yet added to the log. Time
+// without a leader is never added, so an outage expires nothing.
+func (s *Server) takeElapsedMs() uint64 {
+	term, now := s.log.GetStatus().Term, time.Now()
+	s.clockMutex.Lock()
+	defer s.clockMutex.Unlock()
+	if term != s.clockTerm {
+		s.clockTerm, s.clockTime = term, now
+	}
+	elapsed := max(0, now.Sub(s.clockTime).Truncate(time.Millisecond))
+	s.clockTime = s.clockTime.Add(elapsed)
+	return uint64(elapsed.Milliseconds())
+}
+
+func (s *Server) tickIfIdle(ctx context.Context) {
+	s.clockMutex.Lock()
+	isIdle := time.Since(s.clockTime) >= tickInterval
+	s.clockMutex.Unlock()
+	if isIdle && s.log.IsLeader() {
+		// A lost tick only slows log time, which is safe.
+		_ = s.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_Tick{Tick: &certifierpb.Tick{}}})
+	}
+}
+
+func (s *Server) readPosition(ctx context.Context, request *sequencerpb.ReadPositionRequest) (*sequencerpb.Position, error) {
+	var status consensus.Status
+	var err error
+	if request.IsUnconfirmed {
+		status, err = s.log.ReadUnconfirmedIndex(ctx)
+	} else {
+		err = s.log.ReadIndex(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	position := s.buildPosition(s.machine.GetVersion(), request.SummaryAfter)
+	position.Term, position.Voters = status.Term, status.Voters
+	return position, nil
+}
+
+func (s *Server) buildPosition(version, summaryAfter uint64) *sequencerpb.Position {
+	position := &sequencerpb.Position{Version: version, LogTimeMs: s.machine.GetWatermarks().LogTimeMs, SummaryAfter: version}
+	position.CommitTerm, position.CommitIndex = s.log.GetCommitPosition()
+	if summaryAfter != 0 && summaryAfter < version {
+		position.Summary, position.SummaryAfter = s.feed.SummarizeWrites(summaryAfter, version)
+	}
+	return position
+}
+
+func (s *Server) lookupOutcome(ctx context.Context, request *sequencerpb.LookupRequest) (*sequencerpb.Outcome, error) {
+	id := certifier.TransactionID{Snapshot: request.Snapshot}
+	if copy(id.Hash[:], request.Hash) != len(id.Hash) {
+		return nil, errcode.New(errcode.InvalidArgument, "transaction id hash has %d bytes, expected %d", len(request.Hash), len(id.Hash))
+	}
+	if err := s.log.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	outcome, err := s.machine.LookupOutcome(id)
+	if err != nil {
+		return nil, err
+	}
+	return encodeOutcome(&outcome, &sequencerpb.Outcome{}), nil
+}
+
+func (s *Server) findLeader(context.Context, *sequencerpb.FindLeaderRequest) (*sequencerpb.FindLeaderResponse, error) {
+	status := s.log.GetStatus()
+	return &sequencerpb.FindLeaderResponse{LeaderId: status.LeaderID, Term: status.Term, WaitReason: status.WaitReason}, nil
+}

@@ -1,0 +1,105 @@
+package transport
+
+import (
+	"io"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+const (
+	idleReadBufferBytes  = 4 << 10
+	burstReadBufferBytes = 64 << 10
+)
+
+// frameReader splits a byte stream into frames. It waits for data with a small buffer of its own,
+// and borrows a large one only after a read that filled its buffer, when more data is likely.
+type frameReader struct {
+	source io.Reader
+	// onReceive runs after each read of source that returned bytes.
+	onReceive func()
+
+	unread      []byte // aliases idleBuffer or burstBuffer
+	isBurst     bool
+	burstBuffer *buffer
+	idleBuffer  []byte
+}
+
+func newFrameReader(source io.Reader, onReceive func()) *frameReader {
+	return &frameReader{source: source, onReceive: onReceive, idleBuffer: make([]byte, idleReadBufferBytes)}
+}
+
+// readFrame returns the next frame, whose payload is a new allocation. A malformed frame yields an
+// *errcode.Error; any other error comes from the source.
+func (r *frameReader) readFrame() (frame, error) {
+	for len(r.unread) < frameHeaderBytes {
+		if err := r.fillBuffer(); err != nil {
+			return frame{}, err
+		}
+	}
+	header, length, checksum, err := decodeFrameHeader(r.unread)
+	if err != nil {
+		return frame{}, err
+	}
+	r.unread = r.unread[frameHeaderBytes:]
+	payload := make([]byte, length)
+	if err := r.readPayload(payload); err != nil {
+		return frame{}, err
+	}
+	if codec.ComputeChecksum(payload) != checksum {
+		return frame{}, errcode.New(errcode.ChecksumMismatch, "frame payload of %d bytes does not match its checksum", length)
+	}
+	return frame{frameHeader: header, payload: payload}, nil
+}
+
+// readPayload fills payload. It bypasses the buffer while much of the payload is missing.
+func (r *frameReader) readPayload(payload []byte) error {
+	for {
+		copiedBytes := copy(payload, r.unread)
+		payload, r.unread = payload[copiedBytes:], r.unread[copiedBytes:]
+		for len(payload) >= burstReadBufferBytes/2 {
+			length, err := r.readSource(payload)
+			if err != nil {
+				return err
+			}
+			payload, r.isBurst = payload[length:], false
+		}
+		if len(payload) == 0 {
+			return nil
+		}
+		if err := r.fillBuffer(); err != nil {
+			return err
+		}
+	}
+}
+
+// fillBuffer appends one read of the source to r.unread, which must be shorter than a header.
+func (r *frameReader) fillBuffer() error {
+	destination := r.idleBuffer
+	if r.isBurst {
+		if r.burstBuffer == nil {
+			r.burstBuffer = acquireBuffer(burstReadBufferBytes)
+		}
+		destination = r.burstBuffer.data[:burstReadBufferBytes]
+	}
+	keptBytes := copy(destination, r.unread)
+	r.unread = destination[:keptBytes]
+	if !r.isBurst && r.burstBuffer != nil {
+		releaseBuffer(r.burstBuffer)
+		r.burstBuffer = nil
+	}
+	length, err := r.readSource(destination[keptBytes:])
+	r.unread = destination[:keptBytes+length]
+	r.isBurst = len(r.unread) == len(destination)
+	return err
+}
+
+// readSource defers an error that accompanies data: the next read returns it again.
+func (r *frameReader) readSource(destination []byte) (int, error) {
+	length, err := r.source.Read(destination)
+	if length == 0 {
+		return 0, err
+	}
+	r.onReceive()
+	return length, nil
+}

@@ -1,0 +1,237 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+const (
+	// While maxQueuedResponseBytes are unwritten, handlers wait to reply and no request is read.
+	maxQueuedResponseBytes = 16 << 20
+	// maxCallsPerConnection keeps one caller from occupying all handlers of a lane.
+	maxCallsPerConnection = 8192
+	// fatalLingerTimeout is how long a caller has to read a kindFatal frame.
+	fatalLingerTimeout = time.Second
+)
+
+// serverConnection is the serving side of one connection. Its one goroutine reads and dispatches.
+type serverConnection struct {
+	server   *Server
+	socket   net.Conn
+	workers  *workerPool
+	expected identity
+	queue    *sendQueue
+	// valueContext never ends, so that deriving a call's context from it takes no shared lock.
+	valueContext context.Context
+
+	// Owned by the reader goroutine.
+	lastFrameCount   uint64    // the queue's frame count at the last receive
+	unansweredSince  time.Time // the first receive after the last queued frame
+	deadlineSetTime  time.Time
+	hasReportedDrops bool
+
+	mutex sync.Mutex
+	// calls maps the ids of running calls to their cancel functions. It is nil once closed.
+	calls map[uint64]context.CancelFunc
+}
+
+func newServerConnection(valueContext context.Context, server *Server, socket net.Conn, lane Lane, expected identity) *serverConnection {
+	connection := &serverConnection{
+		server:       server,
+		socket:       socket,
+		workers:      &server.workers[lane],
+		expected:     expected,
+		queue:        newSendQueue(maxQueuedResponseBytes, lane),
+		valueContext: valueContext,
+		calls:        map[uint64]context.CancelFunc{},
+	}
+	connection.queue.start(socket, func(error) { connection.close() })
+	return connection
+}
+
+func (c *serverConnection) run(source io.Reader) {
+	c.extendReadDeadline(time.Now())
+	if violation, ok := errors.AsType[*errcode.Error](c.readRequests(source)); ok {
+		c.server.logger.Warn("closing a connection after a malformed frame", "remote_address", c.socket.RemoteAddr(), "error", violation)
+		c.sendError(frameHeader{kind: kindFatal}, violation)
+		// Closing with unread input would reset the connection and could discard the error.
+		_ = c.socket.SetReadDeadline(time.Now().Add(fatalLingerTimeout))
+		_, _ = io.Copy(io.Discard, source)
+	}
+	c.close()
+	c.queue.waitForWriter()
+}
+
+// close cancels the handlers last, so that the errors caused by cancellation are never sent.
+func (c *serverConnection) close() {
+	c.queue.close()
+	closeSocket(c.socket)
+	c.mutex.Lock()
+	calls := c.calls
+	c.calls = nil
+	c.mutex.Unlock()
+	for _, cancel := range calls {
+		cancel()
+	}
+}
+
+// readRequests returns an *errcode.Error for a protocol violation, or the error of the socket.
+func (c *serverConnection) readRequests(source io.Reader) error {
+	reader := newFrameReader(source, c.handleReceive)
+	// oneWayContext ends when the connection does.
+	oneWayContext, cancel := context.WithCancel(c.valueContext)
+	defer cancel()
+	for {
+		request, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		switch request.kind {
+		case kindRequest:
+			err = c.dispatchCall(request)
+		case kindOneWay:
+			c.dispatchOneWay(oneWayContext, request)
+		case kindCancel:
+			c.cancelCall(request.callID)
+		case kindPing:
+			c.queue.enqueueControl(kindPong, 0)
+		default:
+			err = errcode.New(errcode.InvalidArgument, "unexpected frame kind %d", request.kind)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// handleReceive runs once per socket read. It applies backpressure, which also bounds the queued
+// pongs, and tells the caller that a slow transfer is progressing.
+func (c *serverConnection) handleReceive() {
+	frameCount := c.queue.waitForRoom()
+	now := time.Now()
+	if frameCount != c.lastFrameCount || c.unansweredSince.IsZero() {
+		c.lastFrameCount, c.unansweredSince = frameCount, now
+	} else if now.Sub(c.unansweredSince) >= tickInterval {
+		c.queue.enqueueControl(kindPong, 0)
+		c.lastFrameCount, c.unansweredSince = frameCount+1, now
+	}
+	if now.Sub(c.deadlineSetTime) >= time.Minute {
+		c.extendReadDeadline(now)
+	}
+}
+
+func (c *serverConnection) extendReadDeadline(now time.Time) {
+	c.deadlineSetTime = now
+	_ = c.socket.SetReadDeadline(now.Add(serverReadTimeout))
+}
+
+// dispatchCall starts or refuses a call. It returns an error only if the connection must close.
+func (c *serverConnection) dispatchCall(request frame) error {
+	callID, payload := request.callID, request.payload
+	ctx, cancel := context.WithCancel(c.valueContext)
+	callCount, err := c.addCall(callID, cancel)
+	if err != nil {
+		cancel()
+		return err
+	}
+	handler, err := c.server.findRegistration(request.methodID)
+	switch {
+	case err != nil:
+	case callCount > maxCallsPerConnection:
+		err = errcode.New(errcode.Overloaded, "the connection has reached its limit of %d concurrent calls", maxCallsPerConnection)
+	case handler.isInOrder:
+		c.runCall(ctx, handler, callID, payload)
+	default:
+		err = c.workers.submit(task{requestBytes: len(payload), run: func() { c.runCall(ctx, handler, callID, payload) }})
+	}
+	if err != nil {
+		c.removeCall(callID)
+		c.sendError(frameHeader{kind: kindRefusal, callID: callID}, errcode.From(err))
+	}
+	return nil
+}
+
+func (c *serverConnection) runCall(ctx context.Context, handler *registration, callID uint64, payload []byte) {
+	startTime := c.queue.pacer.beginCall()
+	response, err := handler.decodeAndInvoke(ctx, payload)
+	c.queue.pacer.endCall(startTime)
+	// The caller of a canceled call no longer waits for a reply.
+	isCanceled := ctx.Err() != nil
+	mode := selectFlushMode(c.removeCall(callID))
+	if isCanceled {
+		return
+	}
+	if err == nil {
+		if responseBytes := response.SizeVT(); responseBytes > MaxMessageBytes {
+			err = newTooLargeError(handler.name+" response", responseBytes)
+		} else {
+			err = c.queue.enqueue(frameHeader{kind: kindResponse, callID: callID}, response, responseBytes, overflowWait, mode)
+		}
+	}
+	if err != nil {
+		c.sendError(frameHeader{kind: kindError, callID: callID}, errcode.From(err))
+	}
+}
+
+func (c *serverConnection) dispatchOneWay(ctx context.Context, request frame) {
+	payload := request.payload
+	handler, err := c.server.findRegistration(request.methodID)
+	switch {
+	case err != nil:
+	case handler.isInOrder:
+		_, err = handler.decodeAndInvoke(ctx, payload)
+	default:
+		err = c.workers.submit(task{requestBytes: len(payload), run: func() { _, _ = handler.decodeAndInvoke(ctx, payload) }})
+	}
+	if err != nil && !c.hasReportedDrops {
+		c.hasReportedDrops = true
+		c.server.logger.Debug("dropping one-way requests", "remote_address", c.socket.RemoteAddr(), "error", err)
+	}
+}
+
+// sendError has no effect on a closed connection.
+func (c *serverConnection) sendError(header frameHeader, coded *errcode.Error) {
+	payload := encodeError(coded)
+	_ = c.queue.enqueue(header, payload, len(payload), overflowWait, flushAsync)
+}
+
+// addCall returns the number of running calls, including the new one.
+func (c *serverConnection) addCall(callID uint64, cancel context.CancelFunc) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.calls == nil {
+		return 0, errConnectionClosed
+	}
+	if c.calls[callID] != nil {
+		return 0, errcode.New(errcode.InvalidArgument, "call id %d is already in use", callID)
+	}
+	c.calls[callID] = cancel
+	return len(c.calls), nil
+}
+
+func (c *serverConnection) cancelCall(callID uint64) {
+	c.mutex.Lock()
+	cancel := c.calls[callID]
+	c.mutex.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+}
+
+// removeCall ends the call's context. It returns the number of running calls, including this one.
+func (c *serverConnection) removeCall(callID uint64) int {
+	c.mutex.Lock()
+	cancel, callCount := c.calls[callID], len(c.calls)
+	delete(c.calls, callID)
+	c.mutex.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+	return callCount
+}

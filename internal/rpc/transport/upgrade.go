@@ -1,0 +1,210 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+const (
+	// PeerPathPrefix begins the PeerPath of every release.
+	PeerPathPrefix = "/quire/peer"
+	// PeerPath is the URL path at which nodes connect to each other. It ends with the version of their
+	// messages, which rises when they change incompatibly.
+	PeerPath = PeerPathPrefix + "/2"
+	// ClientPath is the URL path at which clients connect.
+	ClientPath = "/quire/client"
+
+	// protocolToken is the value of the Upgrade header. It carries the version of the frame format.
+	protocolToken = "quire/1"
+
+	clusterIDHeader = "Quire-Cluster-Id"
+	nodeIDHeader    = "Quire-Node-Id"
+	laneHeader      = "Quire-Lane"
+
+	maxUpgradeResponseBytes = 64 << 10
+)
+
+// identity names a node, or the node that a caller expects. Zero fields are unknown.
+type identity struct {
+	clusterID string
+	nodeID    uint64
+}
+
+// checkExpected returns an error unless the node i may serve a caller that expects expected.
+// A node without a cluster accepts any cluster id, so that it can be initialized.
+func (i identity) checkExpected(expected identity) error {
+	switch {
+	case expected.clusterID != "" && i.clusterID != "" && expected.clusterID != i.clusterID:
+		return errcode.New(errcode.Unavailable, "the address is served by cluster %s, expected cluster %s", i.clusterID, expected.clusterID)
+	case expected.nodeID == 0 || expected.nodeID == i.nodeID:
+		return nil
+	case i.nodeID == 0:
+		return errcode.New(errcode.Unavailable, "the address is served by a node that has not joined a cluster, expected node %d", expected.nodeID)
+	default:
+		return errcode.New(errcode.Unavailable, "the address is served by node %d, expected node %d", i.nodeID, expected.nodeID)
+	}
+}
+
+type refusalBody struct {
+	Code    errcode.Code `json:"code"`
+	Message string       `json:"message"`
+}
+
+// WriteRefusal answers an HTTP request with the code and message of err as JSON. If the request is
+// an upgrade, the caller's error has that code and wraps ErrNotSent.
+func WriteRefusal(writer http.ResponseWriter, err error) {
+	coded := errcode.From(err)
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(getHTTPStatus(coded.Code))
+	_ = json.NewEncoder(writer).Encode(refusalBody{Code: coded.Code, Message: coded.Message})
+}
+
+func getHTTPStatus(code errcode.Code) int {
+	switch code {
+	case errcode.Unauthenticated:
+		return http.StatusUnauthorized
+	case errcode.PermissionDenied:
+		return http.StatusForbidden
+	case errcode.UnknownEndpoint, errcode.NotFound:
+		return http.StatusNotFound
+	case errcode.Overloaded:
+		return http.StatusTooManyRequests
+	case errcode.Unavailable:
+		return http.StatusServiceUnavailable
+	case errcode.Aborted:
+		return http.StatusConflict
+	case errcode.SnapshotTooOld, errcode.UploadExpired:
+		return http.StatusGone
+	case errcode.PreconditionFailed:
+		return http.StatusPreconditionFailed
+	case errcode.TooLarge:
+		return http.StatusRequestEntityTooLarge
+	case errcode.RangeNotSatisfiable:
+		return http.StatusRequestedRangeNotSatisfiable
+	case errcode.NoSpace:
+		return http.StatusInsufficientStorage
+	case errcode.OutcomeUnknown:
+		return http.StatusGatewayTimeout
+	case errcode.Internal:
+		return http.StatusInternalServerError
+	default:
+		return http.StatusBadRequest
+	}
+}
+
+// parseUpgradeRequest returns the lane and the identity that the caller expects.
+func parseUpgradeRequest(request *http.Request) (Lane, identity, error) {
+	expected := identity{clusterID: request.Header.Get(clusterIDHeader)}
+	if token := request.Header.Get("Upgrade"); token != protocolToken || request.ProtoMajor != 1 {
+		return 0, expected, errcode.New(errcode.InvalidArgument,
+			"this endpoint requires an HTTP/1.1 upgrade to %q, got %s with upgrade %q", protocolToken, request.Proto, token)
+	}
+	lane, err := strconv.ParseUint(request.Header.Get(laneHeader), 10, 8)
+	if err != nil || lane >= uint64(laneCount) {
+		return 0, expected, errcode.New(errcode.InvalidArgument, "header %s must be an integer below %d", laneHeader, laneCount)
+	}
+	if expected.nodeID, err = strconv.ParseUint(request.Header.Get(nodeIDHeader), 10, 64); err != nil {
+		return 0, expected, errcode.New(errcode.InvalidArgument, "header %s must be a node id or 0", nodeIDHeader)
+	}
+	return Lane(lane), expected, nil
+}
+
+func formatUpgradeResponse(clusterID string) []byte {
+	return fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
+		protocolToken, clusterIDHeader, clusterID)
+}
+
+// dialAndUpgrade returns a socket that is ready for frames, and the server's cluster id.
+func (p *Pool) dialAndUpgrade(ctx context.Context, target Target, lane Lane) (socket net.Conn, clusterID string, err error) {
+	rawSocket, err := p.config.Dial(ctx, target.Address)
+	if err != nil {
+		return nil, "", err
+	}
+	stopClosing := context.AfterFunc(ctx, func() { _ = rawSocket.Close() })
+	socket = rawSocket
+	if p.config.TLS != nil {
+		socket = tls.Client(newRecordSocket(rawSocket), newClientTLSConfig(p.config.TLS, target.Address))
+	}
+	if err = p.newUpgradeRequest(target, lane).Write(socket); err == nil {
+		clusterID, err = readUpgradeResponse(socket)
+	}
+	if !stopClosing() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = rawSocket.Close()
+		if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
+			// This is no refusal, since another program may have taken the address of a stopped node.
+			err = errors.New("the node does not use TLS; start it with --cluster-key, or connect without a cluster key or CA certificate")
+		}
+		return nil, "", fmt.Errorf("handshake: %w", err)
+	}
+	return socket, clusterID, nil
+}
+
+func newClientTLSConfig(base *tls.Config, address string) *tls.Config {
+	config := base.Clone()
+	config.NextProtos = []string{"http/1.1"} // HTTP/2 has no upgrade
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	return config
+}
+
+func (p *Pool) newUpgradeRequest(target Target, lane Lane) *http.Request {
+	header := p.config.Header.Clone()
+	if header == nil {
+		header = http.Header{}
+	}
+	header.Set("Connection", "Upgrade")
+	header.Set("Upgrade", protocolToken)
+	header.Set(laneHeader, strconv.Itoa(int(lane)))
+	header.Set(nodeIDHeader, strconv.FormatUint(target.NodeID, 10))
+	header.Set(clusterIDHeader, *p.clusterID.Load())
+	return &http.Request{Method: http.MethodGet, URL: &url.URL{Host: target.Address, Path: p.config.Path}, Header: header}
+}
+
+// readUpgradeResponse returns the server's cluster id. A refusal yields an *errcode.Error.
+func readUpgradeResponse(source io.Reader) (clusterID string, err error) {
+	reader := bufio.NewReader(io.LimitReader(source, maxUpgradeResponseBytes))
+	response, err := http.ReadResponse(reader, nil)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		body, _ := io.ReadAll(response.Body)
+		var refusal refusalBody
+		if json.Unmarshal(body, &refusal) == nil && refusal.Code != "" {
+			return "", &errcode.Error{Code: refusal.Code, Message: refusal.Message}
+		}
+		return "", fmt.Errorf("unexpected HTTP status %d with body %.100q", response.StatusCode, body)
+	}
+	if token := response.Header.Get("Upgrade"); token != protocolToken {
+		return "", fmt.Errorf("server upgraded to %q, expected %q", token, protocolToken)
+	}
+	if reader.Buffered() > 0 {
+		return "", errors.New("server sent data before the first request")
+	}
+	return response.Header.Get(clusterIDHeader), nil
+}
+
+// closeSocket closes socket without the TLS closure alert, which blocks if the peer is not reading.
+// Frames carry their length, so truncation is detected without the alert.
+func closeSocket(socket net.Conn) {
+	if tlsSocket, ok := socket.(*tls.Conn); ok {
+		socket = tlsSocket.NetConn()
+	}
+	_ = socket.Close()
+}

@@ -1,0 +1,134 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+const (
+	// A lane refuses requests while it runs maxHandlersPerLane handlers, or while their requests
+	// total maxRequestBytesPerLane.
+	maxHandlersPerLane     = 32768
+	maxRequestBytesPerLane = 1 << 30
+	// A worker that stays idle for a whole workerTrimInterval exits.
+	workerTrimInterval = 10 * time.Second
+)
+
+type task struct {
+	run          func()
+	requestBytes int
+}
+
+// workerPool runs the handlers of one lane on reused goroutines, whose stacks are already grown.
+// It has no queue: a task starts at once or is refused. The zero value is ready for use.
+type workerPool struct {
+	goroutines sync.WaitGroup
+
+	mutex        sync.Mutex
+	runningCount int
+	runningBytes int
+	// idleWorkers is a stack, so the most recently used worker runs next and the others can exit.
+	idleWorkers []chan task
+	// minIdleCount is the lowest len(idleWorkers) since the last trim.
+	minIdleCount int
+	trimTimer    *time.Timer // nil unless a trim is scheduled
+	isClosed     bool
+}
+
+func (p *workerPool) submit(submitted task) error {
+	p.mutex.Lock()
+	if err := p.checkAdmissionLocked(); err != nil {
+		p.mutex.Unlock()
+		return err
+	}
+	p.runningCount++
+	p.runningBytes += submitted.requestBytes
+	last := len(p.idleWorkers) - 1
+	if last < 0 {
+		p.goroutines.Add(1)
+		p.mutex.Unlock()
+		go p.runWorker(submitted)
+		return nil
+	}
+	worker := p.idleWorkers[last]
+	p.idleWorkers = p.idleWorkers[:last]
+	p.minIdleCount = min(p.minIdleCount, last)
+	p.mutex.Unlock()
+	worker <- submitted
+	return nil
+}
+
+func (p *workerPool) checkAdmissionLocked() error {
+	if p.isClosed {
+		return errServerClosed
+	}
+	if p.runningCount >= maxHandlersPerLane || p.runningBytes >= maxRequestBytesPerLane {
+		return errcode.New(errcode.Overloaded, "the lane is running %d handlers with %d request bytes; the limits are %d and %d",
+			p.runningCount, p.runningBytes, maxHandlersPerLane, maxRequestBytesPerLane)
+	}
+	return nil
+}
+
+func (p *workerPool) runWorker(current task) {
+	defer p.goroutines.Done()
+	tasks := make(chan task, 1)
+	for current.run != nil {
+		requestBytes := current.requestBytes
+		current.run()
+		if !p.finishTask(requestBytes, tasks) {
+			return
+		}
+		current = <-tasks
+	}
+}
+
+// finishTask makes worker idle. It returns false if the worker must exit instead.
+func (p *workerPool) finishTask(requestBytes int, worker chan task) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.runningCount--
+	p.runningBytes -= requestBytes
+	if p.isClosed {
+		return false
+	}
+	p.idleWorkers = append(p.idleWorkers, worker)
+	if p.trimTimer == nil {
+		p.trimTimer = time.AfterFunc(workerTrimInterval, p.trimIdleWorkers)
+	}
+	return true
+}
+
+func (p *workerPool) trimIdleWorkers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.stopWorkersLocked(p.minIdleCount)
+	if len(p.idleWorkers) == 0 {
+		p.trimTimer = nil
+	} else {
+		p.trimTimer.Reset(workerTrimInterval)
+	}
+}
+
+// stopWorkersLocked stops the workerCount least recently used idle workers.
+func (p *workerPool) stopWorkersLocked(workerCount int) {
+	for _, worker := range p.idleWorkers[:workerCount] {
+		close(worker)
+	}
+	p.idleWorkers = slices.Delete(p.idleWorkers, 0, workerCount)
+	p.minIdleCount = len(p.idleWorkers)
+}
+
+// close refuses further tasks and waits for the running ones.
+func (p *workerPool) close() {
+	p.mutex.Lock()
+	p.isClosed = true
+	p.stopWorkersLocked(len(p.idleWorkers))
+	if p.trimTimer != nil {
+		p.trimTimer.Stop()
+	}
+	p.mutex.Unlock()
+	p.goroutines.Wait()
+}

@@ -1,0 +1,159 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+)
+
+const (
+	pollInterval = 250 * time.Millisecond
+	// stallPollCount is the number of whole poll intervals after which an operation counts as stalled.
+	stallPollCount = 2
+)
+
+// Config configures a Guard.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	// OnFatal receives the first failed sync.
+	OnFatal func(error)
+}
+
+// Guard is the file system of one node. A nil Guard reports a healthy disk of unknown size.
+type Guard struct {
+	vfs.FS
+	config Config
+	tasks  *lifetime.Group
+
+	usage        atomic.Pointer[vfs.DiskUsage]
+	writtenBytes atomic.Int64
+	ballastBytes atomic.Int64
+	syncFailure  atomic.Pointer[error]
+	// waitingCount is the number of writes that wait for space.
+	waitingCount atomic.Int64
+
+	// A running operation is counted in the slot that was current when it began. The slots swap only
+	// when the other one is empty, so a stall is detected without reading the clock on each operation.
+	runningCounts [2]atomic.Int64
+	currentSlot   atomic.Uint32
+	isStalled     atomic.Bool
+	// nextStall is closed and replaced after isStalled is set.
+	nextStall atomic.Pointer[chan struct{}]
+}
+
+// NewGuard wraps config.FS. The caller must call Stop.
+func NewGuard(config Config) *Guard {
+	g := &Guard{FS: config.FS, config: config, tasks: lifetime.NewGroup()}
+	g.usage.Store(&vfs.DiskUsage{})
+	g.nextStall.Store(new(make(chan struct{})))
+	return g
+}
+
+// StartMonitoring starts to follow the free space and to detect stalls. The caller must own
+// config.Directory.
+func (g *Guard) StartMonitoring() {
+	g.pollUsage()
+	g.tasks.StartPeriodic(pollInterval, func(context.Context) { g.pollUsage() })
+	blockedPollCount := 0
+	g.tasks.StartPeriodic(pollInterval, func(context.Context) {
+		if blockedPollCount++; g.runningCounts[1-g.currentSlot.Load()].Load() == 0 {
+			g.currentSlot.Store(1 - g.currentSlot.Load())
+			blockedPollCount = 0
+		}
+		if isStalled := blockedPollCount >= stallPollCount; g.isStalled.Swap(isStalled) != isStalled && isStalled {
+			close(*g.nextStall.Swap(new(make(chan struct{}))))
+			g.config.Logger.Warn("the disk is stalled; reads go to other nodes until it answers")
+		}
+	})
+}
+
+// Stop ends the monitoring, and makes the writes that wait for space fail. Files stay usable.
+func (g *Guard) Stop() { g.tasks.Stop() }
+
+func (g *Guard) pollUsage() {
+	usage, err := g.GetDiskUsage(g.config.Directory)
+	if err != nil {
+		return
+	}
+	previous := g.usage.Swap(&usage)
+	if level := GetSpaceLevel(usage); level > GetSpaceLevel(*previous) {
+		g.config.Logger.Warn("the disk is full; this node takes no new objects",
+			"free_bytes", usage.AvailBytes, "reserved_bytes", GetReservedBytes(usage), "accepts_deletes", level < SpaceExhausted)
+	}
+	g.adjustBallast(usage)
+}
+
+// GetUsage returns the last known usage, which is zero if the file system reports none.
+func (g *Guard) GetUsage() vfs.DiskUsage {
+	if g == nil {
+		return vfs.DiskUsage{}
+	}
+	return *g.usage.Load()
+}
+
+// IsStalled reports whether an operation has been running for at least half a second. A caller
+// that can use another node's disk should do so.
+func (g *Guard) IsStalled() bool { return g != nil && g.isStalled.Load() }
+
+// beginOperation returns the counter that the caller must decrement.
+func (g *Guard) beginOperation() *atomic.Int64 {
+	counter := &g.runningCounts[g.currentSlot.Load()]
+	counter.Add(1)
+	return counter
+}
+
+// runWrite repeats write until it does not fail for lack of space.
+func (g *Guard) runWrite(write func() error) error {
+	defer g.beginOperation().Add(-1)
+	for hasReleased, hasWaited := false, false; ; {
+		if failure := g.syncFailure.Load(); failure != nil {
+			return *failure
+		}
+		err := write()
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
+		if !hasReleased {
+			hasReleased = true
+			g.releaseBallast()
+			continue
+		}
+		if !hasWaited && g.tasks.GetContext().Err() == nil {
+			hasWaited = true
+			if g.waitingCount.Add(1) == 1 {
+				g.config.Logger.Error("the disk has no space left; writes wait until some is freed", "error", err)
+			}
+			defer g.waitingCount.Add(-1)
+		}
+		if !lifetime.Sleep(g.tasks.GetContext(), pollInterval) {
+			return err
+		}
+	}
+}
+
+// runSync never repeats a sync: after a failure the kernel may have dropped the pages, and a
+// second call would succeed without them.
+func (g *Guard) runSync(name string, sync func() error) error {
+	defer g.beginOperation().Add(-1)
+	if failure := g.syncFailure.Load(); failure != nil {
+		return *failure
+	}
+	err := sync()
+	// These two errors may come from an ancestor of the data directory, and are left to the caller.
+	if err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+		if failure := fmt.Errorf("a sync of %s failed: %w", name, err); g.syncFailure.CompareAndSwap(nil, &failure) {
+			g.config.OnFatal(failure)
+		}
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package durable
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+)
+
+// A file is the magic, the format version, the payload, and the CRC-32C of all three.
+const (
+	fileMagic     = "QRDF"
+	headerBytes   = len(fileMagic) + 4
+	checksumBytes = 4
+)
+
+// ErrCorrupt reports a file that is truncated or fails its checksum.
+var ErrCorrupt = errors.New("corrupt file")
+
+// WriteFile atomically replaces the file at path. Calls for one path must not be concurrent.
+func WriteFile(fs vfs.FS, path string, formatVersion uint32, payload []byte) error {
+	content := make([]byte, 0, headerBytes+len(payload)+checksumBytes)
+	content = binary.LittleEndian.AppendUint32(append(content, fileMagic...), formatVersion)
+	content = append(content, payload...)
+	content = binary.LittleEndian.AppendUint32(content, codec.ComputeChecksum(content))
+
+	temporaryPath := path + ".tmp"
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("create %s: %w", temporaryPath, err)
+	}
+	if _, err = file.Write(content); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", temporaryPath, err)
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return fmt.Errorf("replace %s: %w", path, err)
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// ReadFile returns the payload of a file that WriteFile wrote with the same formatVersion. The
+// error wraps fs.ErrNotExist for a missing file and ErrCorrupt for a damaged one. An intact file of
+// another format version gives an error that wraps neither.
+func ReadFile(fs vfs.FS, path string, formatVersion uint32) ([]byte, error) {
+	payload, _, err := ReadFileSince(fs, path, formatVersion, formatVersion)
+	return payload, err
+}
+
+// ReadFileSince is ReadFile for any format version from oldestVersion through formatVersion. It also
+// returns the version of the file.
+func ReadFileSince(fs vfs.FS, path string, oldestVersion, formatVersion uint32) (payload []byte, version uint32, err error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	content, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, 0, fmt.Errorf("read %s: %w", path, err)
+	}
+	end := len(content) - checksumBytes
+	if end < headerBytes || string(content[:len(fileMagic)]) != fileMagic ||
+		binary.LittleEndian.Uint32(content[end:]) != codec.ComputeChecksum(content[:end]) {
+		return nil, 0, fmt.Errorf("%s (%d bytes): %w", path, len(content), ErrCorrupt)
+	}
+	if version = binary.LittleEndian.Uint32(content[len(fileMagic):]); version < oldestVersion || version > formatVersion {
+		return nil, 0, fmt.Errorf("%s has format version %d, expected %d", path, version, formatVersion)
+	}
+	return content[headerBytes:end], version, nil
+}
+
+// MakeDirectory creates path and its missing ancestors, and makes their names durable.
+func MakeDirectory(fs vfs.FS, path string) error {
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	// Existing ancestors are synced too: a process that crashed may have created them without a sync.
+	for parent := fs.PathDir(path); parent != path; path, parent = parent, fs.PathDir(parent) {
+		err := SyncDirectory(fs, parent)
+		if errors.Is(err, syscall.EACCES) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+			return nil // MkdirAll created nothing in an unreadable directory or a read-only file system.
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SyncDirectory makes the creations, renames and removals in the directory at path durable.
+func SyncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+		return fmt.Errorf("sync directory %s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,350 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+)
+
+const (
+	defaultSegmentBytes = 64 << 20
+	maxSegmentBytes     = 1 << 30
+	// Parts of at least directWriteBytes are written from the caller's memory; smaller ones are
+	// gathered into one write.
+	directWriteBytes = 128 << 10
+	// writebackBytes of unsynced data start an asynchronous writeback, which bounds the dirty pages
+	// that a later sync has to wait for, also a sync of another file on the same device.
+	writebackBytes = 128 << 10
+	// pacedWriteBytes is the most that a paced append keeps in the device's queue.
+	pacedWriteBytes = 256 << 10
+)
+
+var (
+	// ErrCorrupt reports stored bytes that fail their checksum or are missing.
+	ErrCorrupt = errors.New("corrupt log segment")
+	// ErrSegmentRemoved reports a segment that does not exist or no longer exists.
+	ErrSegmentRemoved = errors.New("log segment was removed")
+	// ErrClosed reports the use of a Log after Close.
+	ErrClosed = errors.New("log is closed")
+)
+
+// Position locates a record.
+type Position struct {
+	Segment uint64
+	Offset  uint32
+	// Length is the length of the payload.
+	Length uint32
+}
+
+// SegmentInfo describes a segment. Bytes includes all headers.
+type SegmentInfo struct {
+	Number uint64
+	Bytes  int64
+	// IsDamaged says that Open found an invalid header, or a file shorter than Bytes. Open checks
+	// these even in a segment that it does not replay.
+	IsDamaged bool
+}
+
+// Options configure a Log.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// SegmentBytes is the target size of a segment (default 64 MiB, at most 1 GiB, and less on a small
+	// disk). A larger record gets a segment to itself.
+	SegmentBytes int
+	// Recycle reuses a bounded number of removed segments, so that syncs hit allocated blocks.
+	Recycle bool
+	// ReplayFrom makes Open replay only the segments with at least this number.
+	ReplayFrom uint64
+	// OnDamage is called when Open finds corruption other than a torn tail; the rest of that segment
+	// is skipped. Every Open that replays the segment reports it again. If OnDamage is nil, Open fails
+	// with ErrCorrupt.
+	OnDamage func(segment uint64, err error)
+	// Salvage makes replay and ScanSegment continue at the next intact record after damage, which they
+	// still report. It suits logs whose records are independent of each other.
+	Salvage bool
+	// ShouldPace, if set, is called for each append. While it returns true, the append reaches the
+	// device in small writes, one at a time, so that the syncs of other files wait for little of it.
+	ShouldPace func() bool
+}
+
+// Log is a segmented append-only log. It is safe for concurrent use.
+type Log struct {
+	options Options
+
+	// appendLock is a semaphore that serializes appends, rotation and Close. It guards the fields in
+	// this block.
+	appendLock      chan struct{}
+	writeBuffer     []byte
+	writebackOffset uint32
+	isActiveSealed  bool
+
+	mutex sync.Mutex
+	// segments are in ascending order, and the last is active.
+	segments []*segment
+	// active is written under both appendLock and mutex. It holds one reference to its file.
+	active *segment
+	// openSegments have an open file, least recently opened first.
+	openSegments []*segment
+	sparePaths   []string
+	// syncedLength is the durable length of the active segment.
+	syncedLength          uint32
+	writeCount, syncCount uint64
+	isSyncing             bool
+	syncFinished          sync.Cond
+	failure               error
+	isClosed              bool
+}
+
+// Append adds one record, the concatenation of parts. The record is readable at once, and durable
+// after the next Sync. An error that wraps syscall.ENOSPC leaves the log usable; any other I/O error
+// is sticky.
+func (l *Log) Append(parts ...[]byte) (Position, error) {
+	var positions [1]Position
+	var headers [1]recordHeader
+	err := l.appendRecords([][][]byte{parts}, headers[:], positions[:])
+	return positions[0], err
+}
+
+// AppendRecords is Append for several records, each given as its parts, with few system calls.
+// After an error, a later Open or ScanSegment may still find any of them.
+func (l *Log) AppendRecords(records [][][]byte) ([]Position, error) {
+	positions := make([]Position, len(records))
+	return positions, l.appendRecords(records, make([]recordHeader, len(records)), positions)
+}
+
+func (l *Log) appendRecords(records [][][]byte, headers []recordHeader, positions []Position) error {
+	for index, parts := range records {
+		length := 0
+		for _, part := range parts {
+			length += len(part)
+			headers[index].payloadChecksum = codec.UpdateChecksum(headers[index].payloadChecksum, part)
+		}
+		if length > MaxRecordBytes {
+			return fmt.Errorf("record of %d bytes exceeds the limit of %d", length, MaxRecordBytes)
+		}
+		headers[index].length = uint32(length)
+	}
+	l.appendLock <- struct{}{}
+	defer func() { <-l.appendLock }()
+	for len(records) > 0 {
+		count := l.countFittingRecords(headers)
+		if count == 0 {
+			if err := l.rotate(); err != nil {
+				return err
+			}
+			continue
+		}
+		if err := l.writeRecords(records[:count], headers[:count], positions[:count]); err != nil {
+			return err
+		}
+		records, headers, positions = records[count:], headers[count:], positions[count:]
+	}
+	return nil
+}
+
+// countFittingRecords returns how many leading records fit the active segment.
+func (l *Log) countFittingRecords(headers []recordHeader) int {
+	if l.isActiveSealed {
+		return 0
+	}
+	end := int(l.active.length)
+	for index, header := range headers {
+		isEmpty := end == segmentHeaderBytes
+		end += RecordOverheadBytes + int(header.length)
+		if end > l.options.SegmentBytes && !isEmpty {
+			return index
+		}
+	}
+	return len(headers)
+}
+
+func (l *Log) writeRecords(records [][][]byte, headers []recordHeader, positions []Position) error {
+	l.mutex.Lock()
+	active, syncedLength, err := l.active, l.syncedLength, l.failure
+	l.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	offset, buffer := active.length, l.writeBuffer[:0]
+	pieceBytes, writebackStart := math.MaxInt, max(l.writebackOffset, syncedLength)
+	if l.options.ShouldPace != nil && l.options.ShouldPace() {
+		pieceBytes = pacedWriteBytes
+	}
+	var writebackErr error
+	write := func(data []byte) {
+		for piece := range slices.Chunk(data, pieceBytes) {
+			if err == nil && writebackErr == nil {
+				_, err = active.file.WriteAt(piece, int64(offset))
+			}
+			if offset += uint32(len(piece)); err == nil && writebackErr == nil && int(offset-writebackStart) >= pieceBytes {
+				writebackErr, writebackStart = continueWriteback(active.file, int64(offset)), offset
+			}
+		}
+	}
+	for index, parts := range records {
+		recordOffset := offset + uint32(len(buffer))
+		positions[index] = Position{Segment: active.header.number, Offset: recordOffset, Length: headers[index].length}
+		headers[index].syncedLength = syncedLength
+		buffer = append(buffer, make([]byte, RecordOverheadBytes)...)
+		headers[index].put(buffer[len(buffer)-RecordOverheadBytes:], active.seed, recordOffset)
+		for _, part := range parts {
+			if len(part) >= directWriteBytes || len(buffer) >= directWriteBytes {
+				write(buffer)
+				buffer = buffer[:0]
+			}
+			if len(part) >= directWriteBytes {
+				write(part)
+			} else {
+				buffer = append(buffer, part...)
+			}
+		}
+	}
+	write(buffer)
+	l.writeBuffer = buffer
+	if writebackErr != nil {
+		// The next sync would not report this error again.
+		return l.fail(fmt.Errorf("write back segment %d in %s: %w", active.header.number, l.options.Directory, writebackErr))
+	}
+	if err != nil {
+		return l.handleWriteError(fmt.Errorf("append to segment %d in %s: %w", active.header.number, l.options.Directory, err))
+	}
+	l.mutex.Lock()
+	active.length = offset
+	l.writeCount++
+	l.mutex.Unlock()
+	if l.writebackOffset = writebackStart; offset-writebackStart >= writebackBytes {
+		startWriteback(active.file, int64(writebackStart), int64(offset-writebackStart))
+		l.writebackOffset = offset
+	}
+	return nil
+}
+
+// handleWriteError makes err sticky unless it reports a full disk.
+func (l *Log) handleWriteError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return l.fail(err)
+}
+
+func (l *Log) fail(err error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.failure == nil {
+		l.failure = err
+	}
+	return err
+}
+
+// Err returns the sticky error, or nil while the log accepts appends.
+func (l *Log) Err() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.failure
+}
+
+// Sync makes every earlier Append durable. Concurrent calls share one fdatasync, and appends proceed
+// meanwhile. Errors are sticky.
+func (l *Log) Sync() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for target := l.writeCount; l.failure == nil && l.syncCount < target; {
+		if l.isSyncing {
+			l.syncFinished.Wait()
+			continue
+		}
+		// Rotation and Close wait for this sync, so the active segment cannot change under it.
+		l.isSyncing = true
+		active, length, writeCount := l.active, l.active.length, l.writeCount
+		l.mutex.Unlock()
+		err := active.file.SyncData()
+		l.mutex.Lock()
+		l.isSyncing = false
+		l.syncFinished.Broadcast()
+		if err != nil {
+			l.failure = fmt.Errorf("sync segment %d in %s: %w", active.header.number, l.options.Directory, err)
+			break
+		}
+		l.syncedLength, l.syncCount = length, writeCount
+	}
+	return l.failure
+}
+
+// Rotate syncs the active segment and starts a new one, which receives all later appends.
+func (l *Log) Rotate() (newSegment uint64, err error) {
+	l.appendLock <- struct{}{}
+	defer func() { <-l.appendLock }()
+	if err := l.rotate(); err != nil {
+		return 0, err
+	}
+	return l.active.header.number, nil
+}
+
+func (l *Log) rotate() error {
+	if err := l.sealActive(stateRotated); err != nil {
+		return err
+	}
+	return l.startSegment(l.active.header.number + 1)
+}
+
+// sealActive writes the final length into the header of the active segment and syncs it.
+func (l *Log) sealActive(state segmentState) error {
+	if err := l.Err(); err != nil {
+		return err
+	}
+	l.isActiveSealed = true
+	header := l.active.header
+	header.state, header.length = state, l.active.length
+	if _, err := l.active.file.WriteAt(header.encode(), 0); err != nil {
+		return l.handleWriteError(fmt.Errorf("seal segment %d in %s: %w", header.number, l.options.Directory, err))
+	}
+	l.mutex.Lock()
+	l.writeCount++
+	l.mutex.Unlock()
+	return l.Sync()
+}
+
+// ListSegments returns the segments in ascending order. The last is active.
+func (l *Log) ListSegments() []SegmentInfo {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	infos := make([]SegmentInfo, len(l.segments))
+	for index, segment := range l.segments {
+		infos[index] = SegmentInfo{Number: segment.header.number, Bytes: int64(segment.length), IsDamaged: segment.headerErr != nil || segment.isTruncated}
+	}
+	return infos
+}
+
+// Close syncs the log and records its length, so that any later loss of its tail is detected.
+func (l *Log) Close() error {
+	l.appendLock <- struct{}{}
+	defer func() { <-l.appendLock }()
+	if l.isClosed {
+		return nil
+	}
+	err := l.Sync()
+	if err == nil {
+		err = l.sealActive(stateClosed)
+	}
+	l.mutex.Lock()
+	for l.isSyncing {
+		l.syncFinished.Wait()
+	}
+	l.isClosed = true
+	if l.failure == nil {
+		l.failure = ErrClosed
+	}
+	l.active.referenceCount--
+	files := l.detachIdleFiles()
+	l.mutex.Unlock()
+	closeFiles(files)
+	return err
+}

@@ -1,0 +1,151 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/storage/disk"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+// Open opens or creates the log in options.Directory, calls replay for each record in order, and
+// starts a new segment. The payload is valid only during the call. replay may be nil.
+func Open(options Options, replay func(position Position, payload []byte) error) (*Log, error) {
+	if options.SegmentBytes <= 0 {
+		options.SegmentBytes = defaultSegmentBytes
+	}
+	if replay == nil {
+		replay = func(Position, []byte) error { return nil }
+	}
+	l := &Log{options: options, appendLock: make(chan struct{}, 1)}
+	l.syncFinished.L = &l.mutex
+	numbers, err := l.listFiles()
+	if err != nil {
+		return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
+	}
+	l.options.SegmentBytes = disk.LimitSegmentBytes(options.FS, options.Directory, min(options.SegmentBytes, maxSegmentBytes))
+	nextNumber := max(options.ReplayFrom, 1)
+	for index, number := range numbers {
+		if err := l.recoverSegment(number, index == len(numbers)-1, replay); err != nil {
+			return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
+		}
+		nextNumber = max(nextNumber, number+1)
+	}
+	if err := l.startSegment(nextNumber); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+// listFiles collects the spare files and returns the segment numbers in ascending order.
+func (l *Log) listFiles() ([]uint64, error) {
+	fs, directory := l.options.FS, l.options.Directory
+	if err := durable.MakeDirectory(fs, directory); err != nil {
+		return nil, err
+	}
+	// A process that crashed may have left renames that are visible but not durable.
+	if err := durable.SyncDirectory(fs, directory); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	var numbers []uint64
+	for _, name := range names {
+		if strings.HasSuffix(name, spareSuffix) {
+			l.sparePaths = append(l.sparePaths, fs.PathJoin(directory, name))
+		} else if digits, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment {
+			number, err := strconv.ParseUint(digits, 10, 64)
+			if err != nil {
+				return nil, fmt.Errorf("segment file name %q: %w", name, err)
+			}
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, nil
+}
+
+func (l *Log) recoverSegment(number uint64, isLast bool, replay func(Position, []byte) error) error {
+	file, err := l.options.FS.OpenReadWrite(l.getPath(number, segmentSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	recovered, err := loadSegment(file, number, isLast)
+	if err != nil {
+		return err
+	}
+	l.segments = append(l.segments, recovered)
+	if number < l.options.ReplayFrom {
+		return nil
+	}
+	damage := recovered.headerErr
+	if damage == nil {
+		scanner := &scanner{file: file, number: number, seed: recovered.seed, end: recovered.length}
+		if damage, err = scanner.visitRecords(l.options.Salvage && l.options.OnDamage != nil, replay); err != nil {
+			return err
+		}
+	}
+	if damage != nil && l.options.OnDamage != nil {
+		l.options.OnDamage(number, damage)
+		return nil
+	}
+	return damage
+}
+
+// loadSegment reads the header of a segment. It closes the last segment if a crash left it open.
+func loadSegment(file vfs.File, number uint64, isLast bool) (*segment, error) {
+	encoded := make([]byte, segmentHeaderBytes)
+	byteCount, err := file.ReadAt(encoded, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	fileLength := uint32(min(info.Size(), math.MaxInt32))
+	header, err := decodeSegmentHeader(encoded[:byteCount], number)
+	if err == nil && !isLast && header.state == stateActive {
+		err = fmt.Errorf("segment %d has a successor but no final length: %w", number, ErrCorrupt)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		return &segment{header: segmentHeader{number: number}, headerErr: err, length: fileLength}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isLast {
+		if header, err = closeSegment(file, header, fileLength); err != nil {
+			return nil, fmt.Errorf("recover segment %d: %w", number, err)
+		}
+	}
+	return &segment{header: header, seed: header.getChecksumSeed(), length: header.length, isTruncated: fileLength < header.length}, nil
+}
+
+// closeSegment makes the records of the last segment durable, and then its final length.
+func closeSegment(file vfs.File, header segmentHeader, fileLength uint32) (segmentHeader, error) {
+	err := file.SyncData()
+	if err != nil || header.state == stateClosed {
+		return header, err
+	}
+	scanner := &scanner{file: file, number: header.number, seed: header.getChecksumSeed(), end: fileLength}
+	if header.length, err = scanner.findLength(); err != nil {
+		return header, err
+	}
+	header.state = stateClosed
+	if _, err := file.WriteAt(header.encode(), 0); err != nil {
+		return header, err
+	}
+	return header, file.SyncData()
+}

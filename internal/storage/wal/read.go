@@ -1,0 +1,169 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+)
+
+const scanWindowBytes = 256 << 10
+
+// Read returns the payload at position in a new buffer, after verifying its checksum.
+func (l *Log) Read(position Position) ([]byte, error) {
+	target, length, err := l.acquireSegment(position.Segment)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := readRecord(target, length, position)
+	return payload, l.releaseSegment(target, err)
+}
+
+func readRecord(target *segment, segmentLength uint32, position Position) ([]byte, error) {
+	if uint64(position.Offset)+RecordOverheadBytes+uint64(position.Length) > uint64(segmentLength) {
+		return nil, newRecordError(position.Segment, position.Offset)
+	}
+	buffer := make([]byte, RecordOverheadBytes+position.Length)
+	byteCount, err := target.file.ReadAt(buffer, int64(position.Offset))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read segment %d at offset %d: %w", position.Segment, position.Offset, err)
+	}
+	header, isValid := decodeRecordHeader(buffer, target.seed, position.Offset)
+	payload := buffer[RecordOverheadBytes:]
+	if byteCount < len(buffer) || !isValid || header.length != position.Length || header.payloadChecksum != codec.ComputeChecksum(payload) {
+		return nil, newRecordError(position.Segment, position.Offset)
+	}
+	return payload, nil
+}
+
+func newRecordError(segment uint64, offset uint32) error {
+	return fmt.Errorf("segment %d has an invalid record at offset %d: %w", segment, offset, ErrCorrupt)
+}
+
+// ScanSegment calls visit for each record that the segment has when the call begins, in order. The
+// payload is valid only during the call. It returns the first error of visit unchanged.
+func (l *Log) ScanSegment(segment uint64, visit func(Position, []byte) error) error {
+	target, length, err := l.acquireSegment(segment)
+	if err != nil {
+		return err
+	}
+	scanner := &scanner{file: target.file, number: segment, seed: target.seed, end: length}
+	damage, err := scanner.visitRecords(l.options.Salvage, visit)
+	if damage = l.releaseSegment(target, damage); err != nil {
+		return err
+	}
+	return damage
+}
+
+// scanner reads the records of one segment below the offset end, through a buffer.
+type scanner struct {
+	file   vfs.File
+	number uint64
+	seed   uint32
+	end    uint32
+
+	window       []byte
+	windowOffset uint32
+	// err is the first I/O error. After it, every read comes back short.
+	err error
+}
+
+// readBytes returns length bytes at offset, or nil if the segment or the file ends before them.
+func (s *scanner) readBytes(offset, length uint32) []byte {
+	if s.err != nil || uint64(offset)+uint64(length) > uint64(s.end) {
+		return nil
+	}
+	if offset < s.windowOffset || offset+length > s.windowOffset+uint32(len(s.window)) {
+		size := int(min(max(length, scanWindowBytes), s.end-offset))
+		if cap(s.window) < size {
+			s.window = make([]byte, size)
+		}
+		byteCount, err := s.file.ReadAt(s.window[:size], int64(offset))
+		if err != nil && !errors.Is(err, io.EOF) {
+			s.err = fmt.Errorf("read segment %d at offset %d: %w", s.number, offset, err)
+		}
+		s.window, s.windowOffset = s.window[:byteCount], offset
+		if byteCount < int(length) {
+			return nil
+		}
+	}
+	return s.window[offset-s.windowOffset:][:length:length]
+}
+
+// readPayload returns the payload of the record at offset, if that record is intact.
+func (s *scanner) readPayload(offset uint32) (payload []byte, isIntact bool) {
+	encoded := s.readBytes(offset, RecordOverheadBytes)
+	if encoded == nil {
+		return nil, false
+	}
+	header, isValid := decodeRecordHeader(encoded, s.seed, offset)
+	if !isValid {
+		return nil, false
+	}
+	record := s.readBytes(offset, RecordOverheadBytes+header.length)
+	if record == nil || codec.ComputeChecksum(record[RecordOverheadBytes:]) != header.payloadChecksum {
+		return nil, false
+	}
+	return record[RecordOverheadBytes:], true
+}
+
+// findHeader returns the first valid record header at or after offset.
+func (s *scanner) findHeader(offset uint32) (foundOffset uint32, header recordHeader, isFound bool) {
+	for s.readBytes(offset, RecordOverheadBytes) != nil {
+		for data := s.window[offset-s.windowOffset:]; len(data) >= RecordOverheadBytes; data, offset = data[1:], offset+1 {
+			if header, isValid := decodeRecordHeader(data, s.seed, offset); isValid {
+				return offset, header, true
+			}
+		}
+	}
+	return 0, recordHeader{}, false
+}
+
+// visitRecords visits the records up to s.end. It returns the first invalid record as damage, and
+// an error of the file or of visit as err.
+func (s *scanner) visitRecords(salvage bool, visit func(Position, []byte) error) (damage, err error) {
+	for offset := uint32(segmentHeaderBytes); offset < s.end; {
+		payload, isIntact := s.readPayload(offset)
+		if isIntact {
+			if err := visit(Position{Segment: s.number, Offset: offset, Length: uint32(len(payload))}, payload); err != nil {
+				return nil, err
+			}
+			offset += RecordOverheadBytes + uint32(len(payload))
+			continue
+		}
+		if damage == nil {
+			damage = newRecordError(s.number, offset)
+		}
+		if !salvage {
+			break
+		}
+		var isFound bool
+		if offset, _, isFound = s.findHeader(offset + 1); !isFound {
+			break
+		}
+	}
+	return damage, s.err
+}
+
+// findLength returns the length of a segment that was active at a crash: the offset of the first
+// invalid record that no later record proves to have been durable.
+func (s *scanner) findLength() (uint32, error) {
+	offset := uint32(segmentHeaderBytes)
+	for {
+		if payload, isIntact := s.readPayload(offset); isIntact {
+			offset += RecordOverheadBytes + uint32(len(payload))
+			continue
+		}
+		syncedLength := offset
+		for next, header, isFound := s.findHeader(offset + 1); isFound; next, header, isFound = s.findHeader(next + RecordOverheadBytes) {
+			syncedLength = max(syncedLength, header.syncedLength)
+		}
+		if syncedLength == offset {
+			return offset, s.err
+		}
+		offset = syncedLength
+	}
+}

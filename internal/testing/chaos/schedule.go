@@ -1,0 +1,149 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+)
+
+const (
+	// Faults last from less than an election timeout to longer than any failure detector takes.
+	maxFaultDuration = 6 * time.Second
+	// maxFaultGap is short, so that a fault often hits a node that is still recovering.
+	maxFaultGap = 2 * time.Second
+)
+
+// Schedule describes a random sequence of faults.
+type Schedule struct {
+	// Seed fixes the kinds, sizes and durations. Which node is the leader depends on the run.
+	Seed  uint64
+	Kinds []FaultKind
+	// Duration is the time after which no further fault begins.
+	Duration time.Duration
+	// Progress, if set, receives a line for each fault.
+	Progress io.Writer
+}
+
+// FaultResult describes one step of a schedule.
+type FaultResult struct {
+	Description string `json:"description"`
+	// Start is on the clock of the history.
+	Start    time.Duration `json:"start_ns"`
+	Duration time.Duration `json:"duration_ns"`
+	// RecoveryTime runs from the end of the fault until a new transaction has committed.
+	RecoveryTime time.Duration `json:"recovery_time_ns"`
+}
+
+// scheduler is the state of one call of InjectFaults.
+type scheduler struct {
+	cluster        Cluster
+	load           *Load
+	random         *rand.Rand
+	faultTolerance int
+}
+
+// InjectFaults injects and heals faults one step after another. A step has one fault, or a partition
+// and another fault. It returns ErrNoProgress if commits do not resume after a step.
+func InjectFaults(ctx context.Context, cluster Cluster, load *Load, schedule Schedule) ([]FaultResult, error) {
+	if _, hasPower := cluster.(PowerCluster); !hasPower && slices.Contains(schedule.Kinds, FaultPowerLoss) {
+		return nil, fmt.Errorf("this cluster does not support fault %q", FaultPowerLoss)
+	}
+	if _, hasDisks := cluster.(DiskCluster); !hasDisks && slices.Contains(schedule.Kinds, FaultIndexFileLoss) {
+		return nil, fmt.Errorf("this cluster does not support fault %q", FaultIndexFileLoss)
+	}
+	kinds := slices.Clone(schedule.Kinds)
+	if len(cluster.GetClientConfig().Endpoints) == 1 {
+		kinds = slices.DeleteFunc(kinds, func(kind FaultKind) bool { return kind == FaultPartition })
+	}
+	if len(kinds) == 0 {
+		lifetime.Sleep(ctx, schedule.Duration)
+		return nil, ctx.Err()
+	}
+	status, err := load.clients[0].store.GetClusterStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &scheduler{cluster: cluster, load: load, random: rand.New(rand.NewPCG(schedule.Seed, 1)), faultTolerance: status.FaultTolerance}
+	var results []FaultResult
+	for deadline := time.Now().Add(schedule.Duration); time.Now().Before(deadline); {
+		// Each kind occurs once in every round, so that a short run has them all.
+		if len(results)%len(kinds) == 0 {
+			s.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
+		}
+		stepKinds := []FaultKind{kinds[len(results)%len(kinds)]}
+		if s.random.IntN(4) == 0 && stepKinds[0] != FaultPartition && slices.Contains(kinds, FaultPartition) {
+			stepKinds = append(stepKinds, FaultPartition)
+		}
+		result, err := s.runStep(ctx, stepKinds)
+		if err != nil {
+			return results, fmt.Errorf("%s: %w", result.Description, err)
+		}
+		results = append(results, result)
+		if schedule.Progress != nil {
+			fmt.Fprintf(schedule.Progress, "%7.2fs  %s for %.2fs; a commit followed %.2fs later\n",
+				result.Start.Seconds(), result.Description, result.Duration.Seconds(), result.RecoveryTime.Seconds())
+		}
+	}
+	return results, nil
+}
+
+func (s *scheduler) runStep(ctx context.Context, kinds []FaultKind) (FaultResult, error) {
+	lifetime.Sleep(ctx, time.Duration(s.random.Int64N(int64(maxFaultGap))))
+	leader := s.findLeader(ctx)
+	var faults []fault
+	var descriptions []string
+	for _, kind := range kinds {
+		victims := s.random.Perm(len(s.cluster.GetClientConfig().Endpoints))
+		if s.random.IntN(2) == 0 && leader >= 0 {
+			victims[slices.Index(victims, leader)], victims[0] = victims[0], leader
+		}
+		faults = append(faults, s.drawFault(ctx, kind, victims))
+		descriptions = append(descriptions, faults[len(faults)-1].description)
+	}
+	result := FaultResult{
+		Description: fmt.Sprintf("%s (leader %d)", strings.Join(descriptions, " and "), leader),
+		Duration:    time.Duration(s.random.Int64N(int64(maxFaultDuration))),
+	}
+	result.Start = s.load.RecordEvent(result.Description)
+	var err error
+	for _, fault := range faults {
+		err = errors.Join(err, fault.inject())
+	}
+	lifetime.Sleep(ctx, result.Duration)
+	for _, fault := range faults {
+		err = errors.Join(err, fault.heal())
+	}
+	healTime := s.load.RecordEvent("heal")
+	if err == nil {
+		err = s.load.WaitForCommit(ctx, RecoveryTimeout)
+	}
+	result.RecoveryTime = s.load.RecordEvent("end of the step") - healTime
+	return result, err
+}
+
+// findLeader returns the index of the leader, or -1 if none answers.
+func (s *scheduler) findLeader(ctx context.Context) int {
+	status, err := s.load.clients[0].store.GetClusterStatus(ctx)
+	if err != nil {
+		return -1
+	}
+	return GetLeaderIndex(s.cluster, status)
+}
+
+// GetLeaderIndex returns the index of the node that status names as the leader, or -1.
+func GetLeaderIndex(cluster Cluster, status *quire.ClusterStatus) int {
+	for _, node := range status.Nodes {
+		if node.ID == status.Leader {
+			return slices.Index(cluster.GetClientConfig().Endpoints, node.Endpoint)
+		}
+	}
+	return -1
+}

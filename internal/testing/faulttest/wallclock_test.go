@@ -1,0 +1,112 @@
+package faulttest
+
+import (
+	"bytes"
+	"encoding/json"
+	"go/ast"
+	"go/importer"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const modulePath = "github.com/palisade-docs/quire"
+
+// allowedWallClockUses maps each file that may use wall-clock time to its purpose.
+var allowedWallClockUses = map[string]string{
+	"decode.go":                                 "reports the write time",
+	"options.go":                                "accepts a stated write time",
+	"overlay.go":                                "reports a stated write time",
+	"write.go":                                  "sends a stated write time",
+	"internal/rpc/auth/clusterkey.go":           "makes certificates valid from 1970 through 9999",
+	"internal/gateway/read.go":                  "reports the write time",
+	"internal/gateway/writes.go":                "sets the write time, and keeps the node's clock out of the digest",
+	"internal/base/object/descriptor.go":        "encodes the write time",
+	"internal/tools/s3gateway/buckets.go":       "reports a constant creation date",
+	"internal/tools/s3gateway/conditions.go":    "compares the write time with a date that the request states",
+	"internal/tools/s3gateway/delete.go":        "compares the write time with a date that the request states",
+	"internal/tools/s3gateway/documents.go":     "formats dates",
+	"internal/tools/s3gateway/listresponse.go":  "reports the write time",
+	"internal/tools/s3gateway/multipart.go":     "orders the ids of one key's uploads for their listing",
+	"internal/tools/s3gateway/multipartlist.go": "reports the write time",
+	"internal/tools/s3gateway/read.go":          "reports the write time, and compares it with If-Range",
+	"internal/tools/s3gateway/write.go":         "reports the write time",
+	"internal/cluster/statistics/history.go":    "labels samples for display",
+}
+
+// monotonicMethods are the methods of time.Time that use and keep its monotonic reading.
+var monotonicMethods = []string{"Add", "After", "Before", "Compare", "Equal", "IsZero", "Sub"}
+
+// isWallClockUse reports whether used reads wall-clock time, or returns a time without a monotonic reading.
+func isWallClockUse(used types.Object) bool {
+	function, isFunction := used.(*types.Func)
+	if !isFunction {
+		return used.Name() == "WriteTimeMs" || used.Name() == "WriteTime"
+	}
+	name := function.FullName()
+	if method, isMethod := strings.CutPrefix(strings.Replace(name, "*", "", 1), "(time.Time)."); isMethod {
+		return !slices.Contains(monotonicMethods, method)
+	}
+	return slices.Contains([]string{"time.Date", "time.Parse", "time.ParseInLocation", "(io/fs.FileInfo).ModTime"}, name) ||
+		strings.HasPrefix(name, "time.Unix") || strings.Contains(name, "timestamppb.") || used.Name() == "GetWriteTimeMs"
+}
+
+// A process cannot step its wall clock. Timers and the differences of time.Now values use the
+// monotonic clock, so a step has no effect on code that makes no other use of a time.
+func TestNoDecisionUsesTheWallClock(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-export", "-json=ImportPath,Dir,Export,GoFiles", modulePath, modulePath+"/internal/node", modulePath+"/internal/tools/s3gateway").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	fileSet, exportFiles, unusedFiles := token.NewFileSet(), map[string]string{}, maps.Clone(allowedWallClockUses)
+	config := types.Config{Importer: importer.ForCompiler(fileSet, "gc", func(importPath string) (io.ReadCloser, error) { return os.Open(exportFiles[importPath]) })}
+	// Each package is listed after its imports.
+	for decoder := json.NewDecoder(bytes.NewReader(output)); decoder.More(); {
+		var listed struct {
+			ImportPath, Dir, Export string
+			GoFiles                 []string
+		}
+		if err := decoder.Decode(&listed); err != nil {
+			t.Fatal(err)
+		}
+		exportFiles[listed.ImportPath] = listed.Export
+		directory, isInModule := strings.CutPrefix(listed.ImportPath+"/", modulePath+"/")
+		if !isInModule {
+			continue
+		}
+		var files []*ast.File
+		for _, name := range listed.GoFiles {
+			file, err := parser.ParseFile(fileSet, filepath.Join(listed.Dir, name), nil, parser.SkipObjectResolution)
+			if err != nil {
+				t.Fatal(err)
+			}
+			files = append(files, file)
+		}
+		info := &types.Info{Uses: map[*ast.Ident]types.Object{}}
+		if _, err := config.Check(listed.ImportPath, fileSet, files, info); err != nil {
+			t.Fatal(err)
+		}
+		for identifier, used := range info.Uses {
+			position := fileSet.Position(identifier.Pos())
+			name := path.Join(directory, filepath.Base(position.Filename))
+			if strings.HasSuffix(name, ".pb.go") || !isWallClockUse(used) {
+				continue
+			}
+			if delete(unusedFiles, name); allowedWallClockUses[name] == "" {
+				t.Errorf("%s:%d: %s depends on the wall clock; use durations or log time", name, position.Line, used.Name())
+			}
+		}
+	}
+	for name := range unusedFiles {
+		t.Errorf("%s is in allowedWallClockUses, but has no such use", name)
+	}
+}

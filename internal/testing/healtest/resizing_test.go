@@ -1,0 +1,185 @@
+package healtest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+)
+
+// startPlainClients rewrites and reads keys with the client's default settings, and fails the test on
+// any error. The returned function stops that, and returns the longest duration of a request.
+func startPlainClients(t *testing.T, client *quire.Client, count int, interval time.Duration, getKey func(client, round int) string) (stop func() time.Duration) {
+	var mutex sync.Mutex
+	var slowest time.Duration
+	clients := lifetime.NewGroup()
+	t.Cleanup(clients.Stop)
+	for index := range count {
+		clients.Start(func(ctx context.Context) {
+			for round := 0; lifetime.Sleep(ctx, interval); round++ {
+				key, body, startTime := getKey(index, round), bytes.Repeat([]byte{byte(round)}, noteSize), time.Now()
+				_, err := client.Put(context.Background(), key, body)
+				if object, readErr := client.Get(context.Background(), key); err != nil || readErr != nil || !bytes.Equal(object.Body, body) {
+					t.Errorf("key %q has a wrong body, put error %v or get error %v", key, err, readErr)
+					return
+				}
+				mutex.Lock()
+				slowest = max(slowest, time.Since(startTime))
+				mutex.Unlock()
+			}
+		})
+	}
+	return func() time.Duration {
+		clients.Stop()
+		return slowest
+	}
+}
+
+// growCluster adds nodes until there are nodeCount, and waits for the given fault tolerance.
+func (f *fixture) growCluster(nodeCount, faultTolerance int) {
+	f.t.Helper()
+	for f.GetNodeCount() < nodeCount {
+		f.AddNode()
+	}
+	f.waitForRedundancy(fmt.Sprintf("growing to %d nodes", nodeCount), func(status *quire.ClusterStatus) bool {
+		return len(status.Nodes) == nodeCount && status.FaultTolerance == faultTolerance
+	})
+}
+
+func TestGrowthFromOneNode(t *testing.T) {
+	runScenario(t, scenarioOptions{nodeCount: 1}, func(t *testing.T, f *fixture) {
+		// Right after each rise, the new fault tolerance must hold for the data of the oldest nodes.
+		m := f.commitMarker(f.client, failoverTimeout, noteSize)
+		for _, nodeCount := range []int{3, 5, 9} {
+			f.growCluster(nodeCount, nodeCount/2)
+			oldest := f.listNodes(func(index int) bool { return index < nodeCount/2 })
+			f.client = f.connectClient(nodeCount - 1)
+			f.destroyNodes(oldest...)
+			f.requireMarker(failoverTimeout, m)
+			f.replaceNodes(oldest...)
+		}
+		f.AddNode()
+		if time.Sleep(failoverTimeout); len(f.getStatus().Nodes) != 9 {
+			t.Fatal("a tenth node joined without a stated fault tolerance")
+		}
+		_, err := f.admin.ConfigureCluster(t.Context(), quire.ConfigureOptions{InitOptions: quire.InitOptions{FaultTolerance: new(2)}})
+		f.requireNoError(err)
+		f.growCluster(12, 2)
+		status := f.waitUntilSettled()
+		for _, member := range status.Nodes {
+			if share := 3 * status.BlobGroupCount / 12; member.ShardCount == 0 || 4*member.BlobGroupCount < 3*share {
+				t.Errorf("node %+v lacks its share of %d shards and %d blob groups", member, status.ShardCount, status.BlobGroupCount)
+			}
+		}
+	})
+}
+
+func TestDrainAndRemove(t *testing.T) {
+	runScenario(t, scenarioOptions{nodeCount: 5, prefix: "recorded/"}, func(t *testing.T, f *fixture) {
+		stopClients := startPlainClients(t, f.Connect(), 2, 100*time.Millisecond, func(client, round int) string { return fmt.Sprintf("%c/%d", 'a'+round%26, client) })
+		for nodeCount := 4; nodeCount >= 1; nodeCount-- {
+			leader := f.FindLeader()
+			f.requireNoError(f.admin.DrainNode(t.Context(), f.findMember(f.getStatus(), leader).ID))
+			f.waitForRedundancy("draining the leader", func(status *quire.ClusterStatus) bool { return f.findMember(status, leader).State == "drained" })
+			f.requireNoError(f.removeNode(leader))
+			f.waitForRedundancy("removing it", func(status *quire.ClusterStatus) bool {
+				return len(status.Nodes) == nodeCount && status.FaultTolerance == (nodeCount-1)/2
+			})
+		}
+		t.Logf("the slowest request took %v", stopClients())
+		last := f.getStatus().Nodes[0].ID
+		for _, err := range []error{f.admin.DrainNode(t.Context(), last), f.admin.RemoveNode(t.Context(), last, quire.RemoveOptions{Force: true})} {
+			if !errors.Is(err, quire.ErrInvalidArgument) {
+				t.Errorf("taking away the last node returned %v", err)
+			}
+		}
+	})
+}
+
+func TestRemoveRefusesToLoseData(t *testing.T) {
+	runScenario(t, scenarioOptions{nodeCount: 6, init: quire.InitOptions{FaultTolerance: new(1), RepairDelay: time.Hour}}, func(t *testing.T, f *fixture) {
+		// Nodes 0 to 2 are the voters.
+		f.CutPower(3, 4, 5)
+		f.WaitForStatus(failoverTimeout, func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 3 })
+		if err := f.removeNode(3); !errors.Is(err, quire.ErrInvalidArgument) || !strings.Contains(err.Error(), "data would be lost") {
+			t.Fatalf("the removal returned %v", err)
+		}
+		f.restartNodes(4, 5)
+		f.WaitForStatus(failoverTimeout, func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 1 })
+		f.requireNoError(f.removeNode(3))
+		f.waitForRedundancy("removing a dead node", func(status *quire.ClusterStatus) bool { return len(status.Nodes) == 5 })
+		f.Restart(3) // It learns that it was removed, and stops.
+	})
+}
+
+// Shards split, merge and move under transactions and listings at old versions, while the leader and
+// the targets of moves die.
+func TestShardsSplitAndMoveWhileLeadersDie(t *testing.T) {
+	options := scenarioOptions{nodeCount: 5, prefix: "recorded/", init: quire.InitOptions{FaultTolerance: new(1), MaxShardBytes: 256 << 10, MaxIndexPartitionObjects: 2000}}
+	runScenario(t, options, func(t *testing.T, f *fixture) {
+		const batchCount, batchSize = 24, 50
+		before, killCount := f.getStatus(), 0
+		for batch := range batchCount {
+			_, err := f.admin.Transact(t.Context(), func(tx *quire.Tx) error {
+				for index := range batchSize {
+					tx.Put(fmt.Sprintf("tenant/%04d/%04d", batch, index), fmt.Appendf(nil, "batch%d", batch))
+				}
+				return nil
+			})
+			f.requireNoError(err)
+			if batch == batchCount/3 {
+				f.AddNode()
+			}
+			time.Sleep(time.Second)
+			if status := f.getStatus(); status.Repair.MoveCount > 0 && status.Healthy {
+				victim := []int{f.FindLeader(), f.GetNodeCount() - 1}[killCount%2]
+				f.CutPower(victim)
+				killCount++
+				time.Sleep(time.Second)
+				f.Restart(victim)
+			}
+		}
+		status := f.waitUntilSettled()
+		t.Logf("%d nodes were killed during moves; there are %d shards and %d index partitions", killCount, status.ShardCount, status.IndexPartitionCount)
+		if killCount == 0 || status.ShardCount <= before.ShardCount || status.IndexPartitionCount <= before.IndexPartitionCount {
+			t.Errorf("nothing split, or no move was interrupted")
+		}
+		if slices.ContainsFunc(status.Nodes, func(member quire.NodeStatus) bool { return member.ShardCount == 0 || member.IndexPartitionCount == 0 }) {
+			t.Errorf("a node has no shard or no index partition: %+v", status.Nodes)
+		}
+		listing, err := f.admin.List(t.Context(), "tenant/", quire.Recursive())
+		if f.requireNoError(err); len(listing.Entries) != batchCount*batchSize {
+			t.Errorf("the listing has %d objects, expected %d", len(listing.Entries), batchCount*batchSize)
+		}
+	})
+}
+
+func TestHotTenantSplitsByLoad(t *testing.T) {
+	runScenario(t, scenarioOptions{nodeCount: 6, prefix: "recorded/", init: quire.InitOptions{FaultTolerance: new(1)}}, func(t *testing.T, f *fixture) {
+		before, readers := f.getStatus(), lifetime.NewGroup()
+		defer readers.Stop()
+		for index := range 20 {
+			readers.Start(func(ctx context.Context) {
+				for round := 0; lifetime.Sleep(ctx, 5*time.Millisecond); round++ {
+					// A gateway would answer a repeated read from its cache.
+					if _, err := f.admin.Stat(ctx, fmt.Sprintf("tenant/%d/%d-%d", round%10, index, round)); ctx.Err() == nil && !errors.Is(err, quire.ErrNotFound) {
+						t.Errorf("the stat of an absent key returned %v", err)
+					}
+				}
+			})
+		}
+		hasMoved := false
+		f.WaitForStatus(30*time.Second, func(status *quire.ClusterStatus) bool {
+			hasMoved = hasMoved || status.Repair.MoveCount > 0
+			return hasMoved && status.ShardCount > before.ShardCount
+		})
+	})
+}

@@ -1,0 +1,152 @@
+package plantedtest
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var isEnabled = flag.Bool("planted", false, "compile each planted defect and run the test that must catch it")
+
+// defect replaces the only occurrence of original in file. Paths are relative to internal/.
+type defect struct {
+	name                        string
+	file, original, replacement string
+	// testPattern selects the tests of testPackage, whose output must match symptom.
+	testPackage, testPattern, symptom string
+}
+
+var defects = []defect{
+	{
+		"acknowledge_before_bundle_sync",
+		"data/blob/batchstore.go", "err = s.log.Sync()", "go s.log.Sync()",
+		"testing/faulttest", "TestPowerLossAtAcknowledgement/^1_of_1$", `no successful read|did not reach the expected status`,
+	},
+	{
+		"acknowledge_before_deferred_bundle_sync",
+		"data/blob/handlers.go", "err = h.batches.storeDeferred(request.GroupId, request.Items)",
+		"h.tasks.Start(func(context.Context) { _ = h.batches.storeDeferred(request.GroupId, request.Items) })",
+		"testing/faulttest", "TestDeferredSyncsAcknowledgeNothingEarly", `before a second disk could sync it`,
+	},
+	{
+		"acknowledge_before_deferred_log_sync",
+		"ordering/consensus/writer.go", "case !queue.isWriting &&", "case queue.isDeferred || !queue.isWriting &&",
+		"testing/faulttest", "TestDeferredSyncsAcknowledgeNothingEarly", `before a second disk could sync it`,
+	},
+	{
+		"propose_before_destination_check",
+		"gateway/submit.go", "if state.CompareAndSwap(isChecking, isDropped) {", "if state.CompareAndSwap(isChecking, hasPassed) && false {",
+		"gateway", "TestMovesAreResolvedFromTheListing", `expected already_exists`,
+	},
+	{
+		"skip_range_check",
+		"ordering/certifier/certify.go", "if m.history.IsRangeWritten(", "if false && m.history.IsRangeWritten(",
+		"testing/faulttest", "TestRandomFaults/^nodes=3,", `read_set: line`,
+	},
+	{
+		"forget_outcomes_on_restart",
+		"ordering/certifier/machine.go", "config.Directory, checkpoint.OutcomeRuns,", "config.Directory, nil,",
+		"testing/disktest", "TestDamagedFiles/^identity$", `the resend has outcome|one_outcome: line`,
+	},
+	{
+		"serve_read_early",
+		"data/shard/read.go", "if r.progress.getApplied() >= version {", "if r.progress.getApplied()+1 >= version {",
+		"testing/disktest", "TestReadWaitsForLaggingReplica", `read \[\] with body hash`,
+	},
+	{
+		"keep_stale_speculative_read",
+		"gateway/read.go", "FindEquivalentVersion(snapshot, keys...) > recent:", "FindEquivalentVersion(snapshot, keys...) > snapshot:",
+		"testing/faulttest", "TestRandomFaults/^nodes=5,", `snapshot_read: line`,
+	},
+	{
+		"vote_at_once_after_restart",
+		"ordering/consensus/recovery.go", "case n.config.IsFirstStart && len(repairPeers) == 0:", "case len(repairPeers) == 0:",
+		"ordering/consensus", "TestOldImagesFormNoMajority", `became the leader`,
+	},
+	{
+		"vote_below_recovery_floor",
+		"ordering/consensus/recovery.go", " && !candidatePosition.IsBefore(r.floor)", "",
+		"ordering/consensus", "TestOldImageVotesOnlyForLogAtFloor", `became the leader`,
+	},
+	{
+		"campaign_without_pre_vote",
+		"ordering/consensus/node.go", "PreVote: true", "PreVote: false",
+		"ordering/consensus", "TestPartialLinkFailuresCauseFewElections", `elections at first`,
+	},
+	{
+		"collect_pinned_chunk",
+		"data/shard/export.go", "if entry.Exists() {", "if entry.Exists() && entry.Key != cursor.Key {",
+		"testing/disktest", "TestCollectionKeepsPinnedChunks", `the pinned body of .* is lost`,
+	},
+	{
+		"collect_leased_chunk",
+		"data/collector/cycle.go", "LeaseFloor: c.marks.LeaseFloor, Tasks:", "LeaseFloor: c.marks.LeaseFloor + 60, Tasks:",
+		"testing/disktest", "TestCollectionDuringUpload", `no successful (final )?read`,
+	},
+	{
+		"sweep_after_incomplete_scan",
+		"data/collector/cycle.go", "return errors.Join(err, lastErr)", "_ = errors.Join(err, lastErr)\nreturn nil",
+		"testing/disktest", "TestCollectionWithShardUnreachable", `until cycles have failed|were swept while`,
+	},
+	{
+		"overstate_index_coverage",
+		"index/builder/follow.go", "if page.Through <= previous.Through {",
+		"page.Commits = page.Commits[:min(len(page.Commits), 2)]\nif page.Through <= previous.Through {",
+		"testing/faulttest", "TestRandomFaults/^nodes=3,", `search_\w+: line`,
+	},
+}
+
+// writeOverlay returns the path of an overlay file that plants d.
+func (d defect) writeOverlay(t *testing.T) string {
+	path, err := filepath.Abs(filepath.Join("..", "..", d.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(source), d.original); count != 1 {
+		t.Fatalf("internal/%s contains %q %d times, expected once; adapt this defect to the new code", d.file, d.original, count)
+	}
+	directory := t.TempDir()
+	plantedPath, overlayPath := filepath.Join(directory, "planted.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: plantedPath}})
+	if err == nil {
+		err = os.WriteFile(plantedPath, []byte(strings.Replace(string(source), d.original, d.replacement, 1)), 0o600)
+	}
+	if err == nil {
+		err = os.WriteFile(overlayPath, overlay, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return overlayPath
+}
+
+// Without -planted this only checks that each substitution still applies.
+func TestPlantedDefectsAreCaught(t *testing.T) {
+	for _, d := range defects {
+		t.Run(d.name, func(t *testing.T) {
+			overlayPath := d.writeOverlay(t)
+			if !*isEnabled {
+				return
+			}
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-failfast", "-run", d.testPattern, "../../"+d.testPackage)
+			// A failing scenario saves its history in the temporary directory.
+			command.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
+			output, err := command.CombinedOutput()
+			if testName, _, _ := strings.Cut(d.testPattern, "/"); err == nil || !strings.Contains(string(output), "--- FAIL: "+testName) {
+				t.Fatalf("%s did not fail (error: %v):\n%s", d.testPattern, err, output)
+			}
+			if !regexp.MustCompile(d.symptom).Match(output) {
+				t.Fatalf("%s failed without the symptom %q:\n%s", d.testPattern, d.symptom, output)
+			}
+		})
+	}
+}

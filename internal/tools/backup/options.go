@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/tools/progress"
+)
+
+const (
+	// DefaultWorkerCount applies if Options.WorkerCount is 0.
+	DefaultWorkerCount = 32
+	maxWorkerCount     = 256
+	// workersPerStream limits the large bodies in flight, each of which buffers several chunks.
+	workersPerStream = 4
+)
+
+// These errors are returned before anything is written, unless ErrUnfinished is wrapped too.
+var (
+	ErrNotBackup       = errcode.New(errcode.InvalidArgument, "not a backup directory")
+	ErrIncomplete      = errcode.New(errcode.InvalidArgument, "the backup is incomplete")
+	ErrDamaged         = errcode.New(errcode.ChecksumMismatch, "the backup is damaged")
+	ErrBackupExists    = errcode.New(errcode.AlreadyExists, "a complete backup exists")
+	ErrClusterNotEmpty = errcode.New(errcode.AlreadyExists, "the cluster is not empty")
+)
+
+// ErrUnfinished is wrapped by the error of a backup or restore that may have had an effect. The
+// same call resumes it.
+var ErrUnfinished = errors.New("stopped before the end")
+
+// ErrClusterChanged reports a write by another client during a restore.
+var ErrClusterChanged = errors.New("the cluster differs from the backup")
+
+// Options configures Create, Verify and Restore.
+type Options struct {
+	// FS has the backup at Directory. Required.
+	FS        vfs.FS
+	Directory string
+	// WorkerCount is the number of packs in flight. A quarter as many large bodies are.
+	WorkerCount uint
+	// CanReplace lets Create update a complete backup to the latest version.
+	CanReplace bool
+	// ShouldCountObjects makes Create list the snapshot one more time, for the totals of Progress.
+	ShouldCountObjects bool
+	// Warn receives the events that do not stop the work. Required.
+	Warn func(message string)
+	// Progress is updated during the work. Required.
+	Progress *progress.Counters
+}
+
+// Summary describes a backup or a restore.
+type Summary struct {
+	// Version is the version that the backup has, or after a restore a version of the new cluster
+	// that includes every object.
+	Version quire.Version `json:"version"`
+	// BackupVersion is set by a restore.
+	BackupVersion quire.Version `json:"backup_version,omitempty"`
+	ObjectCount   int64         `json:"object_count"`
+	ByteCount     int64         `json:"byte_count"`
+	// TransferredByteCount is the size of the bodies that this call read from or sent to the cluster.
+	TransferredByteCount int64 `json:"transferred_byte_count"`
+}
+
+func (o Options) getWorkerCount() int {
+	return int(min(cmp.Or(o.WorkerCount, DefaultWorkerCount), maxWorkerCount))
+}
+
+func (o Options) newStreamLimit() *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(max(1, o.getWorkerCount()/workersPerStream)))
+}
+
+// runWorkers calls dispatch, whose submit function blocks while all workers are busy. Tasks start in
+// the order of submission. It returns the first error.
+func (o Options) runWorkers(ctx context.Context, dispatch func(ctx context.Context, submit func(task func() error)) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(1 + o.getWorkerCount())
+	group.Go(func() error { return dispatch(ctx, group.Go) })
+	return group.Wait()
+}
+
+func newDamageError(path, format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s %s", ErrDamaged, path, fmt.Sprintf(format, arguments...))
+}

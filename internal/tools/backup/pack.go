@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/object"
+)
+
+// A pack is the length of its table in 4 little-endian bytes, the table, and each distinct small
+// body in the order of its first object.
+const (
+	formatVersion    = 2
+	tableLengthBytes = 4
+
+	// maxPackedBodyBytes is the largest body that a commit request can embed.
+	maxPackedBodyBytes = 256 << 10
+	// These limits make a pack one read request, also with the restore's marker, and one commit.
+	maxPackObjectCount = 999
+	maxPackBytes       = 4 << 20
+	// maxTableBytes allows for the length prefixes, which getPackedBytes does not count.
+	maxTableBytes = 4 * maxPackBytes
+)
+
+type digest = [sha256.Size]byte
+
+// table is the objects of one pack, in ascending key order. Versions are not stored.
+type table []quire.ObjectInfo
+
+func isPacked(info *quire.ObjectInfo) bool { return info.Size <= maxPackedBodyBytes }
+
+// getPackedBytes returns the share of info in maxPackBytes.
+func getPackedBytes(info *quire.ObjectInfo) int64 {
+	byteCount := int64(len(info.Key) + len(info.ContentType))
+	for name, value := range info.Metadata {
+		byteCount += int64(len(name) + len(value))
+	}
+	if isPacked(info) {
+		byteCount += info.Size
+	}
+	return byteCount
+}
+
+// appendAttributes appends a canonical encoding of the size, the digest, the write time, the type and the metadata.
+func appendAttributes(buffer []byte, info *quire.ObjectInfo) []byte {
+	buffer = append(binary.AppendUvarint(buffer, uint64(info.Size)), info.SHA256[:]...)
+	buffer = binary.AppendUvarint(buffer, getWriteTimeMs(info))
+	buffer = binary.AppendUvarint(codec.AppendBytes(buffer, info.ContentType), uint64(len(info.Metadata)))
+	if len(info.Metadata) == 0 {
+		return buffer
+	}
+	for _, name := range slices.Sorted(maps.Keys(info.Metadata)) {
+		buffer = codec.AppendBytes(codec.AppendBytes(buffer, name), info.Metadata[name])
+	}
+	return buffer
+}
+
+// getWriteTimeMs returns 0 for an object without a write time.
+func getWriteTimeMs(info *quire.ObjectInfo) uint64 { return uint64(max(info.WriteTime.UnixMilli(), 0)) }
+
+// isSameObject accepts any write time if expected has none, since a restore then assigns one.
+func isSameObject(stored, expected *quire.ObjectInfo) bool {
+	return stored.Key == expected.Key && stored.Size == expected.Size && stored.SHA256 == expected.SHA256 &&
+		stored.ContentType == expected.ContentType && maps.Equal(stored.Metadata, expected.Metadata) &&
+		(expected.WriteTime.IsZero() || stored.WriteTime.Equal(expected.WriteTime))
+}
+
+func (t table) encodeTable() []byte {
+	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(len(t)))
+	previousKey := ""
+	for index := range t {
+		buffer = appendAttributes(codec.AppendKey(buffer, previousKey, t[index].Key), &t[index])
+		previousKey = t[index].Key
+	}
+	return buffer
+}
+
+func decodeTable(encoded []byte) (table, error) {
+	reader := codec.NewReader(encoded)
+	if version := reader.ReadUint8(); version != formatVersion {
+		return nil, fmt.Errorf("format version %d, expected %d", version, formatVersion)
+	}
+	objectCount := reader.ReadCount()
+	if objectCount == 0 || objectCount > maxPackObjectCount {
+		return nil, fmt.Errorf("%d objects, expected 1 to %d", objectCount, maxPackObjectCount)
+	}
+	objects := make(table, objectCount)
+	var key []byte
+	var previousKey string
+	for index := range objects {
+		info := &objects[index]
+		key = reader.ReadKey(key)
+		size := reader.ReadUvarint()
+		info.Key, info.Size = string(key), int64(size)
+		copy(info.SHA256[:], reader.ReadFixed(sha256.Size))
+		writeTimeMs := reader.ReadUvarint()
+		if writeTimeMs != 0 {
+			info.WriteTime = time.UnixMilli(int64(writeTimeMs)).UTC()
+		}
+		info.ContentType = string(reader.ReadBytes())
+		if pairCount := reader.ReadCount(); pairCount > 0 {
+			info.Metadata = make(map[string]string)
+			for range pairCount {
+				name := string(reader.ReadBytes())
+				info.Metadata[name] = string(reader.ReadBytes())
+			}
+		}
+		if info.Key <= previousKey || size > quire.MaxObjectBytes || writeTimeMs > object.MaxWriteTimeMs {
+			reader.Fail()
+		}
+		previousKey = info.Key
+	}
+	return objects, reader.Finish()
+}
+
+// listPackedBodies returns the first object that has each small body.
+func (t table) listPackedBodies() []*quire.ObjectInfo {
+	var objects []*quire.ObjectInfo
+	seenDigests := make(map[digest]bool, len(t))
+	for index := range t {
+		if info := &t[index]; isPacked(info) && !seenDigests[info.SHA256] {
+			seenDigests[info.SHA256] = true
+			objects = append(objects, info)
+		}
+	}
+	return objects
+}
+
+// countPacked returns the number and the total size of the objects that have a small body.
+func (t table) countPacked() (objectCount, byteCount int64) {
+	for index := range t {
+		if isPacked(&t[index]) {
+			objectCount, byteCount = objectCount+1, byteCount+t[index].Size
+		}
+	}
+	return objectCount, byteCount
+}

@@ -1,0 +1,207 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/tools/progress"
+)
+
+// writer saves the objects of one snapshot.
+type writer struct {
+	store
+	options          Options
+	snapshot         *quire.Snapshot
+	streamLimit      *semaphore.Weighted
+	transferredBytes *atomic.Int64
+
+	// Only the goroutine that lists the snapshot writes these.
+	manifest    manifest
+	largeBodies map[digest]bool
+}
+
+func (w *writer) saveObjects(ctx context.Context) error {
+	totalObjects, totalBytes, err := w.countObjects(ctx)
+	if err != nil {
+		return err
+	}
+	w.options.Progress.StartPhase("Backing up", totalObjects, totalBytes)
+	saved, err := w.loadSavedPacks(ctx)
+	if err != nil {
+		return err
+	}
+	w.manifest, w.largeBodies = manifest{version: w.snapshot.Version()}, make(map[digest]bool)
+	return w.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+		var objects table
+		var packBytes int64
+		for item, err := range w.snapshot.Scan(ctx, "", quire.Recursive()) {
+			if err != nil {
+				return err
+			}
+			itemBytes := getPackedBytes(&item.ObjectInfo)
+			if len(objects) == maxPackObjectCount || packBytes+itemBytes > maxPackBytes || saved.hasBoundaryBefore(item.Key) {
+				w.submitObjects(ctx, submit, objects, saved)
+				objects, packBytes = nil, 0
+			}
+			saved.advanceTo(item.Key)
+			objects, packBytes = append(objects, item.ObjectInfo), packBytes+itemBytes
+		}
+		w.submitObjects(ctx, submit, objects, saved)
+		return nil
+	})
+}
+
+func (w *writer) countObjects(ctx context.Context) (objectCount, byteCount int64, err error) {
+	if !w.options.ShouldCountObjects {
+		return 0, 0, nil
+	}
+	counters := w.options.Progress
+	counters.StartPhase("Listing", 0, 0)
+	for item, err := range w.snapshot.Scan(ctx, "", quire.Recursive()) {
+		if err != nil {
+			return 0, 0, err
+		}
+		counters.AddDone(1, item.Size)
+	}
+	return counters.DoneObjects.Load(), counters.DoneBytes.Load(), nil
+}
+
+// submitObjects adds a pack to the manifest, and submits it and its new large bodies.
+func (w *writer) submitObjects(ctx context.Context, submit func(func() error), objects table, saved *savedPackCursor) {
+	if len(objects) == 0 {
+		return
+	}
+	encodedTable, overlapping := objects.encodeTable(), saved.findOverlapping(objects[0].Key)
+	w.manifest.packs = append(w.manifest.packs, sha256.Sum256(encodedTable))
+	submit(func() error {
+		defer w.options.Progress.AddDone(objects.countPacked())
+		return w.savePack(ctx, objects, encodedTable, overlapping)
+	})
+	for index := range objects {
+		info := &objects[index]
+		w.manifest.objectCount++
+		w.manifest.byteCount += info.Size
+		switch {
+		case isPacked(info):
+		case w.largeBodies[info.SHA256]:
+			w.options.Progress.AddDone(1, info.Size)
+		default:
+			w.largeBodies[info.SHA256] = true
+			submit(func() error { return w.saveLargeBody(ctx, info) })
+		}
+	}
+}
+
+// savePack reads from the cluster only the bodies that no overlapping pack has.
+func (w *writer) savePack(ctx context.Context, objects table, encodedTable []byte, overlapping []savedPack) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	name, needed := sha256.Sum256(encodedTable), objects.listPackedBodies()
+	bodies := make(map[digest][]byte, len(needed))
+	for _, pack := range overlapping {
+		_, savedBodies, err := w.readPack(pack.name)
+		switch {
+		case errors.Is(err, ErrDamaged):
+			w.options.Warn(err.Error() + "; reading its objects again")
+		case err != nil:
+			return err
+		case pack.name == name:
+			return nil
+		}
+		for _, info := range needed {
+			if body, isSaved := savedBodies[info.SHA256]; isSaved {
+				bodies[info.SHA256] = body
+			}
+		}
+	}
+	var missingKeys []string
+	for _, info := range needed {
+		if _, isSaved := bodies[info.SHA256]; !isSaved && info.Size > 0 {
+			missingKeys = append(missingKeys, info.Key)
+		}
+	}
+	if len(missingKeys) > 0 {
+		results, err := w.snapshot.Read(ctx, quire.Reads{Gets: missingKeys})
+		if err != nil {
+			return err
+		}
+		for index, object := range results.Gets {
+			if object == nil {
+				return fmt.Errorf("key %q is listed at version %d, but a read at that version did not find it", missingKeys[index], results.Version)
+			}
+			bodies[object.SHA256] = object.Body
+			w.transferredBytes.Add(object.Size)
+		}
+	}
+	return w.writePack(objects, encodedTable, bodies)
+}
+
+// saveLargeBody keeps an intact file, and continues a partial one.
+func (w *writer) saveLargeBody(ctx context.Context, info *quire.ObjectInfo) error {
+	if err := w.streamLimit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.streamLimit.Release(1)
+	defer w.options.Progress.AddDone(1, 0)
+	path := w.getFilePath(bodiesName, info.SHA256)
+	if w.hasFile(path) {
+		err := w.verifyBody(path, info, w.options.Progress.NewWriter(ctx))
+		if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		w.options.Warn(err.Error() + "; reading it again")
+	}
+	temporaryPath := path + temporarySuffix
+	err := w.downloadBody(ctx, temporaryPath, info)
+	if errors.Is(err, ErrDamaged) {
+		// A power loss may have left unwritten blocks in the partial file.
+		if err = w.fs.Remove(temporaryPath); err == nil {
+			err = w.downloadBody(ctx, temporaryPath, info)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return w.fs.Rename(temporaryPath, path)
+}
+
+// downloadBody appends the part of the body that the file at path lacks, and reads the file back.
+func (w *writer) downloadBody(ctx context.Context, path string, info *quire.ObjectInfo) error {
+	file, err := w.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = w.appendRemainder(ctx, file, info); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return w.verifyBody(path, info, new(progress.Counters).NewWriter(ctx))
+}
+
+func (w *writer) appendRemainder(ctx context.Context, file vfs.File, info *quire.ObjectInfo) error {
+	fileInfo, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	offset := fileInfo.Size()
+	w.options.Progress.AddDone(0, offset)
+	body, err := w.snapshot.OpenRange(ctx, info.Key, offset, -1)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	writtenBytes, err := body.WriteTo(io.MultiWriter(io.NewOffsetWriter(file, offset), w.options.Progress.NewWriter(ctx)))
+	w.transferredBytes.Add(writtenBytes)
+	return err
+}

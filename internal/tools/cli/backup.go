@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/tools/backup"
+)
+
+func (inv *invocation) newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Save one version of every object to a directory",
+		Long: `Save every object, as of one version, to DIRECTORY. Other clients continue meanwhile.
+
+Run it again to resume. If the version is no longer readable by then, the backup continues at the
+latest one and reuses the bodies that it has. Tokens, earlier versions and outcomes are not saved.`,
+		Example: "  quire backup /backups/monday\n  quire backup --verify /backups/monday",
+		Args:    expectArguments("DIRECTORY"),
+	}
+	options := registerBackupFlags(command)
+	command.Flags().BoolVar(&options.CanReplace, "replace", false, "update a complete backup to the latest version, which discards its old version")
+	isVerification := command.Flags().Bool("verify", false, "check every byte of an existing backup, without a cluster")
+	command.PreRunE = func(_ *cobra.Command, args []string) error {
+		if *isVerification && options.CanReplace {
+			return newUsageError("--verify and --replace exclude each other")
+		}
+		return checkDirectoryArgument(args[0])
+	}
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
+		summary, err := inv.runWithBackup(*options, args[0], func(options backup.Options) (backup.Summary, error) { return backup.Create(ctx, client, options) })
+		if errors.Is(err, backup.ErrNotBackup) {
+			return addHint(err, "Give a new or empty directory.")
+		} else if err != nil {
+			return annotateBackupError(err)
+		}
+		return inv.printResult(summary, "Backed up %s (%s) at version %d; read %s from the cluster",
+			formatCount(summary.ObjectCount, "object"), formatBytes(summary.ByteCount), summary.Version, formatBytes(summary.TransferredByteCount))
+	})
+	createBackup := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if !*isVerification {
+			return createBackup(command, args)
+		}
+		summary, err := inv.runWithBackup(*options, args[0], func(options backup.Options) (backup.Summary, error) { return backup.Verify(command.Context(), options) })
+		if err != nil {
+			return annotateBackupError(err)
+		}
+		return inv.printResult(summary, "Verified %s (%s) at version %d",
+			formatCount(summary.ObjectCount, "object"), formatBytes(summary.ByteCount), summary.Version)
+	}
+	return command
+}
+
+func (inv *invocation) newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Write a backup to an empty cluster",
+		Long: `Verify the backup in DIRECTORY, write it to an empty cluster of any size, and compare the two.
+
+Run it again to resume. Start other clients only after it has finished. The search indexes build by
+themselves.`,
+		Example: "  quire restore /backups/monday",
+		Args:    expectArguments("DIRECTORY"),
+		PreRunE: func(_ *cobra.Command, args []string) error { return checkDirectoryArgument(args[0]) },
+	}
+	options := registerBackupFlags(command)
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
+		summary, err := inv.runWithBackup(*options, args[0], func(options backup.Options) (backup.Summary, error) { return backup.Restore(ctx, client, options) })
+		if err != nil {
+			return annotateBackupError(err)
+		}
+		return inv.printResult(summary, "Restored %s (%s) from a backup of version %d; the cluster is at version %d",
+			formatCount(summary.ObjectCount, "object"), formatBytes(summary.ByteCount), summary.BackupVersion, summary.Version)
+	})
+	return command
+}
+
+func checkDirectoryArgument(directory string) error {
+	if directory == "" {
+		return newUsageError("DIRECTORY is empty")
+	}
+	return nil
+}
+
+func registerBackupFlags(command *cobra.Command) *backup.Options {
+	options := &backup.Options{FS: vfs.Default}
+	command.Flags().UintVar(&options.WorkerCount, "parallel", backup.DefaultWorkerCount, "transfer `N` packs, or a quarter as many large bodies, at once")
+	return options
+}
+
+// runWithBackup completes options, and shows the progress of action.
+func (inv *invocation) runWithBackup(options backup.Options, directory string, action func(backup.Options) (backup.Summary, error)) (backup.Summary, error) {
+	display, warn := inv.startProgress()
+	defer display.Stop()
+	options.Directory, options.Progress, options.Warn, options.ShouldCountObjects = directory, &display.Counters, warn, display.IsVisible()
+	return action(options)
+}
+
+func annotateBackupError(err error) error {
+	annotated := &annotatedError{error: err, hasManyRequests: errors.Is(err, backup.ErrUnfinished)}
+	switch {
+	case errors.Is(err, backup.ErrClusterChanged):
+		annotated.hint = "Stop the other clients, remove the key with `quire rm`, and run the same command again."
+	case errors.Is(err, quire.ErrPermissionDenied):
+		annotated.hint = "Use a token without a prefix. A restore also needs the right to write."
+	case annotated.hasManyRequests:
+		annotated.hint = strings.TrimSpace(defaultHints[getErrorCode(err)] + " Run the same command again to finish it.")
+	case errors.Is(err, backup.ErrNotBackup):
+		annotated.hint = "Give the directory that `quire backup` wrote."
+	case errors.Is(err, backup.ErrIncomplete):
+		annotated.hint = "Run `quire backup` on this directory again to finish it, or use another backup."
+	case errors.Is(err, backup.ErrDamaged):
+		annotated.hint = "Replace the file from another copy of this backup, or use another backup."
+	case errors.Is(err, backup.ErrBackupExists):
+		annotated.hint = "Give a new directory, or add --replace to update this backup. `quire restore` reads it."
+	case errors.Is(err, backup.ErrClusterNotEmpty):
+		annotated.hint = "Check --endpoint. A restore needs an empty cluster, which `quire dev --dir NEW` or `quire cluster init` creates."
+	default:
+		return err
+	}
+	return annotated
+}

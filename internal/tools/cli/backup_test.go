@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/tools/devcluster"
+)
+
+func TestBackupVerifyAndRestore(t *testing.T) {
+	t.Parallel()
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: testBinary, Directory: t.TempDir(), NodeCount: 1, Progress: t.Output()})
+	requireNoError(t, err)
+	defer func() { requireNoError(t, cluster.Close()) }()
+	endpoint, directory, body := "--endpoint="+cluster.GetEndpoints()[0], filepath.Join(t.TempDir(), "backup"), generateBody(1<<20)
+	version := runCommandWithInput(t, body, "put", "../key", "-", endpoint, "--json").requireExitCode(0).decodeJSON().Version
+
+	runCommand(t, "restore", directory, endpoint, "--json").requireError(4, "invalid_argument", "not a backup directory")
+	requireEqual(t, "version", runJSON(t, "backup", directory, endpoint).Version, version)
+	requireEqual(t, "version", runJSON(t, "backup", "--verify", directory, "--endpoint=not an endpoint").Version, version)
+	runCommand(t, "backup", directory, endpoint, "--json").requireError(4, "already_exists", directory)
+	runCommand(t, "restore", directory, endpoint, "--json").requireError(4, "already_exists", `"../key"`)
+	runJSON(t, "rm", "../key", endpoint)
+	requireEqual(t, "object_count", runJSON(t, "restore", directory, endpoint).ObjectCount, 1)
+	requireEqual(t, "body", getText(t, "../key", endpoint), body)
+
+	requireNoError(t, os.RemoveAll(filepath.Join(directory, "bodies")))
+	runCommand(t, "backup", "--verify", directory, "--json").requireError(4, "checksum_mismatch", "is missing", `"../key"`)
+}
+
+func TestVersionNamesTheBuild(t *testing.T) {
+	t.Parallel()
+	requireContains(t, runCommand(t, "version").requireExitCode(0).stdout, "quire ", runtime.Version())
+	requireContains(t, runCommand(t, "version", "--json").requireExitCode(0).stdout, `"release":`, `"platform":"`+runtime.GOOS)
+	requireContains(t, runCommand(t, "--version").requireExitCode(0).stdout, describeBuild().Release)
+}
+
+func TestCompletionListsKeysAndChildPrefixes(t *testing.T) {
+	t.Parallel()
+	prefix := getNamespace(t) + "/"
+	for _, name := range []string{"inbox/a", "inbox.manifest", "in\nvalid", "other"} {
+		putText(t, prefix+name, "")
+	}
+	requestCompletions := func(args ...string) string {
+		return strings.ReplaceAll(runCommand(t, append([]string{"__complete"}, args...)...).requireExitCode(0).stdout, prefix, "")
+	}
+	requireEqual(t, "completions of KEY", requestCompletions("get", prefix+"in"), "inbox.manifest\ninbox/\n:6\n")
+	requireEqual(t, "completions of PREFIX", requestCompletions("import", ".", prefix+"o"), "other\n:4\n")
+	requireEqual(t, "completions of DIRECTORY", requestCompletions("import", ""), ":16\n")
+}

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+func (inv *invocation) newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Make restarted voters continue without the voters that will not return",
+		Long: `Make restarted voters continue without the voters that will not return.
+
+A voter cannot tell its disk from an older copy of that disk. After a restart it therefore waits for a
+leader or for all other voters. This command ends that wait. It says what may be lost, and asks first.`,
+		Args: expectArguments(),
+	}
+	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
+		plan, err := client.PlanRecovery(ctx)
+		if err != nil {
+			return err
+		}
+		if plan.Obstacle != "" {
+			return errcode.New(errcode.InvalidArgument, "cannot force a recovery: %s", plan.Obstacle)
+		}
+		fmt.Fprintf(inv.stderr, "%s\nThe cluster would continue without voters %v, from log index %d.\n"+
+			"Acknowledged commits after that index are lost for good. There can be some only if a reachable voter\n"+
+			"runs on an older copy of its disk, or on a damaged one. If a missing voter can return, start it instead.\n"+
+			"A node that does not answer now rejoins later, unless it has seen a lost commit: then it stops and must be\n"+
+			"emptied. All indexes are rebuilt.\n",
+			escapeMessage(describeVoters(plan)), plan.MissingVoters, plan.RetainedLogIndex)
+		if !*isConfirmed && !inv.askForConfirmation(ctx) {
+			return addHint(errcode.New(errcode.InvalidArgument, "the recovery was not confirmed, and nothing has changed"), `Type "yes", or pass --yes.`)
+		}
+		if err := client.ForceRecovery(ctx, plan); err != nil {
+			return addRepeatHint(err)
+		}
+		status, err := client.GetClusterStatus(ctx)
+		if err != nil {
+			return &annotatedError{error: err, hint: "The recovery was forced, but there is no leader yet. The voters' logs say why.", hasManyRequests: true}
+		}
+		plan.Leader = status.Leader
+		return inv.printResult(plan, "Node %d is the leader at version %d. Replace or remove voters %v.", status.Leader, status.Version, plan.MissingVoters)
+	})
+	return command
+}
+
+func (inv *invocation) askForConfirmation(ctx context.Context) bool {
+	fmt.Fprint(inv.stderr, `Type "yes" to continue: `)
+	input := inv.openStdin(ctx)
+	defer input.Close()
+	line, _ := bufio.NewReader(input).ReadString('\n') // Any failure leaves the recovery unconfirmed.
+	return strings.TrimSpace(line) == "yes"
+}
+
+// describeVoters returns one line for each voter.
+func describeVoters(plan *quire.RecoveryPlan) string {
+	lines := make([]string, len(plan.Voters))
+	for index, voter := range plan.Voters {
+		state := "does not answer"
+		if voter.IsReachable {
+			state = fmt.Sprintf("has the log through index %d", voter.LastLogIndex)
+		}
+		if voter.WaitReason != "" {
+			state += ", and is recovering: " + voter.WaitReason
+		}
+		lines[index] = fmt.Sprintf("Voter %d at %s %s.", voter.ID, voter.Endpoint, state)
+	}
+	return strings.Join(lines, "\n")
+}
+
+// explainMissingLeader replaces err by the voters' own account, if they have no leader.
+func explainMissingLeader(ctx context.Context, client *quire.Client, err error) error {
+	if !errors.Is(err, quire.ErrUnavailable) {
+		return err
+	}
+	plan, planErr := client.PlanRecovery(ctx)
+	if planErr != nil || plan.Leader != 0 {
+		return err
+	}
+	err = errcode.New(errcode.Unavailable, "the cluster has no leader.\n%s", describeVoters(plan))
+	if plan.Obstacle != "" {
+		return addHint(err, "`quire cluster recover` cannot help: %s.", plan.Obstacle)
+	}
+	return addHint(err, "Start voters %v, on the release that the others run. If they will not return, run `quire cluster recover`.", plan.MissingVoters)
+}

@@ -1,0 +1,142 @@
+package filetree
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/tools/progress"
+)
+
+type importer struct {
+	client   *quire.Client
+	progress *progress.Counters
+}
+
+// Import stores each regular file directory/path under the key NormalizePrefix(prefix) + path.
+// It does not rewrite an object whose size and SHA-256 match the file.
+func Import(ctx context.Context, client *quire.Client, directory, prefix string, options Options) (Summary, error) {
+	prefix = NormalizePrefix(prefix)
+	if err := keyspace.ValidatePrefix(prefix); err != nil {
+		return Summary{}, err
+	}
+	if err := validateSegments(strings.TrimSuffix(prefix, "/")); err != nil && prefix != "" {
+		options.Warn(fmt.Sprintf(`prefix %q is used literally, although %v; the top level is ""`, prefix, err))
+	}
+	// An empty read reports an unreachable cluster before the walk, and is an empty import's version.
+	start, err := client.Read(ctx, quire.Reads{})
+	if err != nil {
+		return Summary{}, err
+	}
+	scan := func(ctx context.Context, visit func(entry) error) error {
+		return walkDirectory(ctx, directory, prefix, visit)
+	}
+	skippedCount, err := validateEntries(ctx, scan, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	i := importer{client: client, progress: options.Progress}
+	summary, err := transferEntries(ctx, "Importing", scan, i.importBatch, options)
+	summary.Version, summary.SkippedCount = max(summary.Version, start.Version), skippedCount
+	return summary, err
+}
+
+func (i importer) importBatch(ctx context.Context, batch []entry) (Summary, error) {
+	stored, err := i.client.Read(ctx, quire.Reads{Stats: getKeys(batch)})
+	if err != nil {
+		return Summary{}, err
+	}
+	if batch[0].size > maxBatchedBodyBytes {
+		return i.importLargeFile(ctx, batch[0], stored)
+	}
+	return i.importSmallFiles(ctx, batch, stored)
+}
+
+func (i importer) importSmallFiles(ctx context.Context, batch []entry, stored *quire.ReadResults) (Summary, error) {
+	changedBodies := make(map[string][]byte, len(batch))
+	var batchBytes int64
+	for index, e := range batch {
+		body, err := readSmallFile(e)
+		if err != nil {
+			return Summary{}, err
+		}
+		if info := stored.Stats[index]; info == nil || info.Size != e.size || info.SHA256 != sha256.Sum256(body) {
+			changedBodies[e.key] = body
+		}
+		batchBytes += e.size
+	}
+	summary := Summary{Version: stored.Version, UnchangedCount: int64(len(batch) - len(changedBodies))}
+	if len(changedBodies) > 0 {
+		result, err := i.client.Transact(ctx, func(tx *quire.Tx) error {
+			for _, e := range batch {
+				if body, isChanged := changedBodies[e.key]; isChanged {
+					tx.Put(e.key, body)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return Summary{}, fmt.Errorf("store the batch of files from %q: %w", batch[0].path, err)
+		}
+		summary.Version = result.Version
+	}
+	i.progress.DoneBytes.Add(batchBytes)
+	return summary, nil
+}
+
+func readSmallFile(e entry) ([]byte, error) {
+	file, err := os.Open(e.path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	body := make([]byte, e.size+1) // The extra byte detects growth.
+	readBytes, err := io.ReadFull(file, body)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, err
+	}
+	if int64(readBytes) != e.size {
+		return nil, fmt.Errorf("%q changed during the import: its size is no longer %d bytes", e.path, e.size)
+	}
+	return body[:readBytes], nil
+}
+
+func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.ReadResults) (Summary, error) {
+	file, err := os.Open(e.path)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer file.Close()
+	if info := stored.Stats[0]; info != nil && info.Size == e.size {
+		hash := sha256.New()
+		if _, err := io.Copy(io.MultiWriter(hash, new(progress.Counters).NewWriter(ctx)), file); err != nil {
+			return Summary{}, err
+		}
+		if [sha256.Size]byte(hash.Sum(nil)) == info.SHA256 {
+			i.progress.DoneBytes.Add(e.size)
+			return Summary{Version: stored.Version, UnchangedCount: 1}, nil
+		}
+		if _, err := file.Seek(0, io.SeekStart); err != nil {
+			return Summary{}, err
+		}
+	}
+	upload, err := i.client.Upload(ctx, io.TeeReader(file, i.progress.NewWriter(ctx)), quire.ExpectSize(e.size))
+	if err != nil {
+		return Summary{}, fmt.Errorf("upload %q: %w", e.path, err)
+	}
+	defer upload.Release()
+	result, err := i.client.Transact(ctx, func(tx *quire.Tx) error {
+		tx.PutUpload(e.key, upload)
+		return nil
+	})
+	if err != nil {
+		return Summary{}, fmt.Errorf("store %q: %w", e.path, err)
+	}
+	return Summary{Version: result.Version}, nil
+}

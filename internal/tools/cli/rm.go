@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
+)
+
+func (inv *invocation) newRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rm KEY",
+		Short: "Delete an object, or a directory of objects atomically",
+		Long: `Delete an object. Deleting an absent key succeeds.
+
+With --recursive, KEY names a directory: "acme/inbox" and "acme/inbox/" both delete every key
+under "acme/inbox/" in one transaction, and neither deletes "acme/inbox.manifest".`,
+		Args: expectArguments("KEY"),
+	}
+	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete every key under the directory KEY")
+	isAllConfirmed := command.Flags().Bool("all", false, "allow --recursive with an empty KEY, which deletes every object")
+	command.PreRunE = func(_ *cobra.Command, args []string) error {
+		if *isRecursive && args[0] == "" && !*isAllConfirmed {
+			return newUsageError("--recursive with an empty KEY deletes every object; add --all to confirm")
+		}
+		return nil
+	}
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
+		key, deleteKeys := args[0], client.Delete
+		if *isRecursive {
+			key, deleteKeys = filetree.NormalizePrefix(key), client.DeletePrefix
+		}
+		result, err := deleteKeys(ctx, key)
+		if err != nil {
+			return err
+		}
+		return inv.printCommit(result)
+	})
+	return command
+}

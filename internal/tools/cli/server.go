@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/tools/clientflags"
+)
+
+type serverFlags struct {
+	config         node.Config
+	clusterKeyFile string
+	logLevel       slog.Level
+	logFormat      string
+	processorLimit int
+}
+
+func (inv *invocation) newServerCommand() *cobra.Command {
+	var flags serverFlags
+	command := &cobra.Command{
+		Use:   "server --data-dir DIR",
+		Short: "Run one node",
+		Long: `Run one node until SIGINT or SIGTERM.
+
+A node with an empty data directory waits for "quire cluster init", or joins as a new member once
+a --join node belongs to a cluster. Listening beyond loopback requires --cluster-key.
+/metrics and /debug/pprof/ are served on the same port.`,
+		Example: "  quire server --data-dir /var/lib/quire --listen 0.0.0.0:7400 --advertise a.example:7400 \\\n" +
+			"    --join b.example:7400,c.example:7400 --cluster-key cluster.key",
+		Args: expectArguments(),
+		RunE: func(command *cobra.Command, _ []string) error { return inv.runServer(command.Context(), flags) },
+	}
+	set := command.Flags()
+	set.StringVar(&flags.config.DataDirectory, "data-dir", "", "`DIR` that holds this node's data (required)")
+	set.StringVar(&flags.config.ListenAddress, "listen", clientflags.DefaultEndpoint, "`HOST:PORT` to listen on")
+	set.StringVar(&flags.config.AdvertiseAddress, "advertise", "", "`HOST:PORT` that clients and other nodes dial (default: --listen)")
+	set.StringSliceVar(&flags.config.Seeds, "join", nil, "other nodes of the cluster, `HOST:PORT[,...]`")
+	set.StringVar(&flags.config.Host, "host", "", "`NAME` of this machine; copies are placed on distinct hosts (default: the advertised host)")
+	set.StringVar(&flags.config.Zone, "zone", "", "`NAME` of this machine's zone; copies are spread over zones")
+	set.StringVar(&flags.config.Role, "role", "", "restrict the node to one `ROLE`: voter, gateway or storage (default: any)")
+	set.StringVar(&flags.clusterKeyFile, "cluster-key", "", "`FILE` from \"quire cluster keygen\"; enables TLS and authentication")
+	set.TextVar(&flags.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
+	set.StringVar(&flags.logFormat, "log-format", "text", "log `FORMAT`: text or json")
+	set.IntVar(&flags.processorLimit, "max-procs", 0, "run Go code on at most `N` processors at once (default: GOMAXPROCS)")
+	return command
+}
+
+func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
+	config, err := inv.buildNodeConfig(flags)
+	if err != nil {
+		return err
+	}
+	if flags.processorLimit > 0 {
+		runtime.GOMAXPROCS(flags.processorLimit)
+	}
+	defer heapsize.StartTuning()()
+	server, err := node.Start(config)
+	if err == nil {
+		select {
+		case <-ctx.Done():
+			config.Logger.Info("stopping", "cause", context.Cause(ctx))
+		case <-server.Done():
+			err = server.Err()
+		}
+		err = errors.Join(err, server.Close())
+	}
+	if err != nil {
+		config.Logger.Error("node failed", "error", err)
+		return exitError(exitFailure)
+	}
+	config.Logger.Info("stopped")
+	return nil
+}
+
+func (inv *invocation) buildNodeConfig(flags serverFlags) (node.Config, error) {
+	config := flags.config
+	if config.DataDirectory == "" {
+		return config, newUsageError("missing --data-dir")
+	}
+	if _, _, err := net.SplitHostPort(config.ListenAddress); err != nil {
+		return config, newUsageError("invalid value for --listen: %q is not HOST:PORT", config.ListenAddress)
+	}
+	if err := placement.ValidateRole(config.Role); err != nil {
+		return config, newUsageError("invalid value for --role: %s", errcode.From(err).Message)
+	}
+	if flags.processorLimit < 0 {
+		return config, newUsageError("invalid value for --max-procs: %d is negative", flags.processorLimit)
+	}
+	var err error
+	if config.AdvertiseAddress != "" {
+		if _, err = clientflags.ParseEndpoints("--advertise", []string{config.AdvertiseAddress}); err != nil {
+			return config, err
+		}
+	}
+	if len(config.Seeds) > 0 {
+		if config.Seeds, err = clientflags.ParseEndpoints("--join", config.Seeds); err != nil {
+			return config, err
+		}
+	}
+	if config.Logger, err = inv.newLogger(flags.logFormat, flags.logLevel); err != nil {
+		return config, err
+	}
+	if flags.clusterKeyFile != "" {
+		config.ClusterKey, err = clientflags.ReadClusterKey(flags.clusterKeyFile)
+	} else if os.Getenv("QUIRE_CLUSTER_KEY") != "" {
+		// The variable is not a default for the flag, because the keyless nodes of "quire dev" inherit it.
+		config.Logger.Warn("QUIRE_CLUSTER_KEY applies only to clients; without --cluster-key this node has no TLS or authentication")
+	}
+	return config, err
+}
+
+func (inv *invocation) newLogger(format string, level slog.Level) (*slog.Logger, error) {
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(inv.stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(inv.stderr, options)), nil
+	}
+	return nil, newUsageError("invalid value for --log-format: %q is not text or json", format)
+}

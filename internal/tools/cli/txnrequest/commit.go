@@ -1,0 +1,126 @@
+package txnrequest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"unicode"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
+)
+
+const maxParallelUploads = 8
+
+// Commit uploads the files that the request names, relative to the working directory, and then
+// commits it once.
+func (r *Request) Commit(ctx context.Context, client *quire.Client) (quire.Result, error) {
+	uploads := make([]*quire.Upload, len(r.Writes))
+	defer func() {
+		for _, upload := range uploads {
+			if upload != nil {
+				upload.Release()
+			}
+		}
+	}()
+	if err := r.uploadFiles(ctx, client, uploads); err != nil {
+		return quire.Result{}, err
+	}
+
+	var options []quire.TxOption
+	if r.ID != "" {
+		options = append(options, quire.WithID(r.ID))
+	}
+	if r.Snapshot != 0 {
+		options = append(options, quire.AtSnapshot(r.Snapshot))
+	}
+	tx := client.Begin(options...)
+	defer tx.Rollback()
+	for _, read := range r.Reads {
+		if read.IsPrefix {
+			tx.DependOnPrefix(read.Key)
+		} else {
+			tx.DependOnKey(read.Key)
+		}
+	}
+	for index, write := range r.Writes {
+		write.addTo(tx, uploads[index])
+	}
+	return tx.Commit(ctx)
+}
+
+// uploadFiles sets uploads[i] for each write i that has a file.
+func (r *Request) uploadFiles(ctx context.Context, client *quire.Client, uploads []*quire.Upload) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelUploads)
+	for index, write := range r.Writes {
+		if write.File == "" {
+			continue
+		}
+		group.Go(func() (err error) {
+			if uploads[index], err = uploadFile(ctx, client, write.File); err != nil {
+				return fmt.Errorf("writes[%d].file: %w", index, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func uploadFile(ctx context.Context, client *quire.Client, path string) (*quire.Upload, error) {
+	file, err := os.Open(path)
+	switch {
+	case err != nil && strings.ContainsFunc(path, unicode.IsControl):
+		return nil, fmt.Errorf(`%q has a control character; write a backslash as \\, or use /: %w`, path, err)
+	case err != nil && strings.HasPrefix(path, "~/"):
+		return nil, fmt.Errorf("%w (~ is not expanded; give the whole path)", err)
+	case err != nil:
+		return nil, err
+	}
+	defer file.Close()
+	return client.Upload(ctx, file)
+}
+
+func (w Write) addTo(tx *quire.Tx, upload *quire.Upload) {
+	switch w.Operation {
+	case OperationPut:
+		w.addPutTo(tx, upload)
+	case OperationDelete:
+		if w.IsRecursive {
+			tx.DeletePrefix(filetree.NormalizePrefix(w.Key))
+		} else {
+			tx.Delete(w.Key)
+		}
+	case OperationMove:
+		w.addTransferTo(tx.Move, tx.MovePrefix)
+	case OperationCopy:
+		w.addTransferTo(tx.Copy, tx.CopyPrefix)
+	}
+}
+
+func (w Write) addPutTo(tx *quire.Tx, upload *quire.Upload) {
+	options := []quire.PutOption{quire.WithContentType(w.ContentType), quire.WithMetadata(w.Metadata)}
+	if w.SHA256 != nil {
+		options = append(options, quire.WithSHA256(*w.SHA256))
+	}
+	if upload != nil {
+		tx.PutUpload(w.Key, upload, options...)
+	} else {
+		tx.Put(w.Key, []byte(w.Text), options...)
+	}
+}
+
+func (w Write) addTransferTo(transferKey, transferPrefix func(from, to string, options ...quire.TransferOption)) {
+	var options []quire.TransferOption
+	if w.CanOverwrite {
+		options = append(options, quire.Overwrite())
+	}
+	if w.IsRecursive {
+		transferPrefix(filetree.NormalizePrefix(w.From), filetree.NormalizePrefix(w.To), options...)
+	} else {
+		transferKey(w.From, w.To, options...)
+	}
+}

@@ -1,0 +1,114 @@
+package s3gateway
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+const testUploadExpiry = 4 * time.Minute
+
+// runExpiry runs a new gateway's expiry, without its S3 server, for duration.
+func runExpiry(t *testing.T, cluster *testcluster.Cluster, duration time.Duration) {
+	server, err := Connect(t.Context(), Config{Cluster: cluster.GetClientConfig(), UploadExpiry: testUploadExpiry})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	server.expireUploadsPeriodically(ctx)
+}
+
+func TestIdleUploadsExpireInLogTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		client := cluster.Connect()
+		putState := func(keys ...string) {
+			for _, key := range keys {
+				// The write time is that of a node whose wall clock is far behind.
+				if _, err := client.Put(t.Context(), key, nil, quire.WithContentType(uploadContentType), quire.WithWriteTime(time.Unix(1, 0))); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		requireKeys := func(expected ...string) {
+			t.Helper()
+			var keys []string
+			for _, prefix := range []string{"", keyspace.HiddenPrefix} {
+				for item, err := range client.Scan(t.Context(), prefix, quire.Recursive()) {
+					if err != nil {
+						t.Fatal(err)
+					}
+					if !strings.Contains(item.Key, stampsDirectory) {
+						keys = append(keys, item.Key)
+					}
+				}
+			}
+			if slices.Sort(expected); !slices.Equal(keys, expected) {
+				t.Fatalf("the keys are %q, expected %q", keys, expected)
+			}
+		}
+		idle, active, ordinary := newMultipartUpload("a/", "1-h"), newMultipartUpload("a/team/", "2-h"), newMultipartUpload("b/te", "3")
+		stateKeys := []string{idle.recordKey, idle.getPartKey(1), active.recordKey, active.getPartKey(1), ordinary.recordKey, ordinary.getPartKey(1)}
+		putState(stateKeys...)
+		const userKey = "c/" + recordsDirectory + "4"
+		if _, err := client.Put(t.Context(), userKey, []byte("not an upload")); err != nil {
+			t.Fatal(err)
+		}
+
+		runExpiry(t, cluster, testUploadExpiry/2)
+		cluster.Stop(0)
+		time.Sleep(2 * testUploadExpiry)
+		cluster.Restart(0)
+		runExpiry(t, cluster, testUploadExpiry/4)
+		requireKeys(append(stateKeys, userKey)...)
+
+		putState(active.getPartKey(1))
+		runExpiry(t, cluster, testUploadExpiry*3/4)
+		requireKeys("b/", userKey, active.recordKey, active.getPartKey(1))
+		runExpiry(t, cluster, testUploadExpiry/2)
+		requireKeys("b/", userKey)
+		if listing, err := client.List(t.Context(), keyspace.HiddenPrefix, quire.Recursive()); err != nil || len(listing.Entries) > 0 {
+			t.Fatalf("the hidden keys are %+v with error %v, expected no stamp", listing, err)
+		}
+	})
+}
+
+func TestConnectWaitsForTheCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		cluster.Stop(0)
+		tasks := lifetime.NewGroup()
+		defer tasks.Stop()
+		tasks.Start(func(ctx context.Context) {
+			if lifetime.Sleep(ctx, 5*time.Minute) {
+				cluster.Restart(0)
+			}
+		})
+		server, err := Connect(t.Context(), Config{Cluster: cluster.GetClientConfig()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		server.Close()
+	})
+}
+
+func FuzzParseStateKey(f *testing.F) {
+	f.Add(keyspace.HiddenPrefix + "a/" + recordsDirectory + "1-h")
+	f.Add("a/te" + recordsDirectory + "2")
+	f.Fuzz(func(t *testing.T, key string) {
+		scope, id, isMatch := parseStateKey(key, recordsDirectory)
+		if isMatch && scope+recordsDirectory+id != strings.TrimPrefix(key, keyspace.HiddenPrefix) {
+			t.Fatalf("key %q has scope %q and id %q", key, scope, id)
+		}
+	})
+}

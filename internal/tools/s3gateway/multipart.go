@@ -1,0 +1,254 @@
+package s3gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+// A multipart upload is a set of hidden keys. They start with keyspace.HiddenPrefix and the upload's
+// scope, which is the longer of the bucket's prefix and the token's:
+//
+//	.quire-s3/uploads/ID        an empty record whose metadata describes the future object
+//	.quire-s3/parts/ID/NUMBER   the body of one part
+//	.quire-s3/age/ID            an empty stamp with the log time at which the upload was found idle
+//
+// Release 0.1.0 stored records and parts as ordinary keys, directly under the scope. The ids of
+// those uploads lack hiddenIDSuffix.
+const (
+	internalDirectory = ".quire-s3/"
+	recordsDirectory  = internalDirectory + "uploads/"
+	partsDirectory    = internalDirectory + "parts/"
+	stampsDirectory   = internalDirectory + "age/"
+	hiddenIDSuffix    = "-h"
+	uploadContentType = "application/x-quire-s3-upload"
+)
+
+// Names of the metadata that a record has in addition to that of the future object.
+const (
+	recordNamePrefix       = internalNamePrefix + "upload:"
+	recordKeyName          = recordNamePrefix + "key"
+	recordContentTypeName  = recordNamePrefix + "content-type"
+	recordAlgorithmName    = recordNamePrefix + "checksum-algorithm"
+	recordChecksumTypeName = recordNamePrefix + "checksum-type"
+)
+
+const (
+	maxPartNumber    = 10_000
+	partNumberDigits = 5
+	maxPartBytes     = 5 << 30
+	maxUploadIDBytes = 64
+)
+
+// multipartUpload is an upload in progress.
+type multipartUpload struct {
+	id, recordKey, partsPrefix, stampKey string
+	// objectKey is relative to the bucket.
+	objectKey string
+	// metadata is that of the record.
+	metadata map[string]string
+}
+
+func isUploadState(info *quire.ObjectInfo) bool {
+	return info.ContentType == uploadContentType && strings.Contains(info.Key, internalDirectory)
+}
+
+// getUploadScope returns the scope of the uploads that the caller can see.
+func (r *request) getUploadScope() string {
+	if r.isInsideBucket() {
+		return r.tokenPrefix
+	}
+	return r.getBucketPrefix()
+}
+
+func newMultipartUpload(scope, id string) *multipartUpload {
+	stampKey := keyspace.HiddenPrefix + scope + stampsDirectory + id
+	if strings.HasSuffix(id, hiddenIDSuffix) {
+		scope = keyspace.HiddenPrefix + scope
+	}
+	return &multipartUpload{id: id, recordKey: scope + recordsDirectory + id, partsPrefix: scope + partsDirectory + id + "/", stampKey: stampKey}
+}
+
+func (r *request) locateUpload(id string) *multipartUpload {
+	upload := newMultipartUpload(r.getUploadScope(), id)
+	upload.objectKey = r.key
+	return upload
+}
+
+// findUpload returns the upload that the request names, or NoSuchUpload.
+func (r *request) findUpload() (*multipartUpload, error) {
+	upload := r.locateUpload(r.getQuery("uploadId"))
+	return upload, upload.readRecord(r.ctx, r.client)
+}
+
+// readRecord sets u.metadata, or returns NoSuchUpload. In a transaction, it makes the commit depend
+// on the upload being neither completed nor aborted.
+func (u *multipartUpload) readRecord(ctx context.Context, reader quire.Reader) error {
+	if len(u.id) > maxUploadIDBytes {
+		return s3err.GetNoSuchUploadErr(u.id)
+	}
+	record, err := reader.Stat(ctx, u.recordKey)
+	if errors.Is(err, quire.ErrNotFound) || err == nil && record.Metadata[recordKeyName] != u.objectKey {
+		return s3err.GetNoSuchUploadErr(u.id)
+	}
+	u.metadata = record.Metadata
+	return err
+}
+
+func (u *multipartUpload) requireRecord(ctx context.Context, tx *quire.Tx) error {
+	return u.readRecord(ctx, tx)
+}
+
+func (u *multipartUpload) deleteState(ctx context.Context, tx *quire.Tx) error {
+	if err := u.readRecord(ctx, tx); err != nil {
+		return err
+	}
+	u.addDeletes(tx)
+	return nil
+}
+
+func (u *multipartUpload) addDeletes(tx *quire.Tx) {
+	tx.Delete(u.recordKey)
+	tx.Delete(u.stampKey)
+	tx.DeletePrefix(u.partsPrefix)
+}
+
+func (u *multipartUpload) getPartKey(partNumber int) string {
+	return fmt.Sprintf("%s%0*d", u.partsPrefix, partNumberDigits, partNumber)
+}
+
+func (u *multipartUpload) getAlgorithm() types.ChecksumAlgorithm {
+	return types.ChecksumAlgorithm(u.metadata[recordAlgorithmName])
+}
+
+func (u *multipartUpload) getChecksumType() types.ChecksumType {
+	return types.ChecksumType(u.metadata[recordChecksumTypeName])
+}
+
+func (r *request) createUpload() error {
+	stored, err := r.parseAttributes()
+	if err != nil {
+		return err
+	}
+	if len(stored.contentType) > keyspace.MaxContentTypeBytes {
+		return newInvalidArgumentError("Content-Type has %d bytes; the limit is %d.", len(stored.contentType), keyspace.MaxContentTypeBytes)
+	}
+	algorithm, checksumType, err := utils.ParseCreateMpChecksumHeaders(r.exchange)
+	if err != nil {
+		return err
+	}
+	if _, err := r.findTargetBucket(); err != nil {
+		return err
+	}
+	stored.metadata[recordKeyName], stored.metadata[recordContentTypeName] = r.key, stored.contentType
+	stored.metadata[recordAlgorithmName], stored.metadata[recordChecksumTypeName] = string(algorithm), string(checksumType)
+	// The uploads of one key are listed in order of id, which must be the order of creation.
+	upload := r.locateUpload(fmt.Sprintf("%016x%s%s", time.Now().UnixNano(), rand.Text(), hiddenIDSuffix))
+	if _, err := r.client.Put(r.ctx, upload.recordKey, nil, quire.WithContentType(uploadContentType), quire.WithMetadata(stored.metadata)); err != nil {
+		return err
+	}
+	r.setHeader("x-amz-checksum-algorithm", string(algorithm))
+	r.setHeader("x-amz-checksum-type", string(checksumType))
+	return r.sendXML(s3response.InitiateMultipartUploadResult{Bucket: r.bucket, Key: r.key, UploadId: upload.id})
+}
+
+func (r *request) abortUpload() error {
+	r.exchange.Status(http.StatusNoContent)
+	return r.commitDeletes(r.locateUpload(r.getQuery("uploadId")).deleteState)
+}
+
+func (r *request) parsePartNumber() (int, error) {
+	partNumber, err := strconv.Atoi(r.getQuery("partNumber"))
+	if err != nil || partNumber < 1 || partNumber > maxPartNumber {
+		return 0, s3err.GetInvalidArgumentErr(s3err.InvalidArgPartNumber, r.getQuery("partNumber"))
+	}
+	return partNumber, nil
+}
+
+func newPartAttributes() attributes {
+	return attributes{contentType: uploadContentType, metadata: map[string]string{}}
+}
+
+func (r *request) uploadPart() error {
+	partNumber, err := r.parsePartNumber()
+	if err != nil {
+		return err
+	}
+	upload, err := r.findUpload()
+	if err != nil {
+		return err
+	}
+	if r.getHeader(copySourceHeader) != "" {
+		return r.copyPart(upload, partNumber)
+	}
+	source, err := r.openChecksummedPayload(upload.getAlgorithm())
+	if err != nil {
+		return err
+	}
+	return r.commitPayload(source, upload.getPartKey(partNumber), newPartAttributes(), upload.requireRecord)
+}
+
+// copyPart streams a range of an object into a part.
+func (r *request) copyPart(upload *multipartUpload, partNumber int) error {
+	sourceKey, err := r.parseCopySource()
+	if err != nil {
+		return err
+	}
+	if err := r.resources.reserveBuffers(r.ctx, 2*streamBufferBytes); err != nil {
+		return err
+	}
+	sourceConditions, rangeHeader := r.parseConditions(copySourceHeader+"-"), r.getHeader(copySourceHeader+"-Range")
+	return r.sendSlowResult(func() (any, error) {
+		tx := r.client.Begin()
+		defer tx.Rollback()
+		info, err := tx.Stat(r.ctx, sourceKey)
+		if err != nil {
+			return nil, err
+		}
+		if err := sourceConditions.evaluateCopySource(&info); err != nil {
+			return nil, err
+		}
+		offset, length, err := backend.ParseCopySourceRange(info.Size, rangeHeader)
+		if err != nil {
+			return nil, err
+		}
+		if length = min(length, info.Size-offset); length > maxPartBytes {
+			return nil, s3err.GetEntityTooLargeErr(length, maxPartBytes)
+		}
+		body, err := tx.OpenRange(r.ctx, sourceKey, offset, length)
+		if err != nil {
+			return nil, err
+		}
+		defer body.Close()
+		source := newPayload(body, length)
+		if err := source.computeChecksum(upload.getAlgorithm()); err != nil {
+			return nil, err
+		}
+		written, err := r.storeBody(source, upload.getPartKey(partNumber), newPartAttributes(), upload.requireRecord)
+		result := newWriteResult("CopyPartResult", written)
+		result.LastModified = formatXMLTime(time.Now())
+		return result, unwrapReadError(err)
+	})
+}
+
+// unwrapReadError returns the cause of an upload that failed to read its source from the cluster.
+func unwrapReadError(err error) error {
+	if cause, isClientError := errors.AsType[*quire.Error](errors.Unwrap(err)); isClientError {
+		return cause
+	}
+	return err
+}

@@ -1,0 +1,159 @@
+package s3gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3err"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+)
+
+const (
+	// DefaultBufferBytes is the default of Config.BufferBytes.
+	DefaultBufferBytes = 1 << 30
+	// DefaultUploadExpiry is the default of Config.UploadExpiry.
+	DefaultUploadExpiry = 7 * 24 * time.Hour
+	// MinBufferBytes admits one copy of a large body, which is read and written at once.
+	MinBufferBytes = 2 * streamBufferBytes
+
+	defaultHeartbeatInterval = 5 * time.Second
+	maxConnectionCount       = 2048
+	maxHeaderBytes           = 16 << 10
+	// idleTimeout closes a connection on which one read or write makes no progress.
+	idleTimeout       = time.Minute
+	shutdownTimeout   = 10 * time.Second
+	connectRetryDelay = time.Second
+)
+
+// Config describes a Server.
+type Config struct {
+	// Cluster holds the root credential, or none for a cluster without authentication.
+	Cluster quire.Config
+	// BufferBytes bounds the memory of the transfers of large bodies. Further ones wait.
+	BufferBytes int64
+	// HeartbeatInterval is the time between the whitespace bytes that keep the connection of a slow
+	// completion or part copy open. The default is 5 s.
+	HeartbeatInterval time.Duration
+	// UploadExpiry is the log time without a new part after which a multipart upload is aborted.
+	UploadExpiry time.Duration
+	// Logger receives internal errors. The default discards them.
+	Logger *slog.Logger
+}
+
+// Server is an S3 gateway.
+type Server struct {
+	logger            *slog.Logger
+	heartbeatInterval time.Duration
+	uploadExpiry      time.Duration
+	callers           *callerCache
+	occupiedBuckets   bucketCache
+	buffers           *semaphore.Weighted
+	// unusedRoot is the built-in account that versitygw requires. Nobody knows its keys.
+	unusedRoot middlewares.RootUserConfig
+}
+
+// Connect returns a Server once the cluster has accepted its credential. While the cluster is
+// unavailable, it tries again until ctx ends.
+func Connect(ctx context.Context, config Config) (*Server, error) {
+	bufferBytes := cmp.Or(config.BufferBytes, DefaultBufferBytes)
+	if bufferBytes < MinBufferBytes {
+		return nil, fmt.Errorf("the buffer limit is %d bytes; the minimum is %d", bufferBytes, MinBufferBytes)
+	}
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	callers, err := connectCallerCache(ctx, config.Cluster)
+	for ctx.Err() == nil && (errors.Is(err, quire.ErrUnavailable) || errors.Is(err, quire.ErrOverloaded)) {
+		logger.Warn("the cluster is unavailable; retrying", "endpoints", config.Cluster.Endpoints, "error", err)
+		lifetime.Sleep(ctx, connectRetryDelay)
+		callers, err = connectCallerCache(ctx, config.Cluster)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Server{
+		logger:            logger,
+		heartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),
+		uploadExpiry:      cmp.Or(config.UploadExpiry, DefaultUploadExpiry),
+		callers:           callers,
+		buffers:           semaphore.NewWeighted(bufferBytes),
+		unusedRoot:        middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()},
+	}, nil
+}
+
+// Close closes the connections to the cluster. Call it after Serve has returned.
+func (s *Server) Close() { s.callers.closeClients() }
+
+// Serve answers requests until ctx ends, and then gives those in flight 10 s to finish. It closes
+// listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	requestsCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelRequests()
+	tasks := lifetime.NewGroup()
+	defer tasks.Stop()
+	tasks.Start(s.expireUploadsPeriodically)
+	app := fiber.New(fiber.Config{
+		ServerHeader: "Quire", Immutable: true, StreamRequestBody: true, DisablePreParseMultipartForm: true,
+		Concurrency: maxConnectionCount, ReadBufferSize: maxHeaderBytes,
+		ReadTimeout: idleTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout,
+		ErrorHandler: sendProtocolError,
+	})
+	app.Use(func(exchange fiber.Ctx) error {
+		s.serveRequest(requestsCtx, exchange)
+		return nil
+	})
+	served := make(chan error, 1)
+	go func() { served <- app.Listener(listener, fiber.ListenConfig{DisableStartupMessage: true}) }()
+	for sweeps := time.Tick(callerIdleTimeout); ; {
+		select {
+		case <-sweeps:
+			s.callers.evictIdleCallers()
+		case err := <-served:
+			return errors.Join(err, listener.Close())
+		case <-ctx.Done():
+			err := app.ShutdownWithTimeout(shutdownTimeout)
+			// The shutdown does not close a listener that the app has yet to register.
+			_ = listener.Close()
+			if err = errors.Join(err, <-served); errors.Is(err, context.DeadlineExceeded) {
+				s.logger.Warn("interrupted the requests that outlasted the shutdown timeout", "timeout", shutdownTimeout)
+			}
+			return nil
+		}
+	}
+}
+
+func (s *Server) serveRequest(ctx context.Context, exchange fiber.Ctx) {
+	r := newRequest(ctx, s, exchange)
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.sendError(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+		}
+		r.resources.releaseAll()
+		if !r.wire.discardRemainder() {
+			exchange.Response().Header.SetConnectionClose()
+		}
+	}()
+	if err := r.runOperation(); err != nil {
+		r.sendError(err)
+	}
+}
+
+// sendProtocolError answers a request that is not valid HTTP.
+func sendProtocolError(exchange fiber.Ctx, err error) error {
+	var failure s3err.S3Error = s3err.GetAPIError(s3err.ErrCannotParseHTTPRequest)
+	if errors.Is(err, fiber.ErrRequestHeaderFieldsTooLarge) {
+		failure = s3err.GetRequestHeaderSectionTooLargeErr(maxHeaderBytes)
+	}
+	exchange.Response().Header.SetContentType(xmlContentType)
+	return exchange.Status(failure.StatusCode()).Send(failure.XMLBody("", ""))
+}

@@ -1,0 +1,39 @@
+package command
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire/internal/tools/workload"
+)
+
+func (i *invocation) newMergeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine the JSON reports of all parts of a split run",
+		Args:  cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, paths []string) error {
+			i.isValidated = true
+			parts := make([]*workload.Report, len(paths))
+			for index, path := range paths {
+				content, err := os.ReadFile(path)
+				if err != nil {
+					return err
+				}
+				parts[index] = &workload.Report{}
+				if err := json.Unmarshal(content, parts[index]); err != nil {
+					return fmt.Errorf("%s is not the output of run --json: %w", path, err)
+				}
+			}
+			report, err := workload.MergeReports(parts)
+			if err != nil {
+				return err
+			}
+			return i.printResult(report, report.AuditOK, func(output io.Writer) { printReport(output, report) })
+		},
+	}
+}

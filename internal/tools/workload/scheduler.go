@@ -1,0 +1,212 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/tools/workload/distribution"
+)
+
+const (
+	// coarseSleepMargin is the part of a wait that is left to RunOptions.Sleep.
+	coarseSleepMargin = 2 * time.Millisecond
+	// closedLoopErrorDelay keeps a client from spinning on a store that refuses at once.
+	closedLoopErrorDelay = 10 * time.Millisecond
+	// initialClientRate is the assumed rate of a closed-loop client until one is measured.
+	initialClientRate = 500
+)
+
+var errQueueFull = errors.New("dropped: the generator's in-flight limit and queue are full")
+
+// arrival is one scheduled operation.
+type arrival struct {
+	// scheduledAt is an offset from the start of the run, like every time in a run.
+	scheduledAt time.Duration
+	operation   *operation
+	target      int
+}
+
+// worker executes one operation at a time, with its own random sequence and buffers.
+type worker struct {
+	*runner
+	random      *rand.Rand
+	entryBuffer []Entry
+	byteBuffer  []byte
+}
+
+func (r *runner) newWorker() *worker {
+	partSeed := distribution.DeriveSeed(distribution.DeriveSeed(r.options.Seed, labelWorkers), uint64(r.options.Part.Index))
+	return &worker{runner: r, random: distribution.NewRandom(partSeed, r.workerCount.Add(1))}
+}
+
+// executeArrival runs next until its timeout, which counts from the scheduled time.
+func (w *worker) executeArrival(next arrival) result {
+	// The run's context is no parent: registering each operation there would contend on its mutex.
+	ctx, cancel := context.WithDeadline(context.Background(), w.start.Add(next.scheduledAt+w.options.OperationTimeout))
+	outcome := result{err: ctx.Err()}
+	if outcome.err == nil {
+		outcome = next.operation.execute(ctx, w, next.target)
+	}
+	w.recorder.recordResult(next, w.getElapsed(), outcome)
+	cancel()
+	return outcome
+}
+
+// workerPool starts workers on demand, up to a limit, and queues the arrivals beyond it.
+// One goroutine calls its methods.
+type workerPool struct {
+	runner *runner
+	queue  chan arrival
+	// unfinishedCount counts the arrivals that are queued or running.
+	unfinishedCount             atomic.Int64
+	workerCount, maxWorkerCount int
+	workers                     sync.WaitGroup
+}
+
+func (r *runner) newWorkerPool(maxWorkerCount, queueLength int) *workerPool {
+	return &workerPool{runner: r, queue: make(chan arrival, maxWorkerCount+queueLength), maxWorkerCount: maxWorkerCount}
+}
+
+// submitArrival never blocks, so a slow store cannot delay the schedule.
+func (p *workerPool) submitArrival(next arrival) {
+	if p.unfinishedCount.Load() >= int64(cap(p.queue)) {
+		p.runner.recorder.recordResult(next, next.scheduledAt, result{err: errQueueFull})
+		return
+	}
+	if p.unfinishedCount.Add(1) > int64(p.workerCount) && p.workerCount < p.maxWorkerCount {
+		p.workerCount++
+		w := p.runner.newWorker()
+		p.workers.Go(func() {
+			for queued := range p.queue {
+				w.executeArrival(queued)
+				p.unfinishedCount.Add(-1)
+			}
+		})
+	}
+	p.queue <- next
+}
+
+// drain waits for every submitted arrival.
+func (p *workerPool) drain() {
+	close(p.queue)
+	p.workers.Wait()
+}
+
+func (r *runner) getElapsed() time.Duration { return time.Since(r.start) }
+
+// waitUntil waits until offset and returns the lateness, or false if ctx has ended.
+func (r *runner) waitUntil(ctx context.Context, offset time.Duration) (time.Duration, bool) {
+	for ctx.Err() == nil {
+		switch remaining := offset - r.getElapsed(); {
+		case remaining <= 0:
+			return -remaining, true
+		case remaining > coarseSleepMargin:
+			lifetime.Sleep(ctx, remaining-coarseSleepMargin)
+		default:
+			r.options.Sleep(remaining)
+		}
+	}
+	return 0, false
+}
+
+// drawInterval returns the time to the next arrival of a Poisson process.
+func drawInterval(random *rand.Rand, ratePerSecond float64) time.Duration {
+	return time.Duration(math.Round(min(random.ExpFloat64()/ratePerSecond, 1e9) * float64(time.Second)))
+}
+
+// runOpenLoop generates the arrivals of the whole run and executes those that this part owns.
+// The parts of a split run therefore add up to exactly the traffic of an unsplit one.
+func (r *runner) runOpenLoop(ctx context.Context) {
+	// The next epoch's table is built ahead, because a large one takes many milliseconds.
+	tables := make(chan distribution.AliasTable)
+	builderCtx, stopBuilder := context.WithCancel(context.Background())
+	var builder sync.WaitGroup
+	defer builder.Wait()
+	defer stopBuilder()
+	builder.Go(func() {
+		for epoch := 1; time.Duration(epoch)*skewEpoch < r.end; epoch++ {
+			select {
+			case tables <- r.skew.buildTable(epoch, r.options.Rate):
+			case <-builderCtx.Done():
+				return
+			}
+		}
+	})
+
+	pool := r.newWorkerPool(r.options.MaxInFlight, r.queueLength)
+	defer pool.drain()
+	random := distribution.NewRandom(r.options.Seed, labelArrivals)
+	table, epochEnd := *r.sourceFolders.Load(), skewEpoch
+	for offset := time.Duration(0); ; {
+		offset += drawInterval(random, r.getRate(offset)*r.sampler.arrivalsPerTransaction)
+		if offset >= r.end {
+			return
+		}
+		for ; offset >= epochEnd; epochEnd += skewEpoch {
+			table = <-tables
+		}
+		next := r.sampler.drawArrival(random, table)
+		if !r.ownsArrival(next) {
+			continue
+		}
+		lateness, isRunning := r.waitUntil(ctx, offset)
+		if !isRunning {
+			return
+		}
+		next.scheduledAt = offset
+		pool.submitArrival(next)
+		r.recorder.recordDispatchDelay(offset, lateness)
+	}
+}
+
+// runClosedLoop runs this part's share of the clients, each with one operation in flight.
+func (r *runner) runClosedLoop(ctx context.Context) {
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	for index := r.options.Part.Index; index < r.options.ClientCount; index += r.options.Part.Count {
+		w := r.newWorker()
+		clients.Go(func() {
+			w.repeatArrivals(ctx, func() arrival {
+				for {
+					if next := r.sampler.drawArrival(w.random, *r.sourceFolders.Load()); r.ownsArrival(next) {
+						return next
+					}
+				}
+			})
+		})
+	}
+
+	// The cap is a rate, so the table follows the measured rate.
+	tableEpoch, tableRate := 0, r.getInitialRate()
+	previousCommitCount := r.commitCount.Load()
+	for offset := time.Second; offset < r.end && lifetime.Sleep(ctx, offset-r.getElapsed()); offset += time.Second {
+		commitCount := r.commitCount.Load()
+		rate := float64(max(1, commitCount-previousCommitCount)) * float64(r.options.Part.Count)
+		previousCommitCount = commitCount
+		hasRateChanged := math.Abs(r.skew.getMaxShare(rate)/r.skew.getMaxShare(tableRate)-1) > 0.1
+		if epoch := int(offset / skewEpoch); epoch != tableEpoch || hasRateChanged {
+			tableEpoch, tableRate = epoch, rate
+			table := r.skew.buildTable(epoch, rate)
+			r.sourceFolders.Store(&table)
+		}
+	}
+}
+
+// repeatArrivals executes one arrival after another until the run ends.
+func (w *worker) repeatArrivals(ctx context.Context, drawArrival func() arrival) {
+	for ctx.Err() == nil {
+		next := drawArrival()
+		if next.scheduledAt = w.getElapsed(); next.scheduledAt >= w.end {
+			return
+		}
+		if w.executeArrival(next).isFailure() {
+			lifetime.Sleep(ctx, closedLoopErrorDelay)
+		}
+	}
+}
