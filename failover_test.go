@@ -269,7 +269,7 @@ func TestOnlyBlindWritesReuseARecentVersion(t *testing.T) {
 		requireEqual(t, "second put", checkCalls(client.Put(ctx, "a", nil)), "Commit")
 		requireEqual(t, "delete", checkCalls(client.Delete(ctx, "a")), "Commit")
 		requireEqual(t, "copy", checkCalls(client.Copy(ctx, "a", "b")), "Read Commit")
-		requireEqual(t, "recursive delete", checkCalls(client.DeletePrefix(ctx, "a")), "Read Commit")
+		requireEqual(t, "recursive delete", checkCalls(client.DeletePrefix(ctx, "a/")), "Read Commit")
 		time.Sleep(5 * time.Second)
 		requireEqual(t, "put after a pause", checkCalls(client.Put(ctx, "a", nil)), "Read Commit")
 	})

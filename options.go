@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"maps"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // ListOption modifies List and Scan.
@@ -53,12 +55,25 @@ func WithSHA256(digest [sha256.Size]byte) PutOption {
 	return func(options *putOptions) { options.expectedSHA256 = digest[:] }
 }
 
-// TransferOption modifies a move or a copy.
+// TransferOption modifies a move or a copy. DeletePrefix accepts AllowPartialName and AllowWholeStore.
 type TransferOption func(*transferOptions)
 
 type transferOptions struct {
 	overwrite  bool
 	attributes *objectAttributes
+	scope      keyspace.RecursiveScope
+}
+
+// AllowPartialName lets DeletePrefix, MovePrefix and CopyPrefix take prefixes that do not end with "/".
+// The prefix "t1" then also matches "t10/a".
+func AllowPartialName() TransferOption {
+	return func(options *transferOptions) { options.scope.AllowsPartialName = true }
+}
+
+// AllowWholeStore lets DeletePrefix, MovePrefix and CopyPrefix take the empty source prefix, which
+// matches every object.
+func AllowWholeStore() TransferOption {
+	return func(options *transferOptions) { options.scope.AllowsWholeStore = true }
 }
 
 // ReplaceAttributes gives the destination of Move or Copy this metadata and, unless it is empty,

@@ -165,15 +165,15 @@ func runOperation(t testingT, client *quire.Client, tx *quire.Tx, next operation
 	case "delete":
 		tx.Delete(next.Key)
 	case "deletePrefix":
-		tx.DeletePrefix(next.Key)
+		tx.DeletePrefix(next.Key, quire.AllowPartialName(), quire.AllowWholeStore())
 	case "move":
 		tx.Move(next.Key, next.Destination, quire.Overwrite())
 	case "copy":
 		tx.Copy(next.Key, next.Destination, quire.Overwrite())
 	case "movePrefix":
-		tx.MovePrefix(next.Key, next.Destination, quire.Overwrite())
+		tx.MovePrefix(next.Key, next.Destination, quire.Overwrite(), quire.AllowPartialName(), quire.AllowWholeStore())
 	case "copyPrefix":
-		tx.CopyPrefix(next.Key, next.Destination, quire.Overwrite())
+		tx.CopyPrefix(next.Key, next.Destination, quire.Overwrite(), quire.AllowPartialName(), quire.AllowWholeStore())
 	default:
 		result, err := runRead(context.Background(), tx, next)
 		if !errors.Is(err, quire.ErrNotFound) {
@@ -349,7 +349,7 @@ func TestEmptyPrefixSelectsNoHiddenKeyInTheOverlay(t *testing.T) {
 		}
 		tx.Put(ownKey, []byte("own"))
 		requireEqual(t, "entries under the empty prefix", countEntries(""), 0)
-		tx.DeletePrefix("")
+		tx.DeletePrefix("", quire.AllowWholeStore())
 		requireEqual(t, "stored body", getText(t, tx, storedKey), "stored")
 		requireEqual(t, "hidden entries after the delete of the empty prefix", countEntries(keyspace.HiddenPrefix), 2)
 		tx.DeletePrefix(keyspace.HiddenPrefix)

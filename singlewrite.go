@@ -43,8 +43,8 @@ func (c *Client) Delete(ctx context.Context, key string) (Result, error) {
 }
 
 // DeletePrefix commits a transaction with one Tx.DeletePrefix.
-func (c *Client) DeletePrefix(ctx context.Context, prefix string) (Result, error) {
-	return c.commitWrite(ctx, write{kind: writeDelete, key: prefix, isRecursive: true})
+func (c *Client) DeletePrefix(ctx context.Context, prefix string, options ...TransferOption) (Result, error) {
+	return c.commitWrite(ctx, newTransferWrite(writeDelete, true, prefix, "", options))
 }
 
 // Move commits a transaction with one Tx.Move.

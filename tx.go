@@ -115,9 +115,9 @@ func (t *Tx) PutUpload(key string, upload *Upload, options ...PutOption) {
 // Delete removes key, which may be absent.
 func (t *Tx) Delete(key string) { t.addWrite(write{kind: writeDelete, key: key}) }
 
-// DeletePrefix removes every key that starts with prefix.
-func (t *Tx) DeletePrefix(prefix string) {
-	t.addWrite(write{kind: writeDelete, key: prefix, isRecursive: true})
+// DeletePrefix removes every key under prefix, which must end with "/" unless an option allows more.
+func (t *Tx) DeletePrefix(prefix string, options ...TransferOption) {
+	t.addWrite(newTransferWrite(writeDelete, true, prefix, "", options))
 }
 
 // Move renames an object without transferring its body. The commit fails with ErrNotFound if from
@@ -131,12 +131,13 @@ func (t *Tx) Copy(from, to string, options ...TransferOption) {
 	t.addWrite(newTransferWrite(writeCopy, false, from, to, options))
 }
 
-// MovePrefix moves every key that starts with from, replacing that prefix with to.
+// MovePrefix moves every key under from, replacing that prefix with to. Both must end with "/" unless
+// an option allows more, and to may be empty.
 func (t *Tx) MovePrefix(from, to string, options ...TransferOption) {
 	t.addWrite(newTransferWrite(writeMove, true, from, to, options))
 }
 
-// CopyPrefix copies every key that starts with from, replacing that prefix with to.
+// CopyPrefix is MovePrefix without the removal of the sources.
 func (t *Tx) CopyPrefix(from, to string, options ...TransferOption) {
 	t.addWrite(newTransferWrite(writeCopy, true, from, to, options))
 }

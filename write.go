@@ -24,12 +24,10 @@ type write struct {
 	kind writeKind
 	// isRecursive makes key and destination prefixes.
 	isRecursive bool
-	overwrite   bool
 	// key is the source of a transfer.
 	key, destination string
 	put              *putWrite
-	// attributes, if set, replaces those of a transfer's source.
-	attributes *objectAttributes
+	transferOptions
 }
 
 // putWrite is the content of a put: upload if that is set, and otherwise body.
@@ -46,25 +44,21 @@ func newPutWrite(key string, body []byte, upload *Upload, options []PutOption) w
 }
 
 func newTransferWrite(kind writeKind, isRecursive bool, from, to string, options []TransferOption) write {
-	settings := applyOptions(options)
-	return write{kind: kind, isRecursive: isRecursive, key: from, destination: to, overwrite: settings.overwrite, attributes: settings.attributes}
+	return write{kind: kind, isRecursive: isRecursive, key: from, destination: to, transferOptions: applyOptions(options)}
 }
 
 func (w *write) validateWrite() error {
-	validateKey := keyspace.ValidateKey
-	if w.isRecursive {
-		validateKey = keyspace.ValidatePrefix
-	}
-	if err := validateKey(w.key); err != nil {
+	if err := w.scope.ValidateOperands(w.key, w.destination, w.isRecursive, w.kind >= writeMove); err != nil {
 		return convertError(err)
 	}
 	switch w.kind {
 	case writePut:
 		return w.put.validatePut(w.key)
-	case writeMove, writeCopy:
-		if err := validateKey(w.destination); err != nil {
-			return convertError(err)
+	case writeDelete:
+		if w.overwrite || w.attributes != nil {
+			return newError(CodeInvalidArgument, "Overwrite and ReplaceAttributes do not apply to the delete of %q", w.key)
 		}
+	case writeMove, writeCopy:
 		switch {
 		case w.attributes != nil && w.isRecursive:
 			return newError(CodeInvalidArgument, "ReplaceAttributes applies to one key, not to the prefix %q", w.key)
@@ -156,9 +150,14 @@ func (w *write) buildMessage() *quirev1.Write {
 		}
 		return &quirev1.Write{Operation: &quirev1.Write_Put{Put: put}}
 	case writeDelete:
-		return &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: w.key, Recursive: w.isRecursive}}}
+		return &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{
+			Key: w.key, Recursive: w.isRecursive, AllowPartialName: w.scope.AllowsPartialName, AllowWholeStore: w.scope.AllowsWholeStore,
+		}}}
 	}
-	transfer := &quirev1.Transfer{From: w.key, To: w.destination, Overwrite: w.overwrite, Recursive: w.isRecursive}
+	transfer := &quirev1.Transfer{
+		From: w.key, To: w.destination, Overwrite: w.overwrite, Recursive: w.isRecursive,
+		AllowPartialName: w.scope.AllowsPartialName, AllowWholeStore: w.scope.AllowsWholeStore,
+	}
 	if w.attributes != nil {
 		transfer.Attributes = &quirev1.Attributes{ContentType: w.attributes.contentType, Metadata: w.attributes.metadata}
 	}

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
 
@@ -23,13 +25,15 @@ const (
 // placeBodies puts each new body inline or into a chunk, encodes its descriptor, and makes the
 // record depend on the leases of the new chunks.
 func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, written []keyState, clientReadKeys []string) error {
-	record := &attempt.record
 	var chunked []*newBody
 	var contents [][]byte
 	inlineBytes, chunkedBytes := 0, 0
 	for _, state := range written {
-		body := state.body
-		if body == nil || body.content == nil {
+		if state.body == nil {
+			continue
+		}
+		body := cmp.Or(state.body.origin, state.body)
+		if body.content == nil {
 			continue
 		}
 		size := len(body.content)
@@ -64,13 +68,26 @@ func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, writt
 			body.descriptor.Chunks = []object.ChunkRef{chunks[index]}
 		}
 	}
+	return encodeBodies(attempt, written)
+}
+
+func encodeBodies(attempt *commitAttempt, written []keyState) error {
+	record, encodedBytes := &attempt.record, 0
 	for _, state := range written {
-		if body := state.body; body != nil && body.encoded == nil {
-			body.encoded = attempt.appendEncoding(len(body.descriptor.Inline)+96, body.descriptor.Append)
-			for _, chunk := range body.descriptor.Chunks {
-				if !record.HasUploads || chunk.ID.LeaseEpoch < record.OldestLeaseEpoch {
-					record.HasUploads, record.OldestLeaseEpoch = true, chunk.ID.LeaseEpoch
-				}
+		body := state.body
+		if body == nil || body.encoded != nil {
+			continue
+		}
+		if body.origin != nil {
+			body.descriptor.Inline, body.descriptor.Chunks = body.origin.descriptor.Inline, body.origin.descriptor.Chunks
+		}
+		body.encoded = attempt.appendEncoding(len(body.descriptor.Inline)+96, body.descriptor.Append)
+		if encodedBytes += len(body.encoded); encodedBytes > keyspace.MaxBundleBytes {
+			return newBundleLimitError(encodedBytes)
+		}
+		for _, chunk := range body.descriptor.Chunks {
+			if !record.HasUploads || chunk.ID.LeaseEpoch < record.OldestLeaseEpoch {
+				record.HasUploads, record.OldestLeaseEpoch = true, chunk.ID.LeaseEpoch
 			}
 		}
 	}

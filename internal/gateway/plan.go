@@ -14,6 +14,9 @@ import (
 	"github.com/palisade-docs/quire/internal/data/turn"
 )
 
+// maxOperandBytes leaves room for a full bundle whose sources are loaded and then given new attributes.
+const maxOperandBytes = 2 * keyspace.MaxBundleBytes
+
 // value is the state of a key inside a transaction. The zero value is an absent key.
 type value struct {
 	descriptor []byte
@@ -40,6 +43,8 @@ type planner struct {
 	// indexByKey is nil while a linear search of states is faster.
 	indexByKey map[string]int
 	writeCount int
+	// operandBytes counts the keys and descriptors that the plan has loaded or derived.
+	operandBytes int
 	// listing answers for the keys that it covers.
 	listing turn.Listing
 	// uncheckedKeys are destinations that the plan takes to be absent without having read them. The
@@ -86,6 +91,14 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 		}
 	}
 	return mutations, nil
+}
+
+// chargeBytes counts an expansion of the request as it happens.
+func (p *planner) chargeBytes(byteCount int) error {
+	if p.operandBytes += byteCount; p.operandBytes > maxOperandBytes {
+		return errcode.New(errcode.TooLarge, "the keys and descriptors of the transaction's sources take more than %d bytes", maxOperandBytes)
+	}
+	return nil
 }
 
 func sortDistinct(keys []string) []string {
@@ -179,12 +192,15 @@ func newOccupiedError(destination string, snapshot keyspace.Version) error {
 
 // loadKeys fetches keys from the snapshot, so that readKey can answer for them.
 func (p *planner) loadKeys(ctx context.Context, keys []string) error {
-	for group := range slices.Chunk(keys, maxListLimit) {
+	for group := range slices.Chunk(keys, maxReadOperations) {
 		entries, err := p.shards.getEntries(ctx, p.snapshot, group)
 		if err != nil {
 			return err
 		}
 		for index, entry := range entries {
+			if err := p.chargeBytes(len(entry.Descriptor)); err != nil {
+				return err
+			}
 			if state := p.findState(group[index]); !state.isWritten {
 				state.descriptor, state.isLoaded = entry.Descriptor, true
 			}
@@ -243,37 +259,39 @@ func (p *planner) writeKey(key string, newValue value) {
 	state.value, state.isWritten = newValue, true
 }
 
-// scanPrefix returns the keys that exist under prefix.
-func (p *planner) scanPrefix(ctx context.Context, prefix string) ([]keyState, error) {
+// scanPrefix returns the keys that exist under prefix, with their values unless isDelete.
+func (p *planner) scanPrefix(ctx context.Context, prefix string, isDelete bool) ([]keyState, error) {
 	prefixRange := keyspace.NewPrefixRange(prefix)
 	p.reads.ranges = append(p.reads.ranges, prefixRange)
 	var found []keyState
 	for _, state := range p.states {
 		if state.isWritten && state.exists() && prefixRange.Contains(state.key) {
-			found = append(found, state)
+			found, p.operandBytes = append(found, state), p.operandBytes+len(state.key)
 		}
 	}
-	descriptorBytes := 0
 	err := visitPages(ctx, p.shards, p.snapshot, shard.ListOptions{Range: prefixRange, Prefix: prefix}, func(page shard.Page) error {
 		for _, entry := range page.Entries {
+			if isDelete {
+				// The key shares its memory with the descriptors of the page.
+				entry = object.Entry{Key: strings.Clone(entry.Key)}
+			}
 			if index, isKnown := p.findIndex(entry.Key); !isKnown || !p.states[index].isWritten {
 				found = append(found, keyState{key: entry.Key, value: value{descriptor: entry.Descriptor}})
-				descriptorBytes += len(entry.Descriptor)
+			}
+			if err := p.chargeBytes(len(entry.Key) + len(entry.Descriptor)); err != nil {
+				return err
 			}
 		}
 		if len(found) > keyspace.MaxWriteCount {
 			return newWriteLimitError()
 		}
-		if descriptorBytes > 4*keyspace.MaxBundleBytes {
-			return newBundleLimitError(descriptorBytes)
-		}
 		return nil
 	})
-	return found, err
+	return found, cmp.Or(err, p.chargeBytes(0))
 }
 
 func (p *planner) applyRecursiveWrite(ctx context.Context, w write) error {
-	sources, err := p.scanPrefix(ctx, w.key)
+	sources, err := p.scanPrefix(ctx, w.key, w.kind == writeDelete)
 	if err != nil {
 		return err
 	}
@@ -321,7 +339,10 @@ func (p *planner) transferKeys(w write, sources []keyState) error {
 		}
 		if w.attributes != nil {
 			var err error
-			if source.value, err = replaceAttributes(source.value, w.attributes); err != nil {
+			if source.value, err = replaceAttributes(source.value, w.attributes); err == nil {
+				err = p.chargeBytes(len(source.descriptor))
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -46,6 +46,8 @@ type newBody struct {
 	descriptor object.Descriptor
 	// content is the body if the request carried it.
 	content []byte
+	// origin, if set, is the put whose content this body shares under other attributes.
+	origin *newBody
 	// statedTimeMs is the write time that the put stated, or 0.
 	statedTimeMs uint64
 	// encoded is the final descriptor.
@@ -89,7 +91,8 @@ func (g *Gateway) parseWrite(ctx context.Context, message *quirev1.Write) (write
 		return write{kind: writePut, key: operation.Put.Key, body: body}, err
 	case *quirev1.Write_Delete:
 		parsed := write{kind: writeDelete, key: operation.Delete.GetKey(), isRecursive: operation.Delete.GetRecursive()}
-		return parsed, parsed.validateOperand(parsed.key)
+		scope := keyspace.RecursiveScope{AllowsPartialName: operation.Delete.GetAllowPartialName(), AllowsWholeStore: operation.Delete.GetAllowWholeStore()}
+		return parsed, scope.ValidateOperands(parsed.key, "", parsed.isRecursive, false)
 	case *quirev1.Write_Move:
 		return parseTransfer(writeMove, operation.Move)
 	case *quirev1.Write_Copy:
@@ -104,7 +107,8 @@ func parseTransfer(kind writeKind, message *quirev1.Transfer) (write, error) {
 		kind: kind, key: message.GetFrom(), destination: message.GetTo(),
 		isRecursive: message.GetRecursive(), isOverwrite: message.GetOverwrite(), attributes: message.GetAttributes(),
 	}
-	if err := cmp.Or(parsed.validateOperand(parsed.key), parsed.validateOperand(parsed.destination)); err != nil {
+	scope := keyspace.RecursiveScope{AllowsPartialName: message.GetAllowPartialName(), AllowsWholeStore: message.GetAllowWholeStore()}
+	if err := scope.ValidateOperands(parsed.key, parsed.destination, parsed.isRecursive, true); err != nil {
 		return write{}, err
 	}
 	if attributes := parsed.attributes; attributes != nil {
@@ -117,13 +121,6 @@ func parseTransfer(kind writeKind, message *quirev1.Transfer) (write, error) {
 		return write{}, errcode.New(errcode.InvalidArgument, "source and destination are both %q", parsed.key)
 	}
 	return parsed, nil
-}
-
-func (w *write) validateOperand(operand string) error {
-	if w.isRecursive {
-		return keyspace.ValidatePrefix(operand)
-	}
-	return keyspace.ValidateKey(operand)
 }
 
 func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, error) {
@@ -166,7 +163,7 @@ func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, er
 func replaceAttributes(source value, attributes *quirev1.Attributes) (value, error) {
 	var body newBody
 	if source.body != nil {
-		body = *source.body
+		body.descriptor, body.origin = source.body.descriptor, cmp.Or(source.body.origin, source.body)
 	} else if err := body.descriptor.Decode(source.descriptor); err != nil {
 		return value{}, err
 	}

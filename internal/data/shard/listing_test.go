@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -28,6 +30,20 @@ func TestPackedListingSpansLocalAndRemoteShards(t *testing.T) {
 					t.Errorf("node %d with limit %d returned keys %q in %+v, expected %+v; error: %v", id, limit, keys, page, expected, err)
 				}
 			}
+		}
+	})
+}
+
+func TestLocalReadsStopWhenTheCallerHasGone(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		version := c.put("a", "1")
+		c.waitUntilConverged()
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, listErr := c.routers[1].List(ctx, version, ListOptions{Range: keyspace.FullRange})
+		_, getErr := c.routers[1].Get(ctx, version, []string{"a"})
+		if !errors.Is(listErr, context.Canceled) || !errors.Is(getErr, context.Canceled) {
+			t.Errorf("List returned %v and Get %v, expected both to wrap context.Canceled", listErr, getErr)
 		}
 	})
 }

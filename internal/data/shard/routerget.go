@@ -34,6 +34,9 @@ func (r *Router) Get(ctx context.Context, version uint64, keys []string) ([]obje
 	if len(keys) == 0 {
 		return entries, nil
 	}
+	if ctx.Err() != nil {
+		return nil, newUnavailableError(ctx, nil, ctx.Err())
+	}
 	if r.holdsLocally(keys) && r.isLocalReady(ctx, version) {
 		if err := r.local.getEntries(version, entries); err == nil {
 			return entries, nil

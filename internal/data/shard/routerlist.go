@@ -94,6 +94,9 @@ func appendPart[T any](items, part []T) []T {
 // listFromOneReplica lists from the start of the range to a limit or to the end of what one replica
 // holds, which may be several consecutive shards.
 func (r *Router) listFromOneReplica(ctx context.Context, version uint64, options ListOptions) (page Page, err error) {
+	if ctx.Err() != nil {
+		return Page{}, newUnavailableError(ctx, nil, ctx.Err())
+	}
 	if r.local != nil && r.local.findHeldEnd(options.Range.Start) != "" && r.isLocalReady(ctx, version) {
 		if page, err = r.local.listEntries(version, options); !errcode.Has(err, errcode.Unavailable) {
 			return page, err

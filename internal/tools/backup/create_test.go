@@ -58,7 +58,7 @@ func TestBackupHasOneVersionDespiteWritesBeyondTheReadWindow(t *testing.T) {
 			if op.Kind != errorfs.OpCreate || !strings.Contains(op.Path, packsName) || hasDeleted.Swap(true) {
 				return nil
 			}
-			_, err := source.DeletePrefix(t.Context(), "")
+			_, err := source.DeletePrefix(t.Context(), "", quire.AllowWholeStore())
 			time.Sleep(5 * time.Minute)
 			return err
 		}))
@@ -136,7 +136,7 @@ func TestBackupResumesAtANewerVersionAfterItsPinHasExpired(t *testing.T) {
 			tx.Put(getNoteKey(1500)+".new", []byte("new"))
 			tx.Delete(getNoteKey(7))
 			tx.Move("media/large", "moved/large")
-			tx.DeletePrefix("media/unpacked")
+			tx.DeletePrefix("media/unpacked", quire.AllowPartialName())
 			return nil
 		})
 		requireNoError(t, err)

@@ -28,11 +28,17 @@ under "acme/inbox/" in one transaction, and neither deletes "acme/inbox.manifest
 		return nil
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
-		key, deleteKeys := args[0], client.Delete
-		if *isRecursive {
-			key, deleteKeys = filetree.NormalizePrefix(key), client.DeletePrefix
-		}
-		result, err := deleteKeys(ctx, key)
+		result, err := client.Transact(ctx, func(tx *quire.Tx) error {
+			switch {
+			case !*isRecursive:
+				tx.Delete(args[0])
+			case *isAllConfirmed:
+				tx.DeletePrefix(filetree.NormalizePrefix(args[0]), quire.AllowWholeStore())
+			default:
+				tx.DeletePrefix(filetree.NormalizePrefix(args[0]))
+			}
+			return nil
+		})
 		if err != nil {
 			return err
 		}

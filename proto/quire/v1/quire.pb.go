@@ -1601,10 +1601,14 @@ type Delete struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Deleting an absent key succeeds.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Delete every key that starts with `key`.
-	Recursive     bool `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Delete every key under the folder `key`, which ends with "/".
+	Recursive bool `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	// Accept a recursive `key` that does not end with "/": "t1" then also matches "t10/a".
+	AllowPartialName bool `protobuf:"varint,3,opt,name=allow_partial_name,json=allowPartialName,proto3" json:"allow_partial_name,omitempty"`
+	// Accept an empty recursive `key`, which matches every object.
+	AllowWholeStore bool `protobuf:"varint,4,opt,name=allow_whole_store,json=allowWholeStore,proto3" json:"allow_whole_store,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Delete) Reset() {
@@ -1651,6 +1655,20 @@ func (x *Delete) GetRecursive() bool {
 	return false
 }
 
+func (x *Delete) GetAllowPartialName() bool {
+	if x != nil {
+		return x.AllowPartialName
+	}
+	return false
+}
+
+func (x *Delete) GetAllowWholeStore() bool {
+	if x != nil {
+		return x.AllowWholeStore
+	}
+	return false
+}
+
 // Transfer is a move or a copy. An absent source is refused with not_found.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1658,13 +1676,17 @@ type Transfer struct {
 	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// Otherwise an occupied destination is refused with already_exists.
 	Overwrite bool `protobuf:"varint,3,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
-	// Transfer every key that starts with `from`, replacing that prefix with `to`.
+	// Transfer every key under the folder `from`, replacing that prefix with `to`. Both end with "/",
+	// and `to` may be empty.
 	Recursive bool `protobuf:"varint,4,opt,name=recursive,proto3" json:"recursive,omitempty"`
 	// Replaces the attributes of the destination, which still shares the source's body. It excludes
 	// recursive, and allows `to` to equal `from`.
-	Attributes    *Attributes `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attributes *Attributes `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// As in Delete, for `from` and `to`.
+	AllowPartialName bool `protobuf:"varint,6,opt,name=allow_partial_name,json=allowPartialName,proto3" json:"allow_partial_name,omitempty"`
+	AllowWholeStore  bool `protobuf:"varint,7,opt,name=allow_whole_store,json=allowWholeStore,proto3" json:"allow_whole_store,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
@@ -1730,6 +1752,20 @@ func (x *Transfer) GetAttributes() *Attributes {
 		return x.Attributes
 	}
 	return nil
+}
+
+func (x *Transfer) GetAllowPartialName() bool {
+	if x != nil {
+		return x.AllowPartialName
+	}
+	return false
+}
+
+func (x *Transfer) GetAllowWholeStore() bool {
+	if x != nil {
+		return x.AllowWholeStore
+	}
+	return false
 }
 
 type Attributes struct {
@@ -4023,10 +4059,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\rwrite_time_ms\x18\a \x01(\x04R\vwriteTimeMs\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"8\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
-	"\trecursive\x18\x02 \x01(\bR\trecursive\"\xa0\x01\n" +
+	"\trecursive\x18\x02 \x01(\bR\trecursive\x12,\n" +
+	"\x12allow_partial_name\x18\x03 \x01(\bR\x10allowPartialName\x12*\n" +
+	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStore\"\xfa\x01\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1c\n" +
@@ -4034,7 +4072,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\trecursive\x18\x04 \x01(\bR\trecursive\x124\n" +
 	"\n" +
 	"attributes\x18\x05 \x01(\v2\x14.quire.v1.AttributesR\n" +
-	"attributes\"\xac\x01\n" +
+	"attributes\x12,\n" +
+	"\x12allow_partial_name\x18\x06 \x01(\bR\x10allowPartialName\x12*\n" +
+	"\x11allow_whole_store\x18\a \x01(\bR\x0fallowWholeStore\"\xac\x01\n" +
 	"\n" +
 	"Attributes\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\tR\vcontentType\x12>\n" +
