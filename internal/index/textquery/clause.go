@@ -7,11 +7,10 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/index/segment"
 )
 
-// termWork is the cost of starting to read a term, in units of limits.work.
+// termWork is the cost of starting to read a term, in units of evaluator.uncheckedWork.
 const termWork = 32
 
 // evaluateClause returns the documents that contain c, and records the hits and the object
@@ -33,20 +32,17 @@ func (e *evaluator) evaluateClause(c *clause) ordinalSet {
 	}
 	// An object frequency needs the whole scope, unless it is the dictionary's document count.
 	isScoring, isCountKnown := c.scoringIndex >= 0, e.isUniform && len(c.terms) == 1 && !c.isPrefix
-	filter, hits := e.candidates, &e.hits[len(e.hits)-1]
-	if isScoring {
-		hits = &e.hits[c.scoringIndex]
-		if !isCountKnown {
-			filter = e.inScope
-		}
+	filter := e.candidates
+	if isScoring && !isCountKnown {
+		filter = e.inScope
 	}
 	if c.isPrefix {
-		*hits = e.appendPrefixHits((*hits)[:0], infos, []byte(c.terms[len(exactTerms)]), filter)
+		e.clauseHits = e.appendPrefixHits(e.clauseHits[:0], infos, []byte(c.terms[len(exactTerms)]), filter)
 	} else {
-		*hits = e.appendHits((*hits)[:0], infos, filter)
+		e.clauseHits = e.appendHits(e.clauseHits[:0], infos, filter)
 	}
-	for _, h := range *hits {
-		result.add(h.index)
+	for _, h := range e.clauseHits {
+		result.add(h.ordinal)
 	}
 	if !isScoring {
 		return result
@@ -54,11 +50,9 @@ func (e *evaluator) evaluateClause(c *clause) ordinalSet {
 	if isCountKnown {
 		e.matches.Statistics.ObjectFrequencies[c.scoringIndex] += uint64(infos[0].DocumentCount)
 	} else {
-		e.matches.Statistics.ObjectFrequencies[c.scoringIndex] += e.countObjects(*hits)
+		e.matches.Statistics.ObjectFrequencies[c.scoringIndex] += e.countObjects(e.clauseHits)
 	}
-	if e.remaining.hits -= len(*hits); e.remaining.hits < 0 {
-		e.recordError(errcode.New(errcode.TooLarge, "text query has too many words that occur in too many objects; use fewer words or a narrower scope"))
-	}
+	e.encodedHits[c.scoringIndex] = encodeHits(e.encodedHits[c.scoringIndex], e.clauseHits, e.candidates)
 	return result
 }
 
@@ -66,8 +60,8 @@ func (e *evaluator) countObjects(hits []hit) uint64 {
 	count := uint64(len(hits))
 	if e.repeated != nil {
 		for _, h := range hits {
-			if e.repeated.contains(h.index) {
-				count += uint64(e.scope.ExtraCounts[e.segment.GetIDs()[h.index]])
+			if e.repeated.contains(h.ordinal) {
+				count += uint64(e.scope.ExtraCounts[e.segment.GetIDs()[h.ordinal]])
 			}
 		}
 	}
@@ -112,13 +106,13 @@ func (e *evaluator) chargeIterators(iterators []*segment.PostingIterator, work i
 
 // appendHits appends the documents of filter that have the terms at consecutive positions.
 func (e *evaluator) appendHits(hits []hit, infos []segment.TermInfo, filter ordinalSet) []hit {
-	iterators := e.startPostings(infos)
-	if len(infos) == 1 {
-		hits = appendTermHits(hits, iterators[0], filter)
-	} else {
-		hits = e.appendPhraseHits(hits, iterators, infos, filter)
+	if len(infos) > 1 {
+		e.chargeWork(int64(len(filter)) / 4)
+		return e.appendPhraseHits(hits, infos, filter.findNext)
 	}
-	e.chargeIterators(iterators, termWork*int64(len(infos)))
+	iterators := e.startPostings(infos)
+	hits = appendTermHits(hits, iterators[0], filter)
+	e.chargeIterators(iterators, termWork)
 	return hits
 }
 
@@ -147,17 +141,18 @@ func appendTermHits(hits []hit, postings *segment.PostingIterator, filter ordina
 	}
 }
 
-// appendPhraseHits intersects filter and the document lists, rarest first, and reads positions only
-// for the documents in all of them.
-func (e *evaluator) appendPhraseHits(hits []hit, iterators []*segment.PostingIterator, infos []segment.TermInfo, filter ordinalSet) []hit {
+// appendPhraseHits intersects a filter and the document lists, rarest first, and reads positions only
+// for the documents in all of them. findNext is the filter's ordinalSet.findNext.
+func (e *evaluator) appendPhraseHits(hits []hit, infos []segment.TermInfo, findNext func(start uint32) (uint32, bool)) []hit {
+	iterators := e.startPostings(infos)
+	defer e.chargeIterators(iterators, termWork*int64(len(infos)))
 	order := make([]int, 0, MaxClauseTerms)
 	for index := range infos {
 		order = append(order, index)
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(infos[a].DocumentCount, infos[b].DocumentCount) })
-	e.chargeWork(int64(len(filter)) / 4)
 nextTarget:
-	for target, isFound := filter.findNext(0); isFound; target, isFound = filter.findNext(target) {
+	for target, isFound := findNext(0); isFound; target, isFound = findNext(target) {
 		for _, index := range order {
 			if !iterators[index].Seek(target) {
 				return hits
@@ -209,7 +204,7 @@ func (e *evaluator) appendPrefixHits(hits []hit, head []segment.TermInfo, prefix
 		e.termHits = e.appendHits(e.termHits[:0], head, filter)
 		filter = e.newSet()
 		for _, h := range e.termHits {
-			filter.add(h.index)
+			filter.add(h.ordinal)
 		}
 	}
 	if _, isFound := filter.findNext(0); !isFound {
@@ -219,16 +214,13 @@ func (e *evaluator) appendPrefixHits(hits []hit, head []segment.TermInfo, prefix
 	if len(e.frequencies) < 64*len(filter) {
 		e.frequencies = make([]uint32, 64*len(filter))
 	}
-	found, infos, termCount := e.newSet(), append(slices.Clip(head), segment.TermInfo{}), 0
+	found, infos := e.newSet(), append(slices.Clip(head), segment.TermInfo{})
 	for hasTerm := e.terms.Seek(prefix); hasTerm && bytes.HasPrefix(e.terms.Term, prefix) && e.err == nil; hasTerm = e.terms.Next() {
-		if termCount++; termCount > e.remaining.prefixTerms {
-			e.recordError(errcode.New(errcode.TooLarge, "prefix %q matches more than %d terms; use a longer prefix", prefix, e.remaining.prefixTerms))
-		}
 		infos[len(head)] = e.terms.Info
-		e.termHits = e.appendHits(e.termHits[:0], infos, filter)
+		e.termHits = e.appendExpansionHits(e.termHits[:0], infos, filter)
 		for _, h := range e.termHits {
-			found.add(h.index)
-			e.frequencies[h.index] = addSaturating(e.frequencies[h.index], h.frequency)
+			found.add(h.ordinal)
+			e.frequencies[h.ordinal] = addSaturating(e.frequencies[h.ordinal], h.frequency)
 		}
 	}
 	e.recordError(e.terms.Err())
@@ -240,6 +232,26 @@ func (e *evaluator) appendPrefixHits(hits []hit, head []segment.TermInfo, prefix
 		}
 	}
 	return hits
+}
+
+// appendExpansionHits is appendHits for infos whose last term is one expansion of a prefix. It starts
+// from that term's documents in filter, so a term outside the scope costs no phrase intersection.
+func (e *evaluator) appendExpansionHits(hits []hit, infos []segment.TermInfo, filter ordinalSet) []hit {
+	if len(infos) == 1 {
+		return e.appendHits(hits, infos, filter)
+	}
+	if e.expansionHits = e.appendHits(e.expansionHits[:0], infos[len(infos)-1:], filter); len(e.expansionHits) == 0 {
+		return hits
+	}
+	remaining := e.expansionHits
+	return e.appendPhraseHits(hits, infos, func(start uint32) (uint32, bool) {
+		for ; len(remaining) > 0; remaining = remaining[1:] {
+			if remaining[0].ordinal >= start {
+				return remaining[0].ordinal, true
+			}
+		}
+		return 0, false
+	})
 }
 
 func addSaturating(a, b uint32) uint32 { return uint32(min(uint64(a)+uint64(b), math.MaxUint32)) }

@@ -22,26 +22,13 @@ type Scope struct {
 	ExtraCounts map[uint32]uint32
 }
 
-// limits bounds one evaluation.
-type limits struct {
-	// prefixTerms bounds the terms that one prefix expands to in one segment.
-	prefixTerms int
-	// work bounds the list entries and position bytes read, at a few nanoseconds each.
-	work int64
-	// hits bounds the pairs of a scoring clause and a document that contains it, at 8 bytes each.
-	hits int
-}
-
-var defaultLimits = limits{prefixTerms: 100_000, work: 400_000_000, hits: 16_000_000}
-
 // evaluator evaluates one query, a segment at a time. Its buffers are reused between queries.
 type evaluator struct {
-	ctx       context.Context
-	scope     Scope
-	matches   *Matches
-	remaining limits
-	// nextCheckWork is the value of remaining.work at which ctx is checked next.
-	nextCheckWork int64
+	ctx     context.Context
+	scope   Scope
+	matches *Matches
+	// uncheckedWork counts the list entries and position bytes read since ctx was last checked.
+	uncheckedWork int64
 	err           error
 
 	segment *segment.Segment
@@ -51,30 +38,27 @@ type evaluator struct {
 	isUniform bool
 	// candidates is a superset of the matches. Sets returned by evaluateNode are exact within it.
 	candidates ordinalSet
-	// hits holds the frequencies by ordinal for each scoring clause, and then for other clauses.
-	hits [][]hit
+	// encodedHits holds the result of encodeHits for each scoring clause.
+	encodedHits [][]byte
 
 	// foundTerms caches the dictionary lookups in the segment.
 	foundTerms map[string]segment.TermInfo
 
-	terms       segment.TermIterator
-	postings    []*segment.PostingIterator
-	setBuffer   []uint64
-	ranks       []uint32
-	frequencies []uint32
-	termHits    []hit
+	terms         segment.TermIterator
+	postings      []*segment.PostingIterator
+	setBuffer     []uint64
+	frequencies   []uint32
+	clauseHits    []hit
+	termHits      []hit
+	expansionHits []hit
 }
 
 var evaluatorPool = sync.Pool{New: func() any { return &evaluator{foundTerms: map[string]segment.TermInfo{}} }}
 
 // Evaluate returns the documents in scope that match. Each document in scope must be in exactly one
-// segment, or the result is errcode.IndexUnavailable. A query that exceeds a limit fails with
-// errcode.TooLarge, and one that reads a damaged file with segment.ErrCorrupt.
+// segment, or the result is errcode.IndexUnavailable. A query that reads a damaged file fails with
+// segment.ErrCorrupt. Only ctx bounds the work.
 func (q *Query) Evaluate(ctx context.Context, segments []*segment.Segment, scope Scope) (*Matches, error) {
-	return q.evaluateWithLimits(ctx, segments, scope, defaultLimits)
-}
-
-func (q *Query) evaluateWithLimits(ctx context.Context, segments []*segment.Segment, scope Scope, limits limits) (*Matches, error) {
 	if scope.Documents == nil {
 		scope.Documents = roaring.New()
 	}
@@ -82,8 +66,8 @@ func (q *Query) evaluateWithLimits(ctx context.Context, segments []*segment.Segm
 	matches := &Matches{Documents: roaring.New(), Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}}
 	e := evaluatorPool.Get().(*evaluator)
 	defer e.release()
-	e.ctx, e.scope, e.matches, e.remaining, e.nextCheckWork, e.err = ctx, scope, matches, limits, limits.work, ctx.Err()
-	e.hits = slices.Grow(e.hits[:0], clauseCount+1)[:clauseCount+1]
+	e.ctx, e.scope, e.matches, e.uncheckedWork, e.err = ctx, scope, matches, 0, ctx.Err()
+	e.encodedHits = slices.Grow(e.encodedHits[:0], clauseCount)[:clauseCount]
 	repeatedIDs := roaring.New()
 	for id, count := range scope.ExtraCounts {
 		if count > 0 && scope.Documents.Contains(id) {
@@ -122,8 +106,8 @@ func (e *evaluator) startSegment(s *segment.Segment) {
 	for _, postings := range e.postings {
 		postings.Reset(s)
 	}
-	for index := range e.hits {
-		e.hits[index] = e.hits[index][:0]
+	for index := range e.encodedHits {
+		e.encodedHits[index] = e.encodedHits[index][:0]
 	}
 }
 
@@ -220,31 +204,24 @@ func (e *evaluator) evaluateNode(n *node) ordinalSet {
 
 // collectMatches appends the candidates and their hits to the result.
 func (e *evaluator) collectMatches() {
-	candidates, ranks, matchCount := e.candidates, e.ranks[:0], 0
+	candidates, matchCount := e.candidates, 0
 	for _, word := range candidates {
-		ranks = append(ranks, uint32(matchCount))
 		matchCount += bits.OnesCount64(word)
 	}
-	if e.ranks = ranks; matchCount == 0 {
+	if matchCount == 0 {
 		return
 	}
-	part := segmentMatches{ids: make([]uint32, 0, matchCount), tokenCounts: make([]uint32, 0, matchCount), hits: make([][]hit, len(e.hits)-1)}
+	part := segmentMatches{ordinals: make([]uint32, 0, matchCount), ids: make([]uint32, 0, matchCount), tokenCounts: make([]uint32, 0, matchCount)}
 	ids, tokenCounts := e.segment.GetIDs(), e.segment.GetTokenCounts()
 	for index, word := range candidates {
 		for ; word != 0; word &= word - 1 {
 			ordinal := index*64 + bits.TrailingZeros64(word)
+			part.ordinals = append(part.ordinals, uint32(ordinal))
 			part.ids, part.tokenCounts = append(part.ids, ids[ordinal]), append(part.tokenCounts, tokenCounts[ordinal])
 		}
 	}
-	for clauseIndex := range part.hits {
-		hits, keptCount := e.hits[clauseIndex], 0
-		for _, h := range hits {
-			// The shift leaves the document's bit on top of those of lower ordinals.
-			word := candidates[h.index/64] << (63 - h.index%64)
-			hits[keptCount] = hit{ranks[h.index/64] + uint32(bits.OnesCount64(word)) - 1, h.frequency}
-			keptCount += int(word >> 63)
-		}
-		part.hits[clauseIndex] = slices.Clone(hits[:keptCount])
+	for _, encoded := range e.encodedHits {
+		part.encodedHits = append(part.encodedHits, slices.Clone(encoded))
 	}
 	e.matches.parts = append(e.matches.parts, part)
 	e.matches.Documents.AddMany(part.ids)
@@ -259,12 +236,9 @@ func (e *evaluator) recordError(err error) {
 // chargeWork accounts for work and reports whether the evaluation may continue.
 func (e *evaluator) chargeWork(work int64) bool {
 	const checkInterval = 1 << 16
-	if e.remaining.work -= work; e.remaining.work < e.nextCheckWork {
-		e.nextCheckWork = max(0, e.remaining.work-checkInterval)
+	if e.uncheckedWork += work; e.uncheckedWork >= checkInterval {
+		e.uncheckedWork = 0
 		e.recordError(e.ctx.Err())
-		if e.remaining.work < 0 {
-			e.recordError(errcode.New(errcode.TooLarge, "text query reads too many postings; use rarer words or a narrower scope"))
-		}
 	}
 	return e.err == nil
 }

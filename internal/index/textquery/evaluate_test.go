@@ -234,16 +234,25 @@ func buildNumberedSegment(t failer) ([]*segment.Segment, Scope) {
 	return []*segment.Segment{s}, Scope{Documents: s.GetDocuments()}
 }
 
-func TestEvaluateRefusesPastLimits(t *testing.T) {
+// expiringContext reports an exceeded deadline from the second call of Err.
+type expiringContext struct {
+	context.Context
+	checkCount int
+}
+
+func (c *expiringContext) Err() error {
+	if c.checkCount++; c.checkCount > 1 {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+func TestEvaluateStopsAtTheDeadline(t *testing.T) {
 	segments, scope := buildNumberedSegment(t)
-	for text, limits := range map[string]limits{
-		"n*":     {prefixTerms: 999, work: defaultLimits.work, hits: defaultLimits.hits},
-		`"a a"`:  {work: 5000, hits: defaultLimits.hits},
-		"a OR a": {work: defaultLimits.work, hits: 1999},
-	} {
-		query := parseQuery(t, text)
-		if _, err := query.evaluateWithLimits(t.Context(), segments, scope, limits); !errcode.Has(err, errcode.TooLarge) {
-			t.Errorf("query %q: error %v, expected too_large", text, err)
+	for _, text := range []string{"n* ", `"a n"* `, `"a a" `, "a "} {
+		query, ctx := parseQuery(t, strings.Repeat(text, MaxClauses)), &expiringContext{Context: t.Context()}
+		if _, err := query.Evaluate(ctx, segments, scope); !errors.Is(err, context.DeadlineExceeded) || ctx.checkCount != 2 {
+			t.Errorf("query %q: error %v after %d checks, expected context.DeadlineExceeded after 2", text, err, ctx.checkCount)
 		}
 		if matchCount := len(searchPartitions(t, query, segments, scope)); matchCount != 1000 {
 			t.Errorf("query %q has %d matches after a refusal, expected 1000", text, matchCount)

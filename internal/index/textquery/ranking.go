@@ -41,13 +41,11 @@ type Matches struct {
 
 // segmentMatches holds the matches in one segment.
 type segmentMatches struct {
-	ids, tokenCounts []uint32
-	// hits holds, for each scoring clause, its frequencies by index in ids.
-	hits [][]hit
+	// ordinals is ascending, and ids and tokenCounts are parallel to it.
+	ordinals, ids, tokenCounts []uint32
+	// encodedHits holds the hits of each scoring clause in a superset of the matches.
+	encodedHits [][]byte
 }
-
-// hit is the frequency of a clause in a document.
-type hit struct{ index, frequency uint32 }
 
 // VisitScores calls visit once for each match, in no particular order. total is the sum of the
 // Statistics of all partitions in scope. It is safe for concurrent use.
@@ -58,20 +56,29 @@ func (m *Matches) VisitScores(total Statistics, visit func(document uint32, scor
 	for index, frequency := range total.ObjectFrequencies[:min(len(weights), len(total.ObjectFrequencies))] {
 		weights[index] = (frequencySaturation + 1) * math.Log(1+(objectCount-float64(frequency)+0.5)/(float64(frequency)+0.5))
 	}
-	unread := make([][]hit, len(weights))
+	decoders := make([]hitDecoder, len(weights))
 	var scores [512]float64
 	for _, part := range m.parts {
-		copy(unread, part.hits)
+		for clauseIndex, encoded := range part.encodedHits {
+			decoders[clauseIndex] = hitDecoder{encoded: encoded}
+			decoders[clauseIndex].decodeHit()
+		}
 		for start := 0; start < len(part.ids); start += len(scores) {
 			end := min(start+len(scores), len(part.ids))
-			for clauseIndex, hits := range unread {
-				for ; len(hits) > 0 && int(hits[0].index) < end; hits = hits[1:] {
-					frequency := float64(hits[0].frequency)
+			for clauseIndex := range decoders {
+				decoder, index := &decoders[clauseIndex], start
+				for ; decoder.ordinal <= part.ordinals[end-1]; decoder.decodeHit() {
+					for part.ordinals[index] < decoder.ordinal {
+						index++
+					}
+					if part.ordinals[index] != decoder.ordinal {
+						continue
+					}
+					frequency := float64(decoder.frequency)
 					// The conversion forbids a fused multiply-add, whose rounding differs by architecture.
-					lengthTerm := float64(lengthWeight * float64(part.tokenCounts[hits[0].index]))
-					scores[int(hits[0].index)-start] += weights[clauseIndex] * frequency / (frequency + frequencySaturation*(1-lengthNormalization) + lengthTerm)
+					lengthTerm := float64(lengthWeight * float64(part.tokenCounts[index]))
+					scores[index-start] += weights[clauseIndex] * frequency / (frequency + frequencySaturation*(1-lengthNormalization) + lengthTerm)
 				}
-				unread[clauseIndex] = hits
 			}
 			for index, id := range part.ids[start:end] {
 				visit(id, scores[index])

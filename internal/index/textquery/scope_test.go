@@ -1,0 +1,73 @@
+package textquery
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/palisade-docs/quire/internal/index/segment"
+)
+
+// buildSegment returns one segment with the documents 1 through documentCount.
+func buildSegment(t failer, documentCount uint32, getBody func(id uint32) string) []*segment.Segment {
+	writer := segment.NewWriter()
+	for id := uint32(1); id <= documentCount; id++ {
+		writer.AddBytes(id, []byte(getBody(id)), "")
+	}
+	built, err := writer.Finish()
+	requireNoError(t, err)
+	return []*segment.Segment{built}
+}
+
+func TestTermsOutsideTheScopeChangeNoAnswer(t *testing.T) {
+	const documentCount = 120_003
+	bodiesInScope := map[uint32]string{1: "paid invoice", 60_000: "inventory of paid invoices", documentCount: "paid"}
+	scope := Scope{Documents: roaring.BitmapOf(1, 60_000, documentCount)}
+	isolated := buildSegment(t, documentCount, func(id uint32) string { return bodiesInScope[id] })
+	shared := buildSegment(t, documentCount, func(id uint32) string {
+		if body, isInScope := bodiesInScope[id]; isInScope {
+			return body
+		}
+		return fmt.Sprintf("paid inv%d", id)
+	})
+	for _, text := range []string{"inv*", `"paid inv"*`, "paid NOT inv*", strings.Repeat(`"paid i"* `, 8)} {
+		t.Run(text, func(t *testing.T) {
+			query := parseQuery(t, text)
+			actual, expected := searchPartitions(t, query, shared, scope), searchPartitions(t, query, isolated, scope)
+			if len(expected) == 0 || !maps.Equal(actual, expected) {
+				t.Errorf("scores %v, expected the non-empty %v", actual, expected)
+			}
+		})
+	}
+}
+
+// Objects outside a scope decide where its partitions split, so no limit may apply per partition.
+func TestPartitionBoundariesChangeNoAnswer(t *testing.T) {
+	const documentCount = 260_000
+	segments := buildSegment(t, documentCount, func(uint32) string { return "a" })
+	query, lower, upper := parseQuery(t, strings.Repeat("a ", MaxClauses)), roaring.New(), roaring.New()
+	lower.AddRange(1, documentCount/2)
+	upper.AddRange(documentCount/2, documentCount+1)
+	expected := searchPartitions(t, query, segments, Scope{Documents: lower}, Scope{Documents: upper})
+	actual := searchPartitions(t, query, segments, Scope{Documents: roaring.Or(lower, upper)})
+	if len(expected) != documentCount || !maps.Equal(actual, expected) {
+		t.Errorf("the %d scores of one partition differ from the %d of two, expected %d equal scores", len(actual), len(expected), documentCount)
+	}
+}
+
+// BenchmarkPrefixOutsideScope expands a prefix to a million terms, of which one is in scope.
+func BenchmarkPrefixOutsideScope(b *testing.B) {
+	const documentCount = 1_000_000
+	segments := buildSegment(b, documentCount, func(id uint32) string { return fmt.Sprintf("paid inv%d", id) })
+	for _, text := range []string{"inv*", `"paid inv"*`} {
+		b.Run(text, func(b *testing.B) {
+			query := parseQuery(b, text)
+			for b.Loop() {
+				searchPartitions(b, query, segments, Scope{Documents: roaring.BitmapOf(documentCount / 2)})
+			}
+		})
+	}
+}
