@@ -81,6 +81,13 @@ export interface ObjectInfo {
   write_time_ms?: Uint64;
 }
 
+/** Names the object that the commit `version` wrote, and a `snapshot` that had it. Without both, it names the latest one. */
+export interface ObjectReference {
+  key: string;
+  version?: Uint64;
+  snapshot?: Uint64;
+}
+
 export interface Listing {
   entries?: ObjectInfo[];
   prefixes?: { prefix: string }[];
@@ -102,5 +109,5 @@ export interface Responses {
   "SearchService/GetIndexStatus": { version?: Uint64; partitions?: IndexPartition[] };
   "SearchService/Search": { version: Uint64; total?: Uint64; total_bytes?: Uint64; hits?: SearchHit[]; next_page_token?: string };
   "StoreService/Read": { snapshot: Uint64; lists: [Listing] };
-  "StoreService/ReadBody": { object: ObjectInfo; data?: string };
+  "StoreService/ReadBody": { snapshot: Uint64; object: ObjectInfo; data?: string };
 }

@@ -1,6 +1,6 @@
 // Calls to the node that served the page.
 
-/** @import { Responses } from "../types.js" */
+/** @import { ObjectReference, Responses } from "../types.js" */
 
 const tokenStorageKey = "quire-token";
 const callTimeoutMs = 15_000;
@@ -72,10 +72,30 @@ export async function pollMethod(method, signal, onResponse, onError) {
   }
 }
 
-/** Saves an object's body as a file. @param {string} key */
-export async function downloadObject(key) {
+/**
+ * Reads the first length bytes of exactly the referenced version. It tries the latest snapshot first,
+ * because an unchanged object stays readable after reference.snapshot has left the read window.
+ * @param {ObjectReference} reference @param {number} length @param {AbortSignal} signal
+ */
+export async function readObject({ key, version, snapshot }, length, signal) {
+  for (const readSnapshot of snapshot ? [undefined, snapshot] : [undefined]) {
+    try {
+      const response = await callMethod("StoreService/ReadBody", { key, length, snapshot: readSnapshot }, signal);
+      if (!version || response.object.version === version) return { ...response, isLatest: !readSnapshot };
+    } catch (error) {
+      if (!version || !(error instanceof ApiError) || !["not_found", "snapshot_too_old"].includes(error.code)) throw error;
+    }
+  }
+  throw new ApiError("snapshot_too_old", `Version ${version} of “${key}” is no longer readable: the object was overwritten, moved or deleted.`);
+}
+
+/** Saves the body of the referenced version as a file. @param {ObjectReference} reference @param {AbortSignal} signal */
+export async function downloadObject(reference, signal) {
+  const { key } = reference;
+  // A link cannot report an error to the page, so this read finds a readable snapshot first.
+  const { snapshot } = await readObject(reference, 1, signal);
   // A browser would resolve ".." segments if the key were in the path.
-  const path = `/v1/objects/?key=${encodeURIComponent(key)}`;
+  const path = `/v1/objects/?${new URLSearchParams({ key, snapshot })}`;
   const link = document.createElement("a");
   link.download = key.split("/").findLast(Boolean) ?? "object";
   link.href = path;

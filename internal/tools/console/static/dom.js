@@ -62,9 +62,14 @@ export function formatRoute(view, parameters) {
   return `#${view}?${new URLSearchParams(parameters)}`;
 }
 
+/** Returns name through its last "/". @param {string} name */
+export function getParentPrefix(name) {
+  return name.slice(0, name.lastIndexOf("/") + 1);
+}
+
 /** Links to the object browser. @param {string} name a key, or a prefix that is empty or ends with "/" @param {string} [label] */
 export function createNameLink(name, label = name) {
-  const prefix = name.slice(0, name.lastIndexOf("/") + 1);
+  const prefix = getParentPrefix(name);
   return createElement("a", { className: "key", href: formatRoute("objects", prefix === name ? { prefix } : { prefix, key: name }) }, label);
 }
 

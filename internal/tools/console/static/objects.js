@@ -1,13 +1,13 @@
 // The object browser.
 
-import { callMethod, downloadObject } from "./api.js";
+import { ApiError, callMethod, downloadObject, readObject } from "./api.js";
 import {
   createBlock, createCard, createDescriptionList, createElement, createErrorMessage, createForm, createNameLink, createPager,
   createPlaceholder, createSpan, createTable, formatRoute, openRoute,
 } from "./dom.js";
 import { decodeBase64, formatBytes, formatCount, formatTime } from "./format.js";
 
-/** @import { ObjectInfo } from "../types.js" */
+/** @import { ObjectReference } from "../types.js" */
 
 const pageSize = 100;
 const previewBytes = 64 << 10;
@@ -29,15 +29,25 @@ function createPreview(bytes, size) {
   return createPlaceholder("No preview: the body is not UTF-8 text");
 }
 
-/** @param {ObjectInfo} object @param {Uint8Array} bytes */
-function createDetails(object, bytes) {
+/** @param {() => void} showLatest */
+function createLatestButton(showLatest) {
+  return createElement("button", { onclick: showLatest }, "Show the latest version");
+}
+
+/** @param {unknown} error @param {() => void} showLatest */
+function createReadError(error, showLatest) {
+  return createErrorMessage(error, error instanceof ApiError && error.code === "snapshot_too_old" ? createLatestButton(showLatest) : "");
+}
+
+/** @param {Awaited<ReturnType<typeof readObject>>} response @param {() => void} showLatest @param {AbortSignal} signal */
+function createDetails({ object, data, snapshot, isLatest }, showLatest, signal) {
   const size = Number(object.size ?? 0);
   const errorSlot = createBlock("slot");
   const button = createElement("button", { className: "primary" }, "Download");
   button.addEventListener("click", async () => {
     button.disabled = true;
     errorSlot.replaceChildren();
-    await downloadObject(object.key).catch((error) => errorSlot.append(createErrorMessage(error)));
+    await downloadObject({ key: object.key, version: object.version, snapshot }, signal).catch((error) => errorSlot.append(createReadError(error, showLatest)));
     button.disabled = false;
   });
   const attributes = createDescriptionList([
@@ -49,15 +59,16 @@ function createDetails(object, bytes) {
     ["SHA-256", createElement("code", {}, Array.from(decodeBase64(object.sha256), (byte) => byte.toString(16).padStart(2, "0")).join(""))],
   ]);
   const metadata = object.metadata ? [createElement("h3", {}, "Metadata"), createDescriptionList(Object.entries(object.metadata))] : [];
-  return createCard("Object", button, errorSlot, attributes, ...metadata, createElement("h3", {}, "Preview"), createPreview(bytes, size));
+  const notice = isLatest ? "" : createElement("p", { role: "status" }, "This object has since been overwritten, moved or deleted. ", createLatestButton(showLatest));
+  return createCard("Object", button, notice, errorSlot, attributes, ...metadata, createElement("h3", {}, "Preview"), createPreview(decodeBase64(data), size));
 }
 
-/** @param {string} key @param {AbortSignal} signal */
-function createDetailsSlot(key, signal) {
+/** @param {ObjectReference} reference @param {() => void} showLatest @param {AbortSignal} signal */
+function createDetailsSlot(reference, showLatest, signal) {
   const slot = createBlock("slot", createCard("Object", "", createPlaceholder("Loading…")));
-  callMethod("StoreService/ReadBody", { key, length: previewBytes }, signal)
-    .then(({ object, data }) => slot.replaceChildren(createDetails(object, decodeBase64(data))))
-    .catch((error) => slot.replaceChildren(createCard("Object", "", createErrorMessage(error))));
+  readObject(reference, previewBytes, signal)
+    .then((response) => slot.replaceChildren(createDetails(response, showLatest, signal)))
+    .catch((error) => slot.replaceChildren(createCard("Object", "", createReadError(error, showLatest))));
   return slot;
 }
 
@@ -74,11 +85,21 @@ export function createObjectsView(signal, parameters) {
   const folderLength = prefix.lastIndexOf("/") + 1;
   const details = createBlock("details", createCard("Object", "", createPlaceholder("Select an object to see its details")));
   let selectedKey = parameters.get("key");
-  if (selectedKey) details.replaceChildren(createDetailsSlot(selectedKey, signal));
+  if (selectedKey) showObject({ key: selectedKey, version: parameters.get("version") ?? "", snapshot: parameters.get("snapshot") ?? "" });
 
-  /** Returns a link that shows an object without leaving the listing's page. @param {string} key */
-  function createObjectLink(key) {
-    const link = createElement("a", { className: "key", href: formatRoute("objects", { prefix, key }) }, key.slice(folderLength) || key);
+  /** @param {ObjectReference} reference */
+  function showObject(reference) {
+    const showLatest = () => {
+      history.replaceState(null, "", formatRoute("objects", { prefix, key: reference.key }));
+      showObject({ key: reference.key });
+    };
+    details.replaceChildren(createDetailsSlot(reference, showLatest, signal));
+  }
+
+  /** Returns a link that shows an object without leaving the listing's page. @param {Required<ObjectReference>} reference */
+  function createObjectLink(reference) {
+    const { key } = reference;
+    const link = createElement("a", { className: "key", href: formatRoute("objects", { prefix, ...reference }) }, key.slice(folderLength) || key);
     link.ariaCurrent = key === selectedKey ? "true" : null;
     link.addEventListener("click", (event) => {
       if (event.ctrlKey || event.metaKey || event.shiftKey) return;
@@ -86,7 +107,7 @@ export function createObjectsView(signal, parameters) {
       selectedKey = key;
       for (const other of pager.querySelectorAll("a")) other.ariaCurrent = other === link ? "true" : null;
       history.replaceState(null, "", link.href);
-      details.replaceChildren(createDetailsSlot(key, signal));
+      showObject(reference);
       details.scrollIntoView({ block: "nearest" });
     });
     return link;
@@ -97,7 +118,7 @@ export function createObjectsView(signal, parameters) {
     const { snapshot, lists: [listing] } = await callMethod("StoreService/Read", { lists: [{ prefix, start, limit: pageSize }] }, signal);
     const rows = [
       ...(listing.prefixes ?? []).map((child) => [createSpan("folder", createNameLink(child.prefix, child.prefix.slice(folderLength))), "", "", ""]),
-      ...(listing.entries ?? []).map((entry) => [createObjectLink(entry.key), formatBytes(entry.size), formatCount(entry.version), formatTime(entry.write_time_ms)]),
+      ...(listing.entries ?? []).map(({ key, version, size, write_time_ms }) => [createObjectLink({ key, version, snapshot }), formatBytes(size), formatCount(version), formatTime(write_time_ms)]),
     ];
     const content = rows.length
       ? createTable([["Name", "wide"], ["Size", "number"], ["Version", "number"], ["Written", "number"]], rows)

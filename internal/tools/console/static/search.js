@@ -1,7 +1,7 @@
 // Path, prefix and text search.
 
 import { callMethod } from "./api.js";
-import { createBlock, createCard, createElement, createForm, createNameLink, createPager, createPlaceholder, createSpan, formatRoute, openRoute } from "./dom.js";
+import { createBlock, createCard, createElement, createForm, createPager, createPlaceholder, createSpan, formatRoute, getParentPrefix, openRoute } from "./dom.js";
 import { formatBytes, formatCount, formatQuantity } from "./format.js";
 
 /** @import { SearchHit } from "../types.js" */
@@ -29,10 +29,11 @@ function createSnippet({ snippet = "", highlights = [] }) {
   return element;
 }
 
-/** @param {SearchHit} hit */
-function createHit(hit) {
+/** @param {SearchHit} hit @param {string} snapshot the version of the answer */
+function createHit(hit, snapshot) {
+  const href = formatRoute("objects", { prefix: getParentPrefix(hit.key), key: hit.key, version: hit.version, snapshot });
   const attributes = createSpan("muted number", `${formatBytes(hit.size)}, version ${formatCount(hit.version)}`);
-  return createElement("li", {}, createBlock("hit-heading", createNameLink(hit.key), attributes), createSnippet(hit));
+  return createElement("li", {}, createBlock("hit-heading", createElement("a", { className: "key", href }, hit.key), attributes), createSnippet(hit));
 }
 
 /** @param {object} query @param {AbortSignal} signal */
@@ -40,7 +41,7 @@ function createResults(query, signal) {
   return createPager(async (pageToken) => {
     const answer = await callMethod("SearchService/Search", { ...query, limit: pageSize, page_token: pageToken }, signal);
     return {
-      content: answer.hits ? createElement("ol", { className: "hits" }, ...answer.hits.map(createHit)) : createPlaceholder("No objects match"),
+      content: answer.hits ? createElement("ol", { className: "hits" }, ...answer.hits.map((hit) => createHit(hit, answer.version))) : createPlaceholder("No objects match"),
       summary: `${formatQuantity(answer.total, "object")}, ${formatBytes(answer.total_bytes)}, at version ${formatCount(answer.version)}`,
       nextCursor: answer.next_page_token,
     };
