@@ -113,7 +113,7 @@ func newClient(config Config) (*Client, error) {
 		pinDelay:        cmp.Or(config.PinDelay, defaultPinDelay),
 		pool:            transport.NewPool(poolConfig),
 		tasks:           lifetime.NewGroup(),
-		transactions:    admission.Queue{MaxActiveCount: maxActiveTransactions},
+		transactions:    admission.Queue{Capacity: transactionSlotCount, HasExpiry: true},
 		readSliceOrigin: time.Now().Add(-rand.N(time.Hour)),
 	}
 	client.source = client

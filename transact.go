@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -15,11 +16,11 @@ const (
 	// immediateRetryCount is the number of retries that use the snapshot returned with the abort.
 	// Later ones take a turn, or back off if they get none.
 	immediateRetryCount = 2
-	// maxActiveTransactions bounds the calls of Transact that began within the last 50 to 100 ms and
+	// Four fifths of transactionSlotCount bound the calls of Transact that began within the last 50 to 100 ms and
 	// are still running. More would only wait for a processor with their snapshots taken.
-	maxActiveTransactions = 1024
-	minConflictBackoff    = 2 * time.Millisecond
-	maxConflictBackoff    = 128 * time.Millisecond
+	transactionSlotCount = 1280
+	minConflictBackoff   = 2 * time.Millisecond
+	maxConflictBackoff   = 128 * time.Millisecond
 )
 
 // Transact runs function in a transaction and commits it. After a conflict, or when the snapshot has
@@ -29,7 +30,7 @@ const (
 //
 // A transaction without writes commits nothing, and its Result.Version is its snapshot.
 func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options ...TransactOption) (Result, error) {
-	ticket, err := c.transactions.WaitForAdmission(ctx)
+	ticket, err := c.transactions.WaitForAdmission(ctx, admission.Flow{}, 1)
 	if err != nil {
 		return Result{}, newContextError(ctx)
 	}

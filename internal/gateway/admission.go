@@ -1,40 +1,177 @@
 package gateway
 
 import (
-	"sync/atomic"
+	"cmp"
+	"context"
+	"runtime"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
+// A read or a commit in progress costs one request slot, and a large read up to maxReadCost.
 const (
-	// Reads that take a fresh snapshot queue while maxActiveRequests reads and commits are in progress.
-	maxActiveRequests = 256
-	// Once admitted, those of other nodes' shards count toward maxActiveRemoteReads instead, unless they
-	// take a turn. They mostly wait for the network: 15,000 a second at 15 ms would fill the first limit.
-	maxActiveRemoteReads = 1024
-	maxQueuedReads       = 4096
-	maxQueueDelay        = 500 * time.Millisecond
+	requestSlotCount    = 320
+	remoteReadSlotCount = 1280
+	maxReadDelay        = 500 * time.Millisecond
+	maxLargePageDelay   = 2 * time.Second
+	maxReadCost         = 64
+	getsPerSlot         = 16
 
-	maxAdmittedBytes = 512 << 20
-	// requestOverheadBytes is charged on top of each request's size, which bounds their number.
-	requestOverheadBytes = 32 << 10
+	// A commit costs an operation for each read and write, and for each bytesPerOperation.
+	commitOperationCount = 1 << 17
+	bytesPerOperation    = 4 << 10
+	// Commits of maxCommitCost run one at a time.
+	maxCommitCost  = commitOperationCount / 2
+	maxCommitDelay = 4 * time.Second
 )
 
-// memoryBudget bounds the memory of the requests in progress.
-type memoryBudget struct {
-	admittedBytes atomic.Int64
+// Estimates of the memory that a request takes besides its decoded message.
+const (
+	// Up to maxUnreservedBytes are allocated without a reservation.
+	maxUnreservedBytes = 64 << 10
+	// commitOperationBytes is the parsed, planned and encoded form of a write. A read takes a quarter.
+	commitOperationBytes = 768
+	maxEntryBytes        = keyspace.MaxKeyBytes + keyspace.MaxMetadataBytes + maxInlineBodyBytes
+	listedEntryBytes     = 256
+	// smallPageBytes exceeds almost every page of the default limit.
+	smallPageBytes = 256 << 10
+)
+
+// queues divide the gateway's time. The caller of the gateway admits requests by their memory.
+type queues struct {
+	// Reads that take a fresh snapshot wait in requests while too many reads and commits are in progress.
+	// An optimistic transaction conflicts more the longer it runs, so the excess must wait before its snapshot.
+	requests *admission.Queue
+	// Once admitted, those of other nodes' shards count toward remoteReads instead, unless they take a
+	// turn. They mostly wait for the network: 15,000 a second at 15 ms would fill the first queue.
+	remoteReads *admission.Queue
+	// largePages keeps the listings that exceed smallPageBytes to half of the processors.
+	largePages *admission.Queue
+	commits    *admission.Queue
 }
 
-// admitRequest returns Overloaded, or nil if the caller must later call releaseRequest.
-func (a *memoryBudget) admitRequest(byteCount int) error {
-	if a.admittedBytes.Add(int64(byteCount+requestOverheadBytes)) > maxAdmittedBytes {
-		a.releaseRequest(byteCount)
-		return errcode.New(errcode.Overloaded, "the gateway has %d MiB of requests in progress; retry later", maxAdmittedBytes>>20)
+func newQueues(registerer prometheus.Registerer) queues {
+	created := queues{
+		requests:    &admission.Queue{Name: "request slots", Capacity: requestSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
+		remoteReads: &admission.Queue{Name: "remote read slots", Capacity: remoteReadSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
+		largePages:  &admission.Queue{Name: "large page slots", Capacity: int64(max(2, runtime.GOMAXPROCS(0)/2)), MaxDelay: maxLargePageDelay, HasExpiry: true},
+		commits:     &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},
 	}
-	return nil
+	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.largePages, created.commits)
+	return created
 }
 
-func (a *memoryBudget) releaseRequest(byteCount int) {
-	a.admittedBytes.Add(-int64(byteCount + requestOverheadBytes))
+func getFirstKey(request *quirev1.ReadRequest) string {
+	switch {
+	case len(request.Lists) > 0:
+		return request.Lists[0].GetPrefix()
+	case len(request.Gets) > 0:
+		return request.Gets[0].GetKey()
+	default:
+		return ""
+	}
+}
+
+// classifyRead returns the flow of a read and its cost in request slots.
+func classifyRead(ctx context.Context, request *quirev1.ReadRequest) (admission.Flow, int64) {
+	cost := int64(len(request.Gets)/getsPerSlot + len(request.Lists))
+	return admission.NewFlow(getPrincipalName(ctx), getFirstKey(request)), min(max(cost, 1), maxReadCost)
+}
+
+// admitRead delays only a read that begins a transaction.
+func (g *Gateway) admitRead(ctx context.Context, request *quirev1.ReadRequest) (admission.Ticket, error) {
+	if err := reserveReadMemory(ctx, request); err != nil {
+		return admission.Ticket{}, err
+	}
+	flow, cost := classifyRead(ctx, request)
+	if request.Snapshot != 0 || request.TurnTicket != 0 {
+		return g.requests.AdmitAtOnce(flow, cost), nil
+	}
+	return g.requests.WaitForAdmission(ctx, flow, cost)
+}
+
+func reserveMemory(ctx context.Context, key string, byteCount int) error {
+	if byteCount <= maxUnreservedBytes {
+		return nil
+	}
+	return admission.ReserveMemory(ctx, key, int64(byteCount))
+}
+
+// reserveReadMemory reserves the most that many gets or small pages can return. The results of a few
+// are charged with the response.
+func reserveReadMemory(ctx context.Context, request *quirev1.ReadRequest) error {
+	byteCount := len(request.Gets)*maxEntryBytes + min(len(request.Lists)*smallPageBytes, maxListedBytes)
+	if byteCount <= 4*smallPageBytes {
+		return nil
+	}
+	return admission.ReserveMemory(ctx, getFirstKey(request), int64(byteCount))
+}
+
+// reserveBodyMemory covers reading length bytes of a body and encoding them. Chunks are fetched whole.
+func reserveBodyMemory(ctx context.Context, key string, bodyBytes, length uint64) error {
+	return reserveMemory(ctx, key, int(min(bodyBytes, keyspace.MaxChunkBytes)+2*min(bodyBytes, length)))
+}
+
+// listWithinReservation lists a small page first, and reserves memory only if that is not enough.
+func (g *Gateway) listWithinReservation(ctx context.Context, snapshot keyspace.Version, options shard.ListOptions) (shard.Page, error) {
+	if options.MaxBytes <= smallPageBytes {
+		return g.shards.listPage(ctx, snapshot, options)
+	}
+	small := options
+	small.MaxBytes = smallPageBytes
+	if page, err := g.shards.listPage(ctx, snapshot, small); err != nil || !page.HasReachedMaxBytes {
+		return page, err
+	}
+	ticket, err := g.largePages.WaitForAdmission(ctx, admission.NewFlow(getPrincipalName(ctx), options.Prefix), 1)
+	if err != nil {
+		return shard.Page{}, err
+	}
+	defer g.largePages.Release(ticket)
+	if err := admission.ReserveMemory(ctx, options.Prefix, int64(2*options.MaxBytes+options.Limit*listedEntryBytes)); err != nil {
+		return shard.Page{}, err
+	}
+	return g.shards.listPage(ctx, snapshot, options)
+}
+
+func getFirstWrittenKey(request *quirev1.CommitRequest) string {
+	if len(request.Writes) == 0 {
+		return ""
+	}
+	first := request.Writes[0]
+	return cmp.Or(first.GetPut().GetKey(), first.GetDelete().GetKey(), first.GetMove().GetTo(), first.GetCopy().GetTo())
+}
+
+// commitTickets is the admission of a commit.
+type commitTickets struct{ request, operations admission.Ticket }
+
+// admitCommit delays a commit only behind large ones. After a success the caller calls releaseCommit.
+func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitRequest, requestBytes int) (tickets commitTickets, err error) {
+	principalName, key := getPrincipalName(ctx), getFirstWrittenKey(request)
+	flow := admission.NewFlow(principalName, key)
+	operationFlow, cost := flow, 1+len(request.Reads)+len(request.Writes)+requestBytes/bytesPerOperation
+	if cost > maxSmallWriteCount {
+		// The small commits of the prefix do not queue behind this one.
+		operationFlow = admission.NewClassFlow(principalName, "bulk")
+	}
+	if tickets.operations, err = g.commits.WaitForAdmission(ctx, operationFlow, int64(min(cost, maxCommitCost))); err == nil {
+		err = reserveMemory(ctx, key, requestBytes+(len(request.Writes)+len(request.Reads)/4)*commitOperationBytes)
+	}
+	if err != nil {
+		g.releaseCommit(tickets)
+		return commitTickets{}, cmp.Or(checkPrepareDeadline(ctx), err)
+	}
+	tickets.request = g.requests.AdmitAtOnce(flow, 1)
+	return tickets, nil
+}
+
+func (g *Gateway) releaseCommit(tickets commitTickets) {
+	g.requests.Release(tickets.request)
+	g.commits.Release(tickets.operations)
 }

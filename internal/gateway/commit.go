@@ -43,13 +43,6 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 		}
 	}
 	requestBytes := request.SizeVT()
-	if err := g.memory.admitRequest(requestBytes); err != nil {
-		return nil, err
-	}
-	defer g.memory.releaseRequest(requestBytes)
-	issued := g.requests.AdmitAtOnce()
-	defer g.requests.Release(issued)
-
 	prepareContext := ctx
 	if isSmallCommit(request, requestBytes) {
 		startTime := time.Now()
@@ -57,7 +50,12 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 		defer bounded.stopTimer()
 		prepareContext, attempt.deadline = bounded, startTime.Add(commitTimeout)
 	}
-	err := g.certifyRequest(prepareContext, request, attempt)
+	tickets, err := g.admitCommit(prepareContext, request, requestBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer g.releaseCommit(tickets)
+	err = g.certifyRequest(prepareContext, request, attempt)
 	if err != nil && request.Id != "" && isRejection(err) {
 		// An earlier send may have been decided, and its own effect may be what fails this one.
 		outcome, lookupErr := g.config.Sequencer.LookupOutcome(ctx, certifier.NewTransactionID(getPrincipalName(ctx), request.Id))

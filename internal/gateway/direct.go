@@ -52,9 +52,8 @@ func (g *Gateway) ReadApplied(ctx context.Context, request *quirev1.ReadRequest)
 	if _, err := g.ChooseSnapshot(ctx, keyspace.InitialVersion); err != nil {
 		return nil, err
 	}
-	if err := g.memory.admitRequest(0); err != nil {
+	if err := reserveReadMemory(ctx, request); err != nil {
 		return nil, err
 	}
-	defer g.memory.releaseRequest(0)
 	return g.readAtSnapshot(ctx, request, version, true, nil)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
-	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
@@ -32,15 +31,13 @@ type Gateway struct {
 	// Statistics counts the calls of Commit.
 	Statistics statistics.Recorder
 
-	config      Config
-	shards      shardReader
-	metrics     *metrics
-	batcher     *batcher
-	memory      memoryBudget
-	requests    admission.Queue
-	remoteReads admission.Queue
-	turns       *turn.Table
-	homes       atomic.Pointer[homeList]
+	config  Config
+	shards  shardReader
+	metrics *metrics
+	batcher *batcher
+	queues
+	turns *turn.Table
+	homes atomic.Pointer[homeList]
 	// watchCount counts the calls of Watch in progress.
 	watchCount atomic.Int32
 }
@@ -51,9 +48,8 @@ func New(config Config) *Gateway {
 	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites, view: config.View, cache: newReadCache()}
 	g := &Gateway{
 		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, config.Background, metrics),
-		requests:    admission.Queue{MaxActiveCount: maxActiveRequests, MaxQueuedCount: maxQueuedReads, MaxDelay: maxQueueDelay},
-		remoteReads: admission.Queue{MaxActiveCount: maxActiveRemoteReads, MaxQueuedCount: maxQueuedReads, MaxDelay: maxQueueDelay},
-		turns:       turn.NewTable(),
+		queues: newQueues(config.Metrics),
+		turns:  turn.NewTable(),
 	}
 	g.serveRemoteWrites(config.Server)
 	return g

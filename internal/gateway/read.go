@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
-	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -33,10 +32,6 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 	if err := validateRead(request); err != nil {
 		return nil, err
 	}
-	if err := g.memory.admitRequest(0); err != nil {
-		return nil, err
-	}
-	defer g.memory.releaseRequest(0)
 	issued, err := g.admitRead(ctx, request)
 	if err != nil {
 		return nil, err
@@ -45,11 +40,12 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 		defer func() { g.requests.Release(issued) }()
 		return g.readInTurn(ctx, request, &issued)
 	}
-	queue := &g.requests
+	queue := g.requests
 	if request.Snapshot == 0 && !g.isLocalRead(request) {
 		queue.Release(issued)
-		queue = &g.remoteReads
-		if issued, err = queue.WaitForAdmission(ctx); err != nil {
+		queue = g.remoteReads
+		flow, cost := classifyRead(ctx, request)
+		if issued, err = queue.WaitForAdmission(ctx, flow, cost); err != nil {
 			return nil, err
 		}
 	}
@@ -76,13 +72,6 @@ func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, s
 		return nil, err
 	}
 	return g.readAtSnapshot(ctx, request, snapshot, isLocal, firstPage)
-}
-
-func (g *Gateway) admitRead(ctx context.Context, request *quirev1.ReadRequest) (admission.Ticket, error) {
-	if request.Snapshot != 0 || request.TurnTicket != 0 {
-		return g.requests.AdmitAtOnce(), nil
-	}
-	return g.requests.WaitForAdmission(ctx)
 }
 
 // readSpeculatively reads at a recent version while the fresh snapshot is on its way, and reads again
@@ -215,7 +204,7 @@ func (g *Gateway) listPage(ctx context.Context, snapshot keyspace.Version, list 
 	if options.Limit == 0 {
 		options.Limit = defaultListLimit
 	}
-	return g.shards.listPage(ctx, snapshot, options)
+	return g.listWithinReservation(ctx, snapshot, options)
 }
 
 func encodePage(list *quirev1.List, page shard.Page) (result *quirev1.ListResult, err error) {
@@ -287,6 +276,9 @@ func (g *Gateway) getObjects(ctx context.Context, snapshot keyspace.Version, get
 			}
 		}
 	}
+	if err := reserveMemory(ctx, keys[0], 2*int(attachedBytes)); err != nil {
+		return nil, err
+	}
 	return results, runTasks(ctx, len(chunkedIndexes), true, func(ctx context.Context, position int) (err error) {
 		index := chunkedIndexes[position]
 		results[index].Body, err = g.readWholeBody(ctx, &descriptors[index])
@@ -306,10 +298,6 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	} else if length > keyspace.MaxChunkBytes {
 		return nil, errcode.New(errcode.TooLarge, "length is %d; one call returns at most %d bytes", length, keyspace.MaxChunkBytes)
 	}
-	if err := g.memory.admitRequest(int(length)); err != nil {
-		return nil, err
-	}
-	defer g.memory.releaseRequest(int(length))
 	if isUpload {
 		return g.readUpload(ctx, request, length)
 	}
@@ -330,6 +318,9 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	}
 	if request.Offset > descriptor.Size {
 		return nil, errcode.New(errcode.InvalidArgument, "offset %d is past the end of %q, which has %d bytes", request.Offset, request.Key, descriptor.Size)
+	}
+	if err := reserveBodyMemory(ctx, request.Key, descriptor.Size, length); err != nil {
+		return nil, err
 	}
 	data, err := g.config.Blobs.ReadBody(ctx, &descriptor, request.Offset, length)
 	if err != nil {

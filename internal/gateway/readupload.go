@@ -28,6 +28,9 @@ func (g *Gateway) readUpload(ctx context.Context, request *quirev1.ReadBodyReque
 	case descriptor.Size > 0 && handle.LeaseEpoch < g.config.View.GetState().Watermarks.LeaseFloor:
 		return nil, errcode.New(errcode.UploadExpired, "the upload was not renewed for %d ms; upload the body again", g.getLeaseMs())
 	}
+	if err := reserveBodyMemory(ctx, "", descriptor.Size, length); err != nil {
+		return nil, err
+	}
 	data, err := g.config.Blobs.ReadBody(ctx, &descriptor, request.Offset, length)
 	if err != nil {
 		return nil, err

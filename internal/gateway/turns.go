@@ -89,7 +89,7 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest, 
 		g.requests.Release(*issued)
 		var state turn.State
 		state, snapshot, err = g.waitForTurn(ctx, ticket, turnPollInterval)
-		*issued = g.requests.AdmitAtOnce()
+		*issued = g.requests.AdmitAtOnce(classifyRead(ctx, request))
 		if err == nil && state == turn.StateWaiting && ctx.Err() == nil {
 			return &quirev1.ReadResponse{TurnTicket: ticket, TurnPending: true}, nil
 		}

@@ -45,10 +45,6 @@ func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartReq
 	if len(request.Data) > keyspace.MaxChunkBytes {
 		return nil, errcode.New(errcode.TooLarge, "data has %d bytes; a part has at most %d", len(request.Data), keyspace.MaxChunkBytes)
 	}
-	if err := g.memory.admitRequest(len(request.Data)); err != nil {
-		return nil, err
-	}
-	defer g.memory.releaseRequest(len(request.Data))
 	part, err := g.beginPart(ctx, request)
 	if err != nil {
 		return nil, err

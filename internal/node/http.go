@@ -23,6 +23,8 @@ import (
 const (
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 5 * time.Minute
+	// maxHeaderBytes is read before authentication. The longest key and metadata take 27 KiB once escaped.
+	maxHeaderBytes = 64 << 10
 	// otherReleaseLogInterval spaces the reports of peers of another release, which redial constantly.
 	otherReleaseLogInterval = time.Minute
 )
@@ -40,7 +42,7 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	// Each request holds a read lock, so that stop can wait for all of them.
 	var requests sync.RWMutex
 	server := &http.Server{
-		TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, Protocols: &http.Protocols{},
+		TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes, Protocols: &http.Protocols{},
 		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if !requests.TryRLock() {
@@ -76,6 +78,10 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 }
 
 func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, clientHandler http.Handler) {
+	if request.ContentLength != 0 {
+		// This also bounds the wait of net/http for the body of a refused request. A handler extends it.
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transport.GetBodyTimeout(0)))
+	}
 	setBrowserHeaders(writer.Header())
 	key, path := n.config.ClusterKey, request.URL.Path
 	err := checkBrowserRequest(request)

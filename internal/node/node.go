@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -115,7 +117,9 @@ func (n *Node) openDirectoryAndServe() error {
 		}
 		config.Logger.Info("the data directory is empty; waiting for cluster init or for a seed", "address", config.AdvertiseAddress, "seeds", config.Seeds)
 	}
-	n.public = publicapi.NewServer(config.Logger, n.member.InitCluster)
+	n.public = publicapi.NewServer(publicapi.Config{
+		Logger: config.Logger, Metrics: n.registry, MemoryBytes: cmp.Or(config.MemoryBytes, heapsize.GetMemoryLimit()), InitCluster: n.member.InitCluster,
+	})
 	n.stopServing = n.serveHTTP(serverTLS)
 	return nil
 }

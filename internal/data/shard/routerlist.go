@@ -42,6 +42,8 @@ type Page struct {
 	// NextStart is "" if the page covers all of Range. Otherwise it covers exactly [Range.Start,
 	// NextStart), which ends just after its last entry, or after the subtree of its last witness.
 	NextStart string
+	// HasReachedMaxBytes is set by Router.List if ListOptions.MaxBytes ended the page.
+	HasReachedMaxBytes bool
 }
 
 // List returns one page of options.Range at version. The page may span several shards.
@@ -80,6 +82,7 @@ func (r *Router) List(ctx context.Context, version uint64, options ListOptions) 
 			options.MaxBytes -= len(witness)
 		}
 	}
+	page.HasReachedMaxBytes = options.MaxBytes <= 0
 	return page, nil
 }
 

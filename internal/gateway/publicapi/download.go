@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	prefetchChunkCount = 2
 	// writeBytes is how much a caller must receive within stallTimeout.
 	writeBytes = 256 << 10
 	// minPinDelay applies to a snapshot of unknown age. It spares a short download two log entries.
@@ -71,11 +70,6 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	body := &bodyWriter{writer: writer, object: object, selected: selected, isPartial: isPartial}
-	release, err := o.reserveBuffers(int64(min(selected.end-selected.start, (prefetchChunkCount+1)*chunkBytes)))
-	if err != nil {
-		return err
-	}
-	defer release()
 	if attached := response.Gets[0].Body; !isGet || !isPartial && uint64(len(attached)) == object.Size {
 		err = body.writeData(attached)
 	} else {
@@ -141,13 +135,6 @@ func (w *bodyWriter) writeData(data []byte) error {
 	return nil
 }
 
-// fetchedChunk is one ReadBody call. Closing done publishes the other fields.
-type fetchedChunk struct {
-	done     chan struct{}
-	response *quirev1.ReadBodyResponse
-	err      error
-}
-
 // streamBody writes the selected range while it fetches the next chunks.
 func (o *objectServer) streamBody(ctx context.Context, body *bodyWriter, snapshot uint64, isFresh bool) error {
 	var tasks sync.WaitGroup
@@ -156,31 +143,9 @@ func (o *objectServer) streamBody(ctx context.Context, body *bodyWriter, snapsho
 	defer cancel()
 	tasks.Go(func() { o.holdPin(ctx, body.object.Key, snapshot, isFresh) })
 
-	var pending []*fetchedChunk
-	offset, end := body.selected.start, body.selected.end
-	prefetchChunks := func() {
-		for len(pending) < prefetchChunkCount && offset < end {
-			request := &quirev1.ReadBodyRequest{Snapshot: snapshot, Key: body.object.Key, Offset: offset, Length: min(chunkBytes-offset%chunkBytes, end-offset)}
-			chunk := &fetchedChunk{done: make(chan struct{})}
-			pending, offset = append(pending, chunk), offset+request.Length
-			tasks.Go(func() {
-				defer close(chunk.done)
-				chunk.response, chunk.err = callWithRetry(ctx, o.readBody, request)
-			})
-		}
-	}
-	for prefetchChunks(); len(pending) > 0; {
-		chunk := pending[0]
-		if <-chunk.done; chunk.err != nil {
-			return chunk.err
-		}
-		pending[0], pending = nil, pending[1:]
-		prefetchChunks()
-		if err := body.writeData(chunk.response.Data); err != nil {
-			return err
-		}
-	}
-	return nil
+	chunks := &chunkPrefetcher{server: o, object: body.object, snapshot: snapshot, unfetched: body.selected}
+	defer chunks.releaseChunks(cancel)
+	return chunks.writeChunks(ctx, body)
 }
 
 // holdPin keeps key readable at snapshot until ctx ends. A short download never creates the pin.

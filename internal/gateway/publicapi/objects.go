@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -29,8 +29,8 @@ const (
 	transactionIDHeader = "Quire-Transaction-Id"
 
 	chunkBytes = keyspace.MaxChunkBytes
-	// maxBufferedBytes is shared by the bodies of all plain HTTP calls on a node.
-	maxBufferedBytes = 1 << 30
+	// transferOverheadBytes covers the goroutines and the connection of a call.
+	transferOverheadBytes = 40 << 10
 	// stallTimeout ends a transfer whose caller neither sends nor receives.
 	stallTimeout = time.Minute
 	// retryTimeout bounds the retries of one step of a transfer.
@@ -49,11 +49,18 @@ type objectServer struct {
 	pinSnapshot   handlerFunc[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse]
 	unpinSnapshot handlerFunc[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse]
 	getBackend    func() (*Backend, error)
-	bufferBudget  *semaphore.Weighted
+	// memory counts the bytes of requests, and buffers those of bodies that wait for their callers.
+	memory, buffers *admission.Queue
 }
 
 func (o *objectServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if err := o.routeRequest(writer, request); err != nil {
+	reservation := &admission.Reservation{Context: request.Context(), Queue: o.memory}
+	defer reservation.Release()
+	err := reservation.Open(admission.NewFlow(getPrincipalName(reservation), strings.TrimPrefix(request.URL.Path, objectsPath)), transferOverheadBytes)
+	if err == nil {
+		err = o.routeRequest(writer, request.WithContext(reservation))
+	}
+	if err != nil {
 		WriteError(writer, request, err)
 	}
 }
@@ -98,12 +105,20 @@ func parseQuery(rawQuery string, allowsKey, allowsSnapshot bool) (url.Values, er
 	return query, nil
 }
 
-// reserveBuffers charges the memory of one transfer to the node's budget.
-func (o *objectServer) reserveBuffers(byteCount int64) (release func(), err error) {
-	if !o.bufferBudget.TryAcquire(byteCount) {
-		return nil, errcode.New(errcode.Overloaded, "the node has %d MiB of HTTP transfer buffers in use; retry later", maxBufferedBytes>>20)
+func getPrincipalName(ctx context.Context) string {
+	principal, _ := auth.GetPrincipal(ctx)
+	return principal.Name
+}
+
+// waitForBuffer admits a buffer of a transfer. One that has begun retries for up to stallTimeout,
+// because its caller would have to start again.
+func waitForBuffer(ctx context.Context, buffers *admission.Queue, flow admission.Flow, byteCount int64, hasBegun bool) (admission.Ticket, error) {
+	for deadline := time.Now().Add(stallTimeout); ; {
+		ticket, err := buffers.WaitForAdmission(ctx, flow, byteCount)
+		if !hasBegun || !isTransient(err) || time.Now().After(deadline) || !lifetime.Sleep(ctx, retryDelay) {
+			return ticket, err
+		}
 	}
-	return func() { o.bufferBudget.Release(byteCount) }, nil
 }
 
 func isTransient(err error) bool {

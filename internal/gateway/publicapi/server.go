@@ -7,8 +7,8 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/controller"
@@ -16,6 +16,8 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -51,17 +53,38 @@ type Server struct {
 	mux     *http.ServeMux
 	objects objectServer
 	backend atomic.Pointer[Backend]
+	// memory counts the bytes of the requests in progress, on every protocol.
+	memory    *admission.Queue
+	endpoints map[string]*endpoint
+}
+
+// Config holds the parameters of NewServer.
+type Config struct {
+	Logger *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+	// MemoryBytes is the node's memory, of which the budgets are fractions.
+	MemoryBytes int64
+	InitCluster func(context.Context, *quirev1.InitClusterRequest) (*quirev1.InitClusterResponse, error)
 }
 
 // NewServer returns a Server that serves only InitCluster until SetBackend is called.
-func NewServer(logger *slog.Logger, initCluster func(context.Context, *quirev1.InitClusterRequest) (*quirev1.InitClusterResponse, error)) *Server {
-	s := &Server{framed: transport.NewServer(logger), mux: http.NewServeMux()}
-	s.objects = objectServer{getBackend: s.getBackend, bufferBudget: semaphore.NewWeighted(maxBufferedBytes)}
+func NewServer(config Config) *Server {
+	s := &Server{
+		framed: transport.NewServer(config.Logger), mux: http.NewServeMux(), endpoints: map[string]*endpoint{},
+		memory: newMemoryQueue("request bytes", config.MemoryBytes/requestMemoryDivisor, maxRequestDelay),
+	}
+	s.objects = objectServer{
+		getBackend: s.getBackend, memory: s.memory,
+		buffers: newMemoryQueue("transfer bytes", config.MemoryBytes/transferMemoryDivisor, maxTransferDelay),
+	}
+	admissionmetrics.RegisterQueues(config.Metrics, s.memory, s.objects.buffers)
+	s.framed.SetAdmission(s.admitFramedCall)
 	s.mux.Handle(transport.ClientPath, s.framed)
 	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		WriteError(writer, request, errcode.New(errcode.UnknownEndpoint, "there is no endpoint %q", request.URL.Path))
 	})
-	handleMethod(s, api.InitCluster, initCluster)
+	handleMethod(s, api.InitCluster, config.InitCluster)
 	routeMethod(s, api.GetEndpoints, (*Backend).getEndpoints)
 	routeMethod(s, api.GetClusterStatus, (*Backend).GetClusterStatus)
 	routeMethod(s, api.GetStatistics, (*Backend).GetStatistics)
@@ -70,11 +93,11 @@ func NewServer(logger *slog.Logger, initCluster func(context.Context, *quirev1.I
 	routeMethod(s, api.RemoveNode, (*Backend).RemoveNode)
 	routeMethod(s, api.RecoverCluster, (*Backend).RecoverCluster)
 	s.objects.read = routeMethod(s, api.Read, (*Backend).Read)
-	s.objects.readBody = routeMethod(s, api.ReadBody, (*Backend).ReadBody)
+	s.objects.readBody = admitEachCall(s, api.ReadBody.GetName(), routeMethod(s, api.ReadBody, (*Backend).ReadBody))
 	s.objects.uploadPart = routeMethod(s, api.UploadPart, (*Backend).UploadPart)
 	s.objects.finishUpload = routeMethod(s, api.FinishUpload, (*Backend).FinishUpload)
 	s.objects.renewUpload = routeMethod(s, api.RenewUpload, (*Backend).RenewUpload)
-	s.objects.commit = routeMethod(s, api.Commit, (*Backend).Commit)
+	s.objects.commit = admitEachCall(s, api.Commit.GetName(), routeMethod(s, api.Commit, (*Backend).Commit))
 	routeMethod(s, api.LocateShards, (*Backend).LocateShards)
 	routeMethod(s, api.ResolveVersions, (*Backend).ResolveVersions)
 	routeMethod(s, api.ReadApplied, (*Backend).ReadApplied)
@@ -120,14 +143,9 @@ func handleMethod[Request, Response any, RequestPointer transport.MessagePointer
 ) handlerFunc[Request, Response] {
 	handler = guardHandler(s, method.GetName(), handler)
 	method.Handle(s.framed, handler)
-	procedure := "/" + method.GetName()
-	s.mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, request *Request) (*Response, error) {
-		response, err := handler(ctx, request)
-		if err != nil {
-			return nil, convertError(err)
-		}
-		return response, nil
-	}, getHandlerOptions()...))
+	added := newEndpoint(method.GetName(), newMessageShape(any(new(Request)).(proto.Message).ProtoReflect().Descriptor()))
+	s.endpoints[added.name] = added
+	s.mux.Handle("/"+added.name, newRPCHandler[Request, Response, ResponsePointer](s, added, handler))
 	return handler
 }
 

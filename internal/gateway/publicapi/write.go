@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -61,7 +62,7 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 	if put.Metadata, err = parseMetadata(request.Header); err != nil {
 		return err
 	}
-	body, err := openRequestBody(writer, request)
+	body, err := o.openRequestBody(writer, request, key)
 	if err != nil {
 		return err
 	}
@@ -71,11 +72,6 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 			return err
 		}
 	}
-	release, err := o.reserveBuffers(body.getBufferBytes())
-	if err != nil {
-		return err
-	}
-	defer release()
 	renewals := lifetime.NewGroup()
 	defer renewals.Stop()
 	digest, err := o.receiveBody(ctx, body, put, renewals)
@@ -107,16 +103,17 @@ func parseMetadata(header http.Header) (map[string]string, error) {
 
 // receiveBody sets the body or the upload handle of put, and returns the SHA-256 of the body.
 func (o *objectServer) receiveBody(ctx context.Context, body *requestBody, put *quirev1.Put, renewals *lifetime.Group) ([]byte, error) {
-	data, err := body.readPart()
+	part, err := body.readPart(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if len(data) <= maxEmbeddedBodyBytes {
+	if data := part.data; body.isEnd && len(data) <= maxEmbeddedBodyBytes {
+		defer o.buffers.Release(part.ticket)
 		put.Body, put.ExpectedSha256 = data, body.expectedSHA256
 		digest := sha256.Sum256(data)
-		return digest[:], nil
+		return digest[:], admission.ReserveMemory(ctx, put.Key, int64(cap(data)))
 	}
-	finished, err := o.uploadBody(ctx, body, data, renewals)
+	finished, err := o.uploadBody(ctx, body, part, renewals)
 	put.UploadHandle = finished.GetHandle()
 	return finished.GetSha256(), err
 }

@@ -1,137 +1,225 @@
-// Package admission keeps an overloaded gateway or client at full goodput.
-//
-// An optimistic transaction conflicts more the longer it runs, and each conflict adds a retry to the
-// load. Excess work must therefore wait before it takes a snapshot, not after.
 package admission
 
 import (
-	"context"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
-// Work stops counting as active after one to two activityPeriods, so that work which waits for one
-// failed shard, or for a slow caller, cannot keep out the rest.
-const activityPeriod = 50 * time.Millisecond
+const expiryPeriod = 50 * time.Millisecond
 
-// Queue limits the work that is active at once. Its exported fields are set before its first use.
+// Queue limits the total cost of the work in progress. Its exported fields are set before its first use.
 type Queue struct {
-	MaxActiveCount int
-	// MaxQueuedCount and MaxDelay bound the waiting work. 0 is no bound.
-	MaxQueuedCount int
-	MaxDelay       time.Duration
+	// Name is the resource, as errors name it.
+	Name     string
+	Capacity int64
+	// MaxDelay bounds the wait for admission, unless it is 0.
+	MaxDelay time.Duration
+	// HasExpiry makes work stop counting after 50 to 100 ms, so that work which waits for one failed
+	// shard cannot keep out the rest. It suits processor time, and not memory.
+	HasExpiry bool
 
-	mutex sync.Mutex
-	// activeCounts[period%2] counts the work admitted since periodStart, and the other element that
-	// of the period before.
-	period       uint64
-	periodStart  time.Time
-	activeCounts [2]int
-	waiters      []waiter
-	timer        *time.Timer
+	mutex    sync.Mutex
+	heldCost int64
+	// Only the work of this period and the one before counts. Without HasExpiry the period stays 0.
+	period      uint64
+	periodStart time.Time
+	expiryTimer *time.Timer
+
+	principals, flows accountTable
+	waitingPrincipals accountHeap
+	sequence          uint64
+	waiterCount       int
+	refusalCount      uint64
 }
 
-// Ticket is the period in which work was admitted.
-type Ticket uint64
-
-// refusedTicket tells a waiter that it has waited too long.
-const refusedTicket = ^Ticket(0)
-
-type waiter struct {
-	ctx      context.Context
-	queuedAt time.Time
-	admitted chan Ticket
+// Ticket is admitted work. Its owner passes it to Release once. The zero value holds nothing.
+type Ticket struct {
+	flow   *account
+	cost   int64
+	period uint64
+	// waiter is nil unless the work had to wait.
+	waiter *waiter
 }
 
-// AdmitAtOnce counts work that must not wait. The caller passes the ticket to Release.
-func (q *Queue) AdmitAtOnce() Ticket {
-	now := time.Now()
+// GetCost returns the cost that the ticket holds.
+func (t Ticket) GetCost() int64 { return t.cost }
+
+// Usage is the state of a Queue, for metrics.
+type Usage struct {
+	HeldCost     int64
+	WaiterCount  int
+	RefusalCount uint64
+}
+
+// GetUsage returns the current usage.
+func (q *Queue) GetUsage() Usage {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.dispatchWaiters(now)
-	return q.issueTicket()
+	return Usage{HeldCost: q.heldCost, WaiterCount: q.waiterCount, RefusalCount: q.refusalCount}
 }
 
-// WaitForAdmission admits work in order of arrival. Unless it fails with Overloaded or the error of
-// ctx, the caller passes the ticket to Release.
-func (q *Queue) WaitForAdmission(ctx context.Context) (Ticket, error) {
-	now := time.Now()
-	q.mutex.Lock()
-	q.dispatchWaiters(now)
-	if len(q.waiters) == 0 && q.hasCapacity() {
-		defer q.mutex.Unlock()
-		return q.issueTicket(), nil
+// GetMaxCost returns the highest cost of one ticket. A higher one fails with TooLarge.
+func (q *Queue) GetMaxCost() int64 { return max(1, q.Capacity*3/4) }
+
+// AdmitAtOnce counts work that must neither wait nor fail. It requires HasExpiry.
+func (q *Queue) AdmitAtOnce(flow Flow, cost int64) Ticket {
+	q.lockAndExpire()
+	defer q.mutex.Unlock()
+	return q.issueTicket(q.openAccount(flow), cost)
+}
+
+// TryAdmit is WaitForAdmission for work that cannot wait.
+func (q *Queue) TryAdmit(flow Flow, cost int64) (ticket Ticket, err error) {
+	err = q.TryGrow(&ticket, flow, cost)
+	return ticket, err
+}
+
+// TryGrow adds cost to ticket, which is empty or belongs to flow. It does not wait, because
+// holders that wait for each other would deadlock. After an error the ticket is unchanged.
+func (q *Queue) TryGrow(ticket *Ticket, flow Flow, cost int64) error {
+	q.lockAndExpire()
+	defer q.mutex.Unlock()
+	if err := q.checkCost(ticket.cost + cost); err != nil {
+		return err
 	}
-	if q.MaxQueuedCount > 0 && len(q.waiters) >= q.MaxQueuedCount {
-		q.mutex.Unlock()
-		return 0, errcode.New(errcode.Overloaded, "%d requests are queued; retry later", q.MaxQueuedCount)
+	owner := q.openAccount(flow)
+	// Work in progress goes ahead of its flow's waiters, which need it to end.
+	if !q.hasRoomFor(owner, cost) || ticket.cost == 0 && owner.waiters.Len() > 0 {
+		q.updateAccount(owner)
+		return q.refuseRequest("has no room for the request within the caller's share")
 	}
-	admitted := make(chan Ticket, 1)
-	q.waiters = append(q.waiters, waiter{ctx: ctx, queuedAt: now, admitted: admitted})
-	q.setTimer()
-	q.mutex.Unlock()
-	select {
-	case ticket := <-admitted:
-		if ticket == refusedTicket {
-			return 0, errcode.New(errcode.Overloaded, "the request was queued for %v; retry later", q.MaxDelay)
-		}
-		return ticket, nil
-	case <-ctx.Done():
-		// A ticket that was issued just now expires by itself.
-		return 0, ctx.Err()
-	}
+	q.mergeTickets(ticket, q.issueTicket(owner, cost))
+	return nil
 }
 
 // Release ends admitted work.
 func (q *Queue) Release(ticket Ticket) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.period-uint64(ticket) < 2 {
-		q.activeCounts[ticket%2]--
-	}
-	if len(q.waiters) > 0 {
-		q.dispatchWaiters(time.Now())
-	}
-}
-
-func (q *Queue) hasCapacity() bool { return q.activeCounts[0]+q.activeCounts[1] < q.MaxActiveCount }
-
-func (q *Queue) issueTicket() Ticket {
-	q.activeCounts[q.period%2]++
-	return Ticket(q.period)
-}
-
-// dispatchWaiters starts a new period if one is due, and then admits or refuses waiters.
-func (q *Queue) dispatchWaiters(now time.Time) {
-	if now.Sub(q.periodStart) >= activityPeriod {
-		q.period, q.periodStart = q.period+1, now
-		q.activeCounts[q.period%2] = 0
-	}
-	for ; len(q.waiters) > 0; q.waiters = q.waiters[1:] {
-		switch oldest := q.waiters[0]; {
-		case oldest.ctx.Err() != nil:
-		case q.hasCapacity():
-			oldest.admitted <- q.issueTicket()
-		case q.MaxDelay > 0 && now.Sub(oldest.queuedAt) >= q.MaxDelay:
-			oldest.admitted <- refusedTicket
-		default:
-			return
-		}
-	}
-}
-
-// setTimer keeps the queue moving while no work begins or ends.
-func (q *Queue) setTimer() {
-	if q.timer != nil || len(q.waiters) == 0 {
+	if ticket.cost == 0 {
 		return
 	}
-	q.timer = time.AfterFunc(activityPeriod, func() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isExpired(ticket) {
+		return
+	}
+	if ticket.waiter != nil {
+		ticket.flow.holdTime += (min(time.Since(ticket.waiter.admittedAt), q.MaxDelay) - ticket.flow.holdTime) / 4
+	}
+	q.addCost(ticket.flow, ticket.period, -ticket.cost)
+	q.dispatchWaiters()
+}
+
+// HasWaiters reports whether a request of flow is waiting, so that a holder can release early.
+func (q *Queue) HasWaiters(flow Flow) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	owner := q.flows.accounts[flow.getKey()]
+	return owner != nil && owner.waiters.Len() > 0
+}
+
+func (q *Queue) lockAndExpire() {
+	if !q.HasExpiry {
 		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.timer = nil
-		q.dispatchWaiters(time.Now())
-		q.setTimer()
-	})
+		return
+	}
+	now := time.Now()
+	q.mutex.Lock()
+	if now.Sub(q.periodStart) < expiryPeriod {
+		return
+	}
+	q.period, q.periodStart = q.period+1, now
+	for _, owner := range q.flows.accounts {
+		q.addCost(owner, q.period, -owner.periodCosts[q.period%2])
+	}
+	q.dispatchWaiters()
+}
+
+// The remaining methods require q.mutex.
+
+func (q *Queue) isExpired(ticket Ticket) bool { return q.period-ticket.period >= 2 }
+
+func (q *Queue) checkCost(cost int64) error {
+	if cost <= q.GetMaxCost() {
+		return nil
+	}
+	q.refusalCount++
+	return errcode.New(errcode.TooLarge, "the request needs at least %d of the node's %s; the limit for one request is %d", cost, q.Name, q.GetMaxCost())
+}
+
+func (q *Queue) refuseRequest(reason string) error {
+	q.refusalCount++
+	return &errcode.Error{Code: errcode.Overloaded, Message: "the queue for " + q.Name + " " + reason + "; retry later"}
+}
+
+func (q *Queue) hasRoom(rank int64) bool {
+	return q.heldCost+rank/reserveDivisor <= q.Capacity
+}
+
+func (q *Queue) hasRoomFor(owner *account, cost int64) bool {
+	return q.hasRoom(computeRank(cost, owner.heldCost+owner.principal.heldCost))
+}
+
+func (q *Queue) issueTicket(owner *account, cost int64) Ticket {
+	q.addCost(owner, q.period, cost)
+	return Ticket{flow: owner, cost: cost, period: q.period}
+}
+
+// mergeTickets adds a new ticket to an earlier one of the same flow, which takes the new one's period.
+func (q *Queue) mergeTickets(ticket *Ticket, added Ticket) {
+	if added.cost == 0 {
+		return
+	}
+	if ticket.cost > 0 && !q.isExpired(*ticket) {
+		q.addCost(added.flow, added.period, ticket.cost)
+		q.addCost(ticket.flow, ticket.period, -ticket.cost)
+		added.cost += ticket.cost
+	}
+	*ticket = added
+}
+
+// openAccount returns the account of flow. The caller must add a cost or call updateAccount.
+func (q *Queue) openAccount(flow Flow) *account {
+	owner, isAdded := q.flows.findOrAdd(flow.getKey())
+	if isAdded {
+		owner.principal, _ = q.principals.findOrAdd(flow.principal)
+		owner.principal.flowCount++
+	}
+	return owner
+}
+
+// addCost counts what AdmitAtOnce adds beyond the share of a flow or a principal against that account
+// alone, so that it cannot keep out the others.
+func (q *Queue) addCost(owner *account, period uint64, cost int64) {
+	flowShare, principalShare := int64(math.MaxInt64), int64(math.MaxInt64)
+	if q.HasExpiry {
+		flowShare, principalShare = q.Capacity-q.Capacity*2/(reserveDivisor+2), q.Capacity-q.Capacity/(reserveDivisor+1)
+	}
+	owner.periodCosts[period%2] += cost
+	q.heldCost += owner.principal.addHeldCost(owner.addHeldCost(cost, flowShare), principalShare)
+	q.updateAccount(owner)
+}
+
+// updateAccount restores the order of the heaps after a change to a flow, and removes idle accounts.
+func (q *Queue) updateAccount(owner *account) {
+	principal := owner.principal
+	q.sequence++
+	if owner.waiters.Len() > 0 {
+		principal.waitingFlows.setRank(owner, computeRank(owner.getFirstWaiter().cost, owner.heldCost), q.sequence)
+	} else {
+		principal.waitingFlows.removeAccount(owner)
+	}
+	if len(principal.waitingFlows) > 0 {
+		q.waitingPrincipals.setRank(principal, principal.waitingFlows[0].rank+principal.heldCost, q.sequence)
+	} else {
+		q.waitingPrincipals.removeAccount(principal)
+	}
+	if owner.waiters.Len() == 0 && owner.heldCost == 0 {
+		q.flows.removeAccount(owner)
+		if principal.flowCount--; principal.flowCount == 0 {
+			q.principals.removeAccount(principal)
+		}
+	}
 }

@@ -32,24 +32,53 @@ func newFrameReader(source io.Reader, onReceive func()) *frameReader {
 // readFrame returns the next frame, whose payload is a new allocation. A malformed frame yields an
 // *errcode.Error; any other error comes from the source.
 func (r *frameReader) readFrame() (frame, error) {
-	for len(r.unread) < frameHeaderBytes {
-		if err := r.fillBuffer(); err != nil {
-			return frame{}, err
-		}
-	}
-	header, length, checksum, err := decodeFrameHeader(r.unread)
+	header, err := r.readHeader()
 	if err != nil {
 		return frame{}, err
 	}
-	r.unread = r.unread[frameHeaderBytes:]
-	payload := make([]byte, length)
+	return r.readBody(header)
+}
+
+// receivedHeader describes a payload that has not been read.
+type receivedHeader struct {
+	frameHeader
+	payloadBytes    int
+	payloadChecksum uint32
+}
+
+// readHeader must be followed by readBody or discardPayload.
+func (r *frameReader) readHeader() (header receivedHeader, err error) {
+	for len(r.unread) < frameHeaderBytes {
+		if err := r.fillBuffer(); err != nil {
+			return header, err
+		}
+	}
+	if header.frameHeader, header.payloadBytes, header.payloadChecksum, err = decodeFrameHeader(r.unread); err == nil {
+		r.unread = r.unread[frameHeaderBytes:]
+	}
+	return header, err
+}
+
+func (r *frameReader) readBody(header receivedHeader) (frame, error) {
+	payload := make([]byte, header.payloadBytes)
 	if err := r.readPayload(payload); err != nil {
 		return frame{}, err
 	}
-	if codec.ComputeChecksum(payload) != checksum {
-		return frame{}, errcode.New(errcode.ChecksumMismatch, "frame payload of %d bytes does not match its checksum", length)
+	if codec.ComputeChecksum(payload) != header.payloadChecksum {
+		return frame{}, errcode.New(errcode.ChecksumMismatch, "frame payload of %d bytes does not match its checksum", len(payload))
 	}
-	return frame{frameHeader: header, payload: payload}, nil
+	return frame{frameHeader: header.frameHeader, payload: payload}, nil
+}
+
+func (r *frameReader) discardPayload(header receivedHeader) error {
+	scratch := acquireBuffer(burstReadBufferBytes)
+	defer releaseBuffer(scratch)
+	for remainingBytes := header.payloadBytes; remainingBytes > 0; remainingBytes -= burstReadBufferBytes {
+		if err := r.readPayload(scratch.data[:min(remainingBytes, burstReadBufferBytes)]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readPayload fills payload. It bypasses the buffer while much of the payload is missing.

@@ -63,6 +63,9 @@ type sendQueue struct {
 	// at most one frame, plus control frames.
 	queuedBytes int
 	frameCount  uint64
+	// releasedBytes counts the bytes that have ever left the queue.
+	releasedBytes  uint64
+	unwrittenCalls []unwrittenCall
 	// isWriting grants exclusive use of the fields below. It is also true until start.
 	isWriting bool
 	isClosed  bool
@@ -100,6 +103,7 @@ func (q *sendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isClosed, q.pending = true, nil
+	q.releaseWrittenCallsLocked()
 	q.hasRoom.Broadcast()
 }
 
@@ -188,6 +192,8 @@ func (q *sendQueue) appendLargeLocked(header frameHeader, message encoder, frame
 
 func (q *sendQueue) releaseBytesLocked(byteCount int) {
 	q.queuedBytes -= byteCount
+	q.releasedBytes += uint64(byteCount)
+	q.releaseWrittenCallsLocked()
 	q.hasRoom.Broadcast()
 }
 

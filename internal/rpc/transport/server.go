@@ -21,6 +21,7 @@ import (
 // need different Servers. Handler contexts carry the values of the upgrade request's context.
 type Server struct {
 	logger *slog.Logger
+	admit  AdmitFunc // nil if callers are trusted
 	// ctx ends when the server closes.
 	ctx     context.Context
 	cancel  context.CancelFunc

@@ -88,13 +88,24 @@ func (c *serverConnection) readRequests(source io.Reader) error {
 	oneWayContext, cancel := context.WithCancel(c.valueContext)
 	defer cancel()
 	for {
-		request, err := reader.readFrame()
+		header, err := reader.readHeader()
+		if err != nil {
+			return err
+		}
+		if c.server.admit != nil && (header.kind == kindRequest || header.kind == kindOneWay || header.payloadBytes > 0) {
+			if err := c.admitCall(reader, header); err != nil {
+				return err
+			}
+			continue
+		}
+		request, err := reader.readBody(header)
 		if err != nil {
 			return err
 		}
 		switch request.kind {
 		case kindRequest:
-			err = c.dispatchCall(request)
+			ctx, cancel := context.WithCancel(c.valueContext)
+			err = c.dispatchCall(ctx, cancel, request)
 		case kindOneWay:
 			c.dispatchOneWay(oneWayContext, request)
 		case kindCancel:
@@ -132,12 +143,13 @@ func (c *serverConnection) extendReadDeadline(now time.Time) {
 }
 
 // dispatchCall starts or refuses a call. It returns an error only if the connection must close.
-func (c *serverConnection) dispatchCall(request frame) error {
+// It takes over ctx, which may be an AdmittedCall.
+func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.CancelFunc, request frame) error {
 	callID, payload := request.callID, request.payload
-	ctx, cancel := context.WithCancel(c.valueContext)
 	callCount, err := c.addCall(callID, cancel)
 	if err != nil {
 		cancel()
+		releaseAdmission(ctx)
 		return err
 	}
 	handler, err := c.server.findRegistration(request.methodID)
@@ -152,6 +164,7 @@ func (c *serverConnection) dispatchCall(request frame) error {
 	}
 	if err != nil {
 		c.removeCall(callID)
+		releaseAdmission(ctx)
 		c.sendError(frameHeader{kind: kindRefusal, callID: callID}, errcode.From(err))
 	}
 	return nil
@@ -159,7 +172,16 @@ func (c *serverConnection) dispatchCall(request frame) error {
 
 func (c *serverConnection) runCall(ctx context.Context, handler *registration, callID uint64, payload []byte) {
 	startTime := c.queue.pacer.beginCall()
-	response, err := handler.decodeAndInvoke(ctx, payload)
+	var response Message
+	var err error
+	admitted, _ := ctx.(AdmittedCall)
+	if admitted != nil {
+		defer c.queue.releaseWhenWritten(admitted)
+		err = admitted.AdmitDecoding(payload)
+	}
+	if err == nil {
+		response, err = handler.decodeAndInvoke(ctx, payload)
+	}
 	c.queue.pacer.endCall(startTime)
 	// The caller of a canceled call no longer waits for a reply.
 	isCanceled := ctx.Err() != nil
@@ -168,9 +190,13 @@ func (c *serverConnection) runCall(ctx context.Context, handler *registration, c
 		return
 	}
 	if err == nil {
-		if responseBytes := response.SizeVT(); responseBytes > MaxMessageBytes {
+		responseBytes := response.SizeVT()
+		if responseBytes > MaxMessageBytes {
 			err = newTooLargeError(handler.name+" response", responseBytes)
-		} else {
+		} else if admitted != nil {
+			err = admitted.AdmitResponse(responseBytes)
+		}
+		if err == nil {
 			err = c.queue.enqueue(frameHeader{kind: kindResponse, callID: callID}, response, responseBytes, overflowWait, mode)
 		}
 	}

@@ -1,0 +1,131 @@
+package publicapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+const (
+	// Requests in progress, and the buffers of plain HTTP transfers, take at most the node's memory
+	// divided by these, within minBudgetBytes and maxBudgetBytes.
+	requestMemoryDivisor  = 4
+	transferMemoryDivisor = 10
+	minBudgetBytes        = 64 << 20
+	maxBudgetBytes        = 4 << 30
+
+	maxRequestDelay  = time.Second
+	maxTransferDelay = 4 * time.Second
+
+	// callOverheadBytes covers a call's goroutine, and a decoded request or a response of up to
+	// maxUnchargedBytes, so that most calls reserve memory once.
+	callOverheadBytes = 16 << 10
+	maxUnchargedBytes = 8 << 10
+
+	// maxOrdinaryRequestBytes limits the request of every method but Commit.
+	maxOrdinaryRequestBytes = 16 << 20
+	// A decoded request takes at most maxExpansionFactor times its method's limit, which bounds the time to decode it.
+	maxExpansionFactor = 4
+	// framedResponseFactor is the memory per byte of a response: its messages, and its encoding.
+	framedResponseFactor = 2
+)
+
+func newMemoryQueue(name string, byteCount int64, maxDelay time.Duration) *admission.Queue {
+	return &admission.Queue{Name: name, Capacity: min(max(byteCount, minBudgetBytes), maxBudgetBytes), MaxDelay: maxDelay}
+}
+
+// endpoint is what admission knows of a method before it reads a request.
+type endpoint struct {
+	name            string
+	rights          auth.Rights
+	maxRequestBytes int
+	shape           *messageShape
+}
+
+func newEndpoint(name string, shape *messageShape) *endpoint {
+	added := &endpoint{name: name, rights: getRule(name).rights, maxRequestBytes: maxOrdinaryRequestBytes, shape: shape}
+	if name == api.Commit.GetName() {
+		added.maxRequestBytes = transport.MaxMessageBytes
+	}
+	return added
+}
+
+func (e *endpoint) checkRequestSize(byteCount int64) error {
+	if byteCount > int64(e.maxRequestBytes) {
+		return errcode.New(errcode.TooLarge, "the request has at least %d bytes; the limit of %s is %d", byteCount, e.name, e.maxRequestBytes)
+	}
+	return nil
+}
+
+// admittedCall is the context of a call on any protocol. It implements transport.AdmittedCall.
+type admittedCall struct {
+	admission.Reservation
+	endpoint       *endpoint
+	responseFactor int64
+}
+
+// admitCall checks the caller's rights and reserves memory for payloadBytes, before any are read.
+// Until its keys are known, a call shares a flow with the principal's other calls of the method.
+func (e *endpoint) admitCall(ctx context.Context, memory *admission.Queue, payloadBytes int) (*admittedCall, error) {
+	principal, _ := auth.GetPrincipal(ctx)
+	if err := principal.CheckRights(e.rights); err != nil {
+		return nil, err
+	}
+	if err := e.checkRequestSize(int64(payloadBytes)); err != nil {
+		return nil, err
+	}
+	call := &admittedCall{Reservation: admission.Reservation{Context: ctx, Queue: memory}, endpoint: e, responseFactor: framedResponseFactor}
+	return call, call.Open(admission.NewClassFlow(principal.Name, e.name), int64(callOverheadBytes+payloadBytes))
+}
+
+func (s *Server) admitFramedCall(ctx context.Context, methodName string, payloadBytes int) (transport.AdmittedCall, error) {
+	return s.endpoints[methodName].admitCall(ctx, s.memory, payloadBytes)
+}
+
+// AdmitDecoding reserves the memory of the messages in a binary request.
+func (c *admittedCall) AdmitDecoding(payload []byte) error {
+	return c.reserveDecodedBytes(c.endpoint.shape.estimateDecodedBytes(payload, c.getMaxDecodedBytes()))
+}
+
+func (c *admittedCall) getMaxDecodedBytes() int64 {
+	return maxExpansionFactor * int64(c.endpoint.maxRequestBytes)
+}
+
+func (c *admittedCall) reserveDecodedBytes(byteCount int64) error {
+	switch {
+	case byteCount <= maxUnchargedBytes:
+		return nil
+	case byteCount > c.getMaxDecodedBytes():
+		return errcode.New(errcode.TooLarge, "the request has so many elements that it would take over %d bytes once decoded", c.getMaxDecodedBytes())
+	default:
+		return c.TryGrow(byteCount)
+	}
+}
+
+// AdmitResponse reserves what the handler has not. Only calls without an effect have large responses.
+func (c *admittedCall) AdmitResponse(byteCount int) error {
+	if byteCount <= maxUnchargedBytes {
+		return nil
+	}
+	if missingBytes := c.responseFactor*int64(byteCount) - c.GetBytes(); missingBytes > 0 {
+		return c.TryGrow(missingBytes)
+	}
+	return nil
+}
+
+// admitEachCall gives each call of handler its own reservation, for a plain HTTP request that makes many.
+func admitEachCall[Request, Response any](s *Server, methodName string, handler handlerFunc[Request, Response]) handlerFunc[Request, Response] {
+	return func(ctx context.Context, request *Request) (*Response, error) {
+		call, err := s.endpoints[methodName].admitCall(ctx, s.memory, 0)
+		if err != nil {
+			return nil, err
+		}
+		defer call.Release()
+		return handler(call, request)
+	}
+}

@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+const (
+	// A request must arrive within baseBodyTimeout, plus a second for each minBodyBytesPerSecond.
+	baseBodyTimeout       = 30 * time.Second
+	minBodyBytesPerSecond = 32 << 10
+	// Above maxUnchargedResponseBytes of unwritten responses, calls keep their admission until theirs is written.
+	maxUnchargedResponseBytes = 64 << 10
+)
+
+// GetBodyTimeout returns the time within which the first byteCount of a request must arrive.
+func GetBodyTimeout(byteCount int) time.Duration {
+	return baseBodyTimeout + time.Duration(byteCount/minBodyBytesPerSecond)*time.Second
+}
+
+// AdmitFunc decides whether the payload of a request is read or discarded. It runs on the
+// connection's reader goroutine, and must not block.
+type AdmitFunc func(ctx context.Context, methodName string, payloadBytes int) (AdmittedCall, error)
+
+// AdmittedCall accounts for the memory of one call, and is the context of its handler.
+type AdmittedCall interface {
+	context.Context
+	// AdmitDecoding and AdmitResponse run before the request is decoded and before the response is
+	// encoded. An error fails the call.
+	AdmitDecoding(payload []byte) error
+	AdmitResponse(byteCount int) error
+	Release()
+}
+
+// SetAdmission puts remote calls behind admit, and refuses one-way requests. It must be called
+// before the server serves.
+func (s *Server) SetAdmission(admit AdmitFunc) { s.admit = admit }
+
+// admitCall reads and dispatches the request of header, or discards and refuses it. It returns an
+// error only if the connection must close.
+func (c *serverConnection) admitCall(reader *frameReader, header receivedHeader) error {
+	if header.kind != kindRequest {
+		return errcode.New(errcode.InvalidArgument, "unexpected frame of kind %d with %d payload bytes", header.kind, header.payloadBytes)
+	}
+	if header.payloadBytes > len(reader.unread) {
+		// The later deadlineSetTime keeps handleReceive from extending the deadline.
+		c.deadlineSetTime = time.Now().Add(GetBodyTimeout(header.payloadBytes))
+		_ = c.socket.SetReadDeadline(c.deadlineSetTime)
+		defer func() { c.extendReadDeadline(time.Now()) }()
+	}
+	ctx, cancel := context.WithCancel(c.valueContext)
+	var admitted AdmittedCall
+	handler, err := c.server.findRegistration(header.methodID)
+	if err == nil {
+		admitted, err = c.server.admit(ctx, handler.name, header.payloadBytes)
+	}
+	if err != nil {
+		cancel()
+		kind := kindError
+		if handler == nil || errcode.Has(err, errcode.Overloaded) {
+			kind = kindRefusal
+		}
+		c.sendError(frameHeader{kind: kind, callID: header.callID, methodID: header.methodID}, errcode.From(err))
+		return reader.discardPayload(header)
+	}
+	request, err := reader.readBody(header)
+	if err != nil {
+		cancel()
+		admitted.Release()
+		return err
+	}
+	return c.dispatchCall(admitted, cancel, request)
+}
+
+// releaseAdmission ends the admission of a call, if it has one.
+func releaseAdmission(ctx context.Context) {
+	if admitted, ok := ctx.(AdmittedCall); ok {
+		admitted.Release()
+	}
+}
+
+// unwrittenCall is a call whose response has been written once the queue has released endOffset bytes.
+type unwrittenCall struct {
+	call      AdmittedCall
+	endOffset uint64
+}
+
+// releaseWhenWritten makes a caller that does not read pay for its queued responses.
+func (q *sendQueue) releaseWhenWritten(call AdmittedCall) {
+	q.mutex.Lock()
+	isDeferred := q.queuedBytes > maxUnchargedResponseBytes && !q.isClosed
+	if isDeferred {
+		q.unwrittenCalls = append(q.unwrittenCalls, unwrittenCall{call, q.releasedBytes + uint64(q.queuedBytes)})
+	}
+	q.mutex.Unlock()
+	if !isDeferred {
+		call.Release()
+	}
+}
+
+func (q *sendQueue) releaseWrittenCallsLocked() {
+	for len(q.unwrittenCalls) > 0 && (q.isClosed || q.unwrittenCalls[0].endOffset <= q.releasedBytes) {
+		q.unwrittenCalls[0].call.Release()
+		q.unwrittenCalls[0], q.unwrittenCalls = unwrittenCall{}, q.unwrittenCalls[1:]
+	}
+}
