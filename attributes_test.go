@@ -36,6 +36,9 @@ func TestWriteTimeIsSetByPutsAndKeptByTransfers(t *testing.T) {
 			if entry.WriteTime.Before(startTime) || entry.WriteTime.After(endTime) {
 				t.Errorf("%q has write time %v, expected %v to %v", entry.Key, entry.WriteTime, startTime, endTime)
 			}
+			if transferTime := startTime.Add(time.Minute); entry.ChangeTime.Before(transferTime) || entry.ChangeTime.After(time.Now()) {
+				t.Errorf("%q has change time %v, expected %v to %v", entry.Key, entry.ChangeTime, transferTime, time.Now())
+			}
 		}
 	})
 }

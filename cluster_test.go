@@ -62,7 +62,7 @@ func TestBodiesOfEverySizeRoundTrip(t *testing.T) {
 			object, err := client.Get(ctx, "streamed")
 			requireNoError(t, err)
 			expected := quire.ObjectInfo{Key: "streamed", Size: int64(size), SHA256: sha256.Sum256(body), Version: result.Version, ContentType: "video/mp4", Metadata: metadata}
-			expected.WriteTime = object.WriteTime
+			expected.WriteTime, expected.ChangeTime = object.WriteTime, object.WriteTime
 			if !reflect.DeepEqual(object.ObjectInfo, expected) || !bytes.Equal(object.Body, body) {
 				t.Fatalf("read %+v with %d bytes, expected %+v", object.ObjectInfo, len(object.Body), expected)
 			}
@@ -93,7 +93,7 @@ func TestCommitStoresWhatTheTransactionRead(t *testing.T) {
 			listing, err := reader.List(ctx, "", quire.Recursive())
 			requireNoError(t, err)
 			for index := range listing.Entries {
-				listing.Entries[index].Version, listing.Entries[index].WriteTime = 0, time.Time{}
+				listing.Entries[index].Version, listing.Entries[index].WriteTime, listing.Entries[index].ChangeTime = 0, time.Time{}, time.Time{}
 			}
 			return append([]quire.ObjectInfo{}, listing.Entries...)
 		}

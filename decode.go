@@ -55,7 +55,7 @@ func decodeReadResponse(message *quirev1.ReadResponse) (*readResponse, error) {
 }
 
 func convertObjectInfo(message *quirev1.ObjectInfo) ObjectInfo {
-	header := object.Descriptor{Size: message.Size, ContentType: message.ContentType, Metadata: message.Metadata, WriteTimeMs: message.WriteTimeMs}
+	header := object.Descriptor{Size: message.Size, ContentType: message.ContentType, Metadata: message.Metadata, WriteTimeMs: message.WriteTimeMs, ChangeTimeMs: message.ChangeTimeMs}
 	copy(header.SHA256[:], message.Sha256)
 	return buildObjectInfo(message.Key, message.Version, header)
 }
@@ -64,6 +64,9 @@ func buildObjectInfo(key string, version Version, header object.Descriptor) Obje
 	info := ObjectInfo{Key: key, Size: int64(header.Size), SHA256: header.SHA256, Version: version, ContentType: header.ContentType, Metadata: header.Metadata}
 	if header.WriteTimeMs != 0 {
 		info.WriteTime = time.UnixMilli(int64(header.WriteTimeMs)).UTC()
+	}
+	if header.ChangeTimeMs != 0 {
+		info.ChangeTime = time.UnixMilli(int64(header.ChangeTimeMs)).UTC()
 	}
 	return info
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/RaduBerinde/btreemap"
 
@@ -90,7 +91,7 @@ func (o *overlay) findFirstValue(prefix, start string) *value {
 }
 
 func (o *overlay) putValue(key string, own value) {
-	own.info.Key, own.info.Version = key, 0
+	own.info.Key, own.info.Version, own.info.ChangeTime = key, 0, time.Time{}
 	o.values.ReplaceOrInsert(key, &own)
 }
 

@@ -38,6 +38,9 @@ type ObjectInfo struct {
 	// transaction's own put. WithWriteTime replaces it, and moves and copies keep it. Only Version
 	// orders writes.
 	WriteTime time.Time
+	// ChangeTime is when a node received the put, move or copy that last wrote Key, in UTC by that
+	// node's clock, or zero for a transaction's own write. No caller can state it.
+	ChangeTime time.Time
 }
 
 // Object is an object with its whole body.

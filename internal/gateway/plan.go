@@ -83,6 +83,9 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if err := g.placeBodies(ctx, attempt, written, clientReadKeys); err != nil {
 		return nil, err
 	}
+	if err := setChangeTimes(attempt, written); err != nil {
+		return nil, err
+	}
 	mutations := slices.Grow(arrays.mutations[:0], len(written))[:len(written)]
 	for index, state := range written {
 		mutations[index] = object.Mutation{Key: state.key, Descriptor: state.descriptor}

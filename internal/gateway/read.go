@@ -241,7 +241,7 @@ func (i *objectInfo) fill(entry object.Entry, descriptor *object.Descriptor) *qu
 	i.sha256 = descriptor.SHA256
 	i.message.Key, i.message.Version, i.message.Sha256 = entry.Key, entry.Version, i.sha256[:]
 	i.message.Size, i.message.ContentType, i.message.Metadata = descriptor.Size, descriptor.ContentType, descriptor.Metadata
-	i.message.WriteTimeMs = descriptor.WriteTimeMs
+	i.message.WriteTimeMs, i.message.ChangeTimeMs, i.message.ContentTypeDeclared = descriptor.WriteTimeMs, descriptor.ChangeTimeMs, descriptor.IsTypeDeclared
 	return &i.message
 }
 

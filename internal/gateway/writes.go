@@ -154,7 +154,8 @@ func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, er
 	}
 	descriptor.ContentType, descriptor.Metadata = cmp.Or(put.ContentType, detectedType), put.Metadata
 	descriptor.IsText = isTextBody(put.ContentType, detectedType)
-	descriptor.WriteTimeMs = cmp.Or(put.WriteTimeMs, uint64(time.Now().UnixMilli()))
+	descriptor.IsTypeDeclared, descriptor.ChangeTimeMs = put.ContentType != "", uint64(time.Now().UnixMilli())
+	descriptor.WriteTimeMs = cmp.Or(put.WriteTimeMs, descriptor.ChangeTimeMs)
 	return body, checkExpectedHash(put.ExpectedSha256, descriptor.SHA256[:])
 }
 
@@ -168,11 +169,26 @@ func replaceAttributes(source value, attributes *quirev1.Attributes) (value, err
 		return value{}, err
 	}
 	body.descriptor.ContentType = cmp.Or(attributes.ContentType, body.descriptor.ContentType)
+	body.descriptor.IsTypeDeclared = body.descriptor.IsTypeDeclared || attributes.ContentType != ""
 	body.descriptor.Metadata = attributes.Metadata
 	if source.body != nil {
 		return value{body: &body}, nil
 	}
 	return value{descriptor: body.descriptor.Append(nil)}, nil
+}
+
+// setChangeTimes gives the destination of each move and copy the current time as its change time.
+func setChangeTimes(attempt *commitAttempt, written []keyState) (err error) {
+	nowMs := uint64(time.Now().UnixMilli())
+	for index := 0; index < len(written) && err == nil; index++ {
+		if source := written[index].descriptor; len(source) > 0 {
+			written[index].descriptor = attempt.appendEncoding(len(source)+object.MaxChangeTimeBytes, func(buffer []byte) []byte {
+				buffer, err = object.AppendWithChangeTime(buffer, source, nowMs)
+				return buffer
+			})
+		}
+	}
+	return err
 }
 
 func validateAttributes(contentType string, metadata map[string]string) error {
@@ -228,7 +244,8 @@ func digestWrites(writes []write) (digest [8]byte) {
 		buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, header), w.key), w.destination)
 		if w.body != nil {
 			logical := w.body.descriptor
-			logical.Chunks, logical.WriteTimeMs = nil, w.body.statedTimeMs
+			logical.Chunks, logical.IsTypeDeclared = nil, false
+			logical.WriteTimeMs, logical.ChangeTimeMs = w.body.statedTimeMs, w.body.statedTimeMs
 			buffer = logical.Append(buffer)
 		} else if w.attributes != nil {
 			logical := object.Descriptor{ContentType: w.attributes.ContentType, Metadata: w.attributes.Metadata}

@@ -20,6 +20,8 @@ const (
 	flagInline
 	flagMetadata
 	flagWriteTime
+	flagChangeTime
+	flagDeclaredType
 )
 
 // commonContentTypes are encoded as their index plus one. The list is part of the stored format:
@@ -51,13 +53,18 @@ type Descriptor struct {
 	Size        uint64
 	SHA256      [sha256.Size]byte
 	ContentType string
+	// IsTypeDeclared is set if a caller stated ContentType, which is otherwise detected from the body.
+	IsTypeDeclared bool
 	// IsText is fixed when the body is written, and selects it for the full-text index.
 	IsText   bool
 	Metadata map[string]string
 	// WriteTimeMs is the Unix time that the put stated, or that of its gateway's clock. No decision depends on it.
 	WriteTimeMs uint64
-	Inline      []byte
-	Chunks      []ChunkRef
+	// ChangeTimeMs is the Unix time, by the gateway's clock, of the put, move or copy that last wrote
+	// the key. It equals WriteTimeMs for a descriptor of release 0.2.0 or earlier.
+	ChangeTimeMs uint64
+	Inline       []byte
+	Chunks       []ChunkRef
 }
 
 // Append appends the encoding of d to buffer.
@@ -72,9 +79,10 @@ func (d *Descriptor) Append(buffer []byte) []byte {
 	if len(d.Metadata) > 0 {
 		flags |= flagMetadata
 	}
-	if d.WriteTimeMs != 0 {
-		flags |= flagWriteTime
+	if d.IsTypeDeclared {
+		flags |= flagDeclaredType
 	}
+	start := len(buffer)
 	buffer = binary.AppendUvarint(append(buffer, descriptorFormatVersion, flags), d.Size)
 	buffer = append(buffer, d.SHA256[:]...)
 	typeCode := slices.Index(commonContentTypes, d.ContentType) + 1
@@ -82,9 +90,7 @@ func (d *Descriptor) Append(buffer []byte) []byte {
 	if typeCode == 0 {
 		buffer = codec.AppendBytes(buffer, d.ContentType)
 	}
-	if flags&flagWriteTime != 0 {
-		buffer = binary.AppendUvarint(buffer, d.WriteTimeMs)
-	}
+	buffer = appendTimes(buffer, start, d.WriteTimeMs, d.ChangeTimeMs)
 	if flags&flagMetadata != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(len(d.Metadata)))
 		for _, name := range slices.Sorted(maps.Keys(d.Metadata)) {
@@ -134,7 +140,7 @@ func (d *Descriptor) readHeader(reader *codec.Reader) (flags byte, err error) {
 		return 0, fmt.Errorf("descriptor has format version %d, expected %d: %w", version, descriptorFormatVersion, codec.ErrMalformed)
 	}
 	flags = reader.ReadUint8()
-	*d = Descriptor{IsText: flags&flagText != 0, Size: reader.ReadUvarint()}
+	*d = Descriptor{IsText: flags&flagText != 0, IsTypeDeclared: flags&flagDeclaredType != 0, Size: reader.ReadUvarint()}
 	copy(d.SHA256[:], reader.ReadFixed(sha256.Size))
 	switch typeCode := int(reader.ReadUint8()); {
 	case typeCode == 0:
@@ -144,9 +150,7 @@ func (d *Descriptor) readHeader(reader *codec.Reader) (flags byte, err error) {
 	default:
 		reader.Fail()
 	}
-	if flags&flagWriteTime != 0 {
-		d.WriteTimeMs = reader.ReadUvarint()
-	}
+	d.WriteTimeMs, d.ChangeTimeMs = readTimes(reader, flags)
 	if flags&flagMetadata != 0 {
 		d.Metadata = map[string]string{}
 		for range reader.ReadCount() {

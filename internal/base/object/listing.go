@@ -14,7 +14,7 @@ import (
 // A packed listing is a format version, the entry count and the total key length, and then each
 // entry's prefix-compressed key, version and descriptor header. It is half the size of the same
 // entries as messages, and needs no allocation per entry on either side.
-const listingFormatVersion = 1
+const listingFormatVersion = 2
 
 // maxPooledPackerBytes bounds the buffer of a pooled ListingPacker.
 const maxPooledPackerBytes = 1 << 20

@@ -12,10 +12,12 @@ import (
 
 func drawDescriptor(t *rapid.T) Descriptor {
 	descriptor := Descriptor{
-		SHA256:      HashBundle([]byte(rapid.String().Draw(t, "content"))),
-		ContentType: rapid.OneOf(rapid.SampledFrom(commonContentTypes), rapid.String()).Draw(t, "type"),
-		IsText:      rapid.Bool().Draw(t, "isText"),
-		WriteTimeMs: rapid.Uint64().Draw(t, "writeTimeMs"),
+		SHA256:         HashBundle([]byte(rapid.String().Draw(t, "content"))),
+		ContentType:    rapid.OneOf(rapid.SampledFrom(commonContentTypes), rapid.String()).Draw(t, "type"),
+		IsText:         rapid.Bool().Draw(t, "isText"),
+		WriteTimeMs:    rapid.Uint64().Draw(t, "writeTimeMs"),
+		ChangeTimeMs:   rapid.Uint64().Draw(t, "changeTimeMs"),
+		IsTypeDeclared: rapid.Bool().Draw(t, "isTypeDeclared"),
 	}
 	if metadata := rapid.MapOf(rapid.String(), rapid.String()).Draw(t, "metadata"); len(metadata) > 0 {
 		descriptor.Metadata = metadata

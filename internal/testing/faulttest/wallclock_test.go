@@ -50,14 +50,14 @@ var monotonicMethods = []string{"Add", "After", "Before", "Compare", "Equal", "I
 func isWallClockUse(used types.Object) bool {
 	function, isFunction := used.(*types.Func)
 	if !isFunction {
-		return used.Name() == "WriteTimeMs" || used.Name() == "WriteTime"
+		return slices.Contains([]string{"WriteTimeMs", "WriteTime", "ChangeTimeMs", "ChangeTime"}, used.Name())
 	}
 	name := function.FullName()
 	if method, isMethod := strings.CutPrefix(strings.Replace(name, "*", "", 1), "(time.Time)."); isMethod {
 		return !slices.Contains(monotonicMethods, method)
 	}
 	return slices.Contains([]string{"time.Date", "time.Parse", "time.ParseInLocation", "(io/fs.FileInfo).ModTime"}, name) ||
-		strings.HasPrefix(name, "time.Unix") || strings.Contains(name, "timestamppb.") || used.Name() == "GetWriteTimeMs"
+		strings.HasPrefix(name, "time.Unix") || strings.Contains(name, "timestamppb.") || used.Name() == "GetWriteTimeMs" || used.Name() == "GetChangeTimeMs"
 }
 
 // A process cannot step its wall clock. Timers and the differences of time.Now values use the

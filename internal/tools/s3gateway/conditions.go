@@ -53,7 +53,7 @@ func matchesETag(list string, info *quire.ObjectInfo, allowsWeak bool) bool {
 
 // evaluateRead returns nil, errNotModified or PreconditionFailed.
 func (c conditions) evaluateRead(info *quire.ObjectInfo) error {
-	switch modificationTime := truncateTime(info.WriteTime); {
+	switch modificationTime := truncateTime(info.ChangeTime); {
 	case c.ifMatch != "" && !matchesETag(c.ifMatch, info, false):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
 	case c.ifMatch == "" && !c.ifUnmodifiedSince.IsZero() && modificationTime.After(c.ifUnmodifiedSince):

@@ -113,7 +113,7 @@ func (o deletedObject) evaluateConditions(info *quire.ObjectInfo) error {
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
 	case o.Size != "" && o.Size != strconv.FormatInt(info.Size, 10):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatchSize)
-	case o.LastModifiedTime != "" && !parseHTTPTime(o.LastModifiedTime).Equal(truncateTime(info.WriteTime)):
+	case o.LastModifiedTime != "" && !parseHTTPTime(o.LastModifiedTime).Equal(truncateTime(info.ChangeTime)):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatchLastModTime)
 	}
 	return nil

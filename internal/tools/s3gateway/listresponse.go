@@ -145,7 +145,7 @@ func (w *listWriter) writeObject(name string, info *quire.ObjectInfo, suffix str
 	w.writeKey("Key", info.Key)
 	w.writeMarkup("<LastModified>")
 	// This layout has a fast path, and gives xmlTimeLayout without its milliseconds.
-	w.buffer = info.WriteTime.AppendFormat(w.buffer, time.RFC3339)
+	w.buffer = info.ChangeTime.AppendFormat(w.buffer, time.RFC3339)
 	w.buffer = w.buffer[:len(w.buffer)-len("Z")]
 	w.writeMarkup(`.000Z</LastModified><ETag>"`, getDigests(info).etag, `"</ETag><Size>`)
 	w.buffer = strconv.AppendInt(w.buffer, info.Size, 10)

@@ -23,7 +23,7 @@ type byteRange struct {
 func (r *request) selectRange(info *quire.ObjectInfo) (selected byteRange, err error) {
 	etag := getDigests(info).quoteETag()
 	r.setHeader("ETag", etag)
-	r.setHeader("Last-Modified", info.WriteTime.Format(http.TimeFormat))
+	r.setHeader("Last-Modified", info.ChangeTime.Format(http.TimeFormat))
 	if err := r.parseConditions("").evaluateRead(info); err != nil {
 		return byteRange{}, err
 	}
@@ -40,7 +40,7 @@ func (r *request) selectRange(info *quire.ObjectInfo) (selected byteRange, err e
 		}
 		return byteRange{length: info.Size, isPartial: info.Size > 0}, nil
 	}
-	if validator := r.getHeader("If-Range"); validator != "" && validator != etag && !parseHTTPTime(validator).Equal(truncateTime(info.WriteTime)) {
+	if validator := r.getHeader("If-Range"); validator != "" && validator != etag && !parseHTTPTime(validator).Equal(truncateTime(info.ChangeTime)) {
 		header = ""
 	}
 	if selected.offset, selected.length, selected.isPartial, err = backend.ParseObjectRange(info.Size, header); err != nil {

@@ -152,9 +152,13 @@ type ObjectInfo struct {
 	Metadata    map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Unix time at which a gateway received the put, by that node's clock. Moves and copies keep it.
 	// It is informational: only version orders writes.
-	WriteTimeMs   uint64 `protobuf:"varint,7,opt,name=write_time_ms,json=writeTimeMs,proto3" json:"write_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteTimeMs uint64 `protobuf:"varint,7,opt,name=write_time_ms,json=writeTimeMs,proto3" json:"write_time_ms,omitempty"`
+	// Unix time of the put, move or copy that last wrote the key, by the clock of its gateway.
+	ChangeTimeMs uint64 `protobuf:"varint,8,opt,name=change_time_ms,json=changeTimeMs,proto3" json:"change_time_ms,omitempty"`
+	// Whether a caller stated content_type. False for an object of release 0.2.0 or earlier.
+	ContentTypeDeclared bool `protobuf:"varint,9,opt,name=content_type_declared,json=contentTypeDeclared,proto3" json:"content_type_declared,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ObjectInfo) Reset() {
@@ -234,6 +238,20 @@ func (x *ObjectInfo) GetWriteTimeMs() uint64 {
 		return x.WriteTimeMs
 	}
 	return 0
+}
+
+func (x *ObjectInfo) GetChangeTimeMs() uint64 {
+	if x != nil {
+		return x.ChangeTimeMs
+	}
+	return 0
+}
+
+func (x *ObjectInfo) GetContentTypeDeclared() bool {
+	if x != nil {
+		return x.ContentTypeDeclared
+	}
+	return false
 }
 
 type ReadRequest struct {
@@ -382,7 +400,7 @@ type List struct {
 	// A page may end earlier for size.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Return packed_entries instead of entries. The Go client sets it.
-	Packed        bool `protobuf:"varint,5,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed        bool `protobuf:"varint,9,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3949,7 +3967,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0eoldest_version\x18\x03 \x01(\x04R\roldestVersion\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xa8\x02\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x82\x03\n" +
 	"\n" +
 	"ObjectInfo\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
@@ -3958,7 +3976,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12!\n" +
 	"\fcontent_type\x18\x05 \x01(\tR\vcontentType\x12>\n" +
 	"\bmetadata\x18\x06 \x03(\v2\".quire.v1.ObjectInfo.MetadataEntryR\bmetadata\x12\"\n" +
-	"\rwrite_time_ms\x18\a \x01(\x04R\vwriteTimeMs\x1a;\n" +
+	"\rwrite_time_ms\x18\a \x01(\x04R\vwriteTimeMs\x12$\n" +
+	"\x0echange_time_ms\x18\b \x01(\x04R\fchangeTimeMs\x122\n" +
+	"\x15content_type_declared\x18\t \x01(\bR\x13contentTypeDeclared\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x01\n" +
@@ -3972,13 +3992,13 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"turnTicket\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x80\x01\n" +
+	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x86\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06packed\x18\x05 \x01(\bR\x06packed\"\xc3\x01\n" +
+	"\x06packed\x18\t \x01(\bR\x06packedJ\x04\b\x05\x10\x06\"\xc3\x01\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +

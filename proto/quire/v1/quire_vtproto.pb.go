@@ -77,6 +77,8 @@ func (m *ObjectInfo) CloneVT() *ObjectInfo {
 	r.Version = m.Version
 	r.ContentType = m.ContentType
 	r.WriteTimeMs = m.WriteTimeMs
+	r.ChangeTimeMs = m.ChangeTimeMs
+	r.ContentTypeDeclared = m.ContentTypeDeclared
 	if rhs := m.Sha256; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1569,6 +1571,21 @@ func (m *ObjectInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContentTypeDeclared {
+		i--
+		if m.ContentTypeDeclared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.ChangeTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeTimeMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.WriteTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteTimeMs))
 		i--
@@ -1788,7 +1805,7 @@ func (m *List) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x48
 	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
@@ -5037,6 +5054,12 @@ func (m *ObjectInfo) SizeVT() (n int) {
 	if m.WriteTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteTimeMs))
 	}
+	if m.ChangeTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeTimeMs))
+	}
+	if m.ContentTypeDeclared {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6921,6 +6944,45 @@ func (m *ObjectInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTimeMs", wireType)
+			}
+			m.ChangeTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentTypeDeclared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContentTypeDeclared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7347,7 +7409,7 @@ func (m *List) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Packed", wireType)
 			}
@@ -15471,6 +15533,45 @@ func (m *ObjectInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTimeMs", wireType)
+			}
+			m.ChangeTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentTypeDeclared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContentTypeDeclared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15902,7 +16003,7 @@ func (m *List) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Packed", wireType)
 			}
