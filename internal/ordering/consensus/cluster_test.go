@@ -30,13 +30,16 @@ type member struct {
 	registry *prometheus.Registry
 	// While isStalled is set, writes to the log block. While isFailing is set, its syncs fail.
 	isStalled, isFailing atomic.Bool
-	syncDelay            time.Duration
+	syncDelay, readDelay time.Duration
 	fatalError           atomic.Pointer[error]
 }
 
 func (m *member) injectFault(op errorfs.Op) error {
 	for op.Kind.ReadOrWrite() == errorfs.OpIsWrite && m.isStalled.Load() {
 		time.Sleep(10 * time.Millisecond)
+	}
+	if op.Kind == errorfs.OpFileReadAt {
+		time.Sleep(m.readDelay)
 	}
 	if op.Kind != errorfs.OpFileSyncData && op.Kind != errorfs.OpFileSync {
 		return nil
@@ -64,9 +67,9 @@ type cluster struct {
 	nodeCount     uint64
 	initialVoters []uint64
 	disks         map[uint64]*vfs.MemFS
-	// syncDelay applies to the nodes that start later.
-	syncDelay  time.Duration
-	valueCount atomic.Int64
+	// syncDelay and readDelay apply to the nodes that start later.
+	syncDelay, readDelay time.Duration
+	valueCount           atomic.Int64
 	// lostID is the voter whose disk is known to be lost, or 0.
 	lostID atomic.Uint64
 
@@ -101,7 +104,7 @@ func runCluster(t *testing.T, voterCount, nodeCount uint64, test func(t *testing
 }
 
 func (c *cluster) openMember(id uint64, isFirstStart bool) error {
-	m := &member{registry: prometheus.NewRegistry(), syncDelay: c.syncDelay}
+	m := &member{registry: prometheus.NewRegistry(), syncDelay: c.syncDelay, readDelay: c.readDelay}
 	env := c.RestartNode(id, errorfs.Wrap(c.disks[id], errorfs.InjectorFunc(m.injectFault)))
 	env.Metrics, env.Logger = m.registry, slog.New(slog.DiscardHandler)
 	env.OnFatal = func(err error) { m.fatalError.Store(&err) }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
@@ -28,6 +30,8 @@ type peer struct {
 	silentTicks int
 	// lastSent identifies the latest append or acknowledgement sent during this tick.
 	lastSent messageKey
+	// lastEntries identifies the start of the latest append that had entries.
+	lastEntries messageKey
 	// notification is an empty append that is held back, or nil.
 	notification *raftpb.Message
 	// unloaded holds the appends that wait for a disk read, or behind one, in order.
@@ -61,10 +65,29 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	case messageType == raftpb.MsgSnap:
 		n.startSnapshotTransfer(to)
 	case messageType == raftpb.MsgApp || isAcknowledgement(message):
+		n.emptyRepeatedProbe(n.getPeer(to), message)
 		n.sendUnlessRedundant(n.getPeer(to), message)
 	default:
 		n.sendToPeer(n.getPeer(to), message)
 	}
+}
+
+// emptyRepeatedProbe removes the entries of a probe that repeats the previous one. Raft repeats it after
+// each heartbeat response, and a follower that was paused sends hundreds of those at once. The answer to
+// the empty probe makes Raft send the entries again if they were lost. See journal/voter-catch-up.md.
+func (n *Node) emptyRepeatedProbe(p *peer, message *raftpb.Message) {
+	if len(message.Entries) == 0 {
+		return
+	}
+	previous := p.lastEntries
+	if p.lastEntries = (messageKey{term: message.GetTerm(), lastIndex: message.GetIndex()}); p.lastEntries != previous {
+		return
+	}
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == message.GetTo() && progress.State == tracker.StateProbe {
+			message.Entries = nil
+		}
+	})
 }
 
 // sendUnlessRedundant drops an append or acknowledgement that repeats the previous one of this tick.
@@ -98,9 +121,10 @@ func (n *Node) sendToPeer(p *peer, message *raftpb.Message) {
 // follower delays no commit.
 func (n *Node) queueUnloaded(message *raftpb.Message) {
 	p := n.getPeer(message.GetTo())
-	if len(p.unloaded) >= maxInflightMessages {
-		n.raft.ReportUnreachable(message.GetTo())
-		return
+	// Raft has given up the appends that begin at or after this one, so its window bounds the queue. The
+	// first one is being read.
+	for last := len(p.unloaded) - 1; last > 0 && p.unloaded[last].GetIndex() >= message.GetIndex(); last-- {
+		p.unloaded[last], p.unloaded = nil, p.unloaded[:last]
 	}
 	if p.unloaded = append(p.unloaded, message); len(p.unloaded) > 1 {
 		return
