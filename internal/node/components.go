@@ -52,9 +52,10 @@ func (n *Node) runMember(ctx context.Context) error {
 	env := environment.Environment{
 		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: view, Peers: topology.NewPeers(view, pool), Server: n.peerServer,
 		Logger: n.config.Logger.With("node", identity.NodeId), Metrics: n.registry, MemoryBytes: n.config.MemoryBytes,
-		Background: throttle.NewAdaptiveLimiter(minBackgroundRate, maxBackgroundRate), OnFatal: n.recordError,
+		Background: throttle.NewAdaptiveLimiter(minBackgroundRate, maxBackgroundRate), OnFatal: n.recordError, Clock: n.config.Clock,
 	}
 	fence := n.member.NewFence(env, pool)
+	n.discovery = n.member.NewDiscovery(env)
 	n.closers = append(n.closers, n.stopVoter)
 	for isStarted := false; ; isStarted = true {
 		state := view.GetState()
@@ -132,6 +133,8 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		n.fillResourceUsage(report)
 	}, n.member.SaveMap)
 	n.deferClose(heartbeats.Close)
+	n.discovery.Start(n.isLeader, heartbeats.HasHeardLeader, heartbeats.FetchMapFrom)
+	n.deferClose(n.discovery.Close)
 
 	garbage := collector.Start(collector.Config{Environment: env, Replica: replica, Shards: shards, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader})
 	n.deferClose(garbage.Close)
@@ -141,7 +144,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.deferClose(fence.Close)
 	n.member.ServeJoins(controllerClient.AdmitNode)
 	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
-	tokens := tokenregistry.Start(env.View, leader, n.deriveSecret(env, "access tokens"))
+	tokens := tokenregistry.Start(env.View, env.Clock, leader, n.deriveSecret(env, "access tokens"))
 	n.deferClose(tokens.Close)
 	aggregator := statistics.Start(env, &commitGateway.Statistics)
 	n.deferClose(aggregator.Close)

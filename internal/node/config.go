@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -31,7 +32,8 @@ type Config struct {
 	ClusterKey *auth.ClusterKey
 	Logger     *slog.Logger
 
-	// FS, Listener and Dial replace the operating system's, if set.
+	// FS, Clock, Listener and Dial replace the operating system's, if set.
+	Clock    clock.Clock
 	FS       vfs.FS
 	Listener net.Listener
 	Dial     func(ctx context.Context, address string) (net.Conn, error)

@@ -99,7 +99,9 @@ func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, c
 	case path == "/readyz":
 		writeHealth(writer, n.public.CheckReadiness(request.Context()) == nil)
 	case path == transport.PeerPath && (key == nil || auth.IsPeer(request.TLS)):
-		n.peerServer.ServeHTTP(writer, request)
+		if err = n.member.CheckLineageHeader(request.Header); err == nil {
+			n.peerServer.ServeHTTP(writer, request)
+		}
 	case path == transport.PeerPath:
 		err = errcode.New(errcode.Unauthenticated, "peers must present a certificate issued from this node's cluster key")
 	case strings.HasPrefix(path, transport.PeerPathPrefix):

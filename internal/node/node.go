@@ -38,6 +38,8 @@ type Node struct {
 	peerServer *transport.Server
 	public     *publicapi.Server
 	member     *membership.Member
+	// discovery is nil until the node has an identity.
+	discovery *membership.Discovery
 	// voter is nil until the node has that role.
 	voter atomic.Pointer[voter]
 	// voterDamage receives at most one error from each run of the voter.
@@ -106,7 +108,8 @@ func (n *Node) openDirectoryAndServe() error {
 	n.peerServer = transport.NewServer(config.Logger)
 	n.member, err = membership.Open(membership.Config{
 		FS: config.FS, Directory: config.DataDirectory, Seeds: config.Seeds, Server: n.peerServer, Pool: n.newPool(), Logger: config.Logger,
-		Node: &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role},
+		Node:          &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role},
+		GetAppliedMap: n.getAppliedMap, OnFatal: n.recordError,
 	})
 	if err != nil {
 		return err
@@ -138,7 +141,7 @@ func (n *Node) checkDirectoryIsEmpty() error {
 func (n *Node) newPool() *transport.Pool {
 	pool := transport.NewPool(transport.PoolConfig{
 		Dial: n.config.Dial, TLS: n.peerTLS, Path: transport.PeerPath, Local: n.peerServer, LocalAddress: n.config.AdvertiseAddress,
-		Header: http.Header{CallerHeader: {n.config.AdvertiseAddress}},
+		Header: http.Header{CallerHeader: {n.config.AdvertiseAddress}}, UpdateHeader: func(header http.Header) { n.member.AddLineageHeader(header) },
 	})
 	n.deferClose(pool.Close)
 	return pool

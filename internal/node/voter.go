@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,8 +19,9 @@ import (
 
 // voter holds the components of the voter role that the node refers to after starting them.
 type voter struct {
-	log  *consensus.Node
-	feed *feed.Server
+	log     *consensus.Node
+	feed    *feed.Server
+	machine *certifier.Machine
 	// hasQuarantine is set while damagedCertifierDirectory exists.
 	hasQuarantine bool
 	// closers run in reverse order.
@@ -55,6 +57,13 @@ func (n *Node) isLeader() bool {
 	return running != nil && running.log.IsLeader()
 }
 
+func (n *Node) getAppliedMap() *topologypb.ClusterMap {
+	if running := n.voter.Load(); running != nil {
+		return running.machine.GetMap()
+	}
+	return nil
+}
+
 func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.ClusterMap) (err error) {
 	metrics := &revocableRegisterer{Registerer: env.Metrics}
 	env.Metrics, env.OnFatal = metrics, n.newVoterFailureHandler(env)
@@ -72,11 +81,11 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	if err != nil {
 		return fmt.Errorf("open the certifier: %w", err)
 	}
-	started.closers = append(started.closers, machine.Close)
+	started.machine, started.closers = machine, append(started.closers, machine.Close)
 	log, err := consensus.Open(consensus.Config{
 		Environment: env, Directory: n.getPath(voterDirectory, "log"), Machine: machine,
 		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart && !n.hasStoppedVoter,
-		IsDiskLost: n.member.IsDiskLost,
+		IsDiskLost: n.member.IsDiskLost, DescribeMapWait: n.discovery.DescribeWait,
 	})
 	if err != nil {
 		return fmt.Errorf("open the Raft log: %w", err)
@@ -86,10 +95,12 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 
 	feedServer.Serve(env.Server, log)
 	heartbeats := heartbeat.NewTracker(env, machine, log)
-	sequencerServer := sequencer.NewServer(env, log, machine, feedServer, heartbeats.CheckMajority)
+	restartGate := controller.NewRestartGate(log, machine)
+	sequencerServer := sequencer.NewServer(env, log, machine, feedServer, func() error { return cmp.Or(heartbeats.CheckMajority(), restartGate.CheckMarked()) })
 	started.deferClose(sequencerServer.Close)
 	started.deferClose(controller.Start(controller.Config{
 		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Heartbeats: heartbeats, PlanNextMap: n.config.PlanNextMap,
+		RestartGate: restartGate, CheckLeaderMap: n.member.CheckLeaderMap,
 	}).Close)
 	n.voter.Store(started)
 	return nil

@@ -31,10 +31,13 @@ const (
 // Config holds the parts of the voter on which a Controller runs.
 type Config struct {
 	environment.Environment
-	Log        *consensus.Node
-	Machine    *certifier.Machine
-	Sequencer  *sequencer.Server
-	Heartbeats *heartbeat.Tracker
+	Log         *consensus.Node
+	Machine     *certifier.Machine
+	Sequencer   *sequencer.Server
+	Heartbeats  *heartbeat.Tracker
+	RestartGate *RestartGate
+	// CheckLeaderMap is that of membership.Member.
+	CheckLeaderMap func(readCurrent func() (*topologypb.ClusterMap, error)) error
 	// PlanNextMap defaults to placement.PlanNextMap.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }
@@ -62,6 +65,7 @@ func Start(config Config) *Controller {
 	removeMethod.Handle(config.Server, c.removeNode)
 	describeVoterMethod.Handle(config.Server, c.describeVoter)
 	tokenregistry.Leader{ReadIndex: config.Log.ReadIndex, GetMap: config.Machine.GetMap, ChangeMap: c.editMap}.Serve(config.Server)
+	c.tasks.Start(c.serveMarkRequests)
 	c.tasks.StartPeriodic(passInterval, func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, passTimeout)
 		defer cancel()
@@ -133,6 +137,9 @@ func (c *Controller) changeMap(ctx context.Context, change func(placement.Input)
 	case <-ctx.Done():
 		return nil, errcode.New(errcode.Unavailable, "another map change is in progress")
 	}
+	if err := c.markRestart(ctx); err != nil {
+		return nil, err
+	}
 	input, err := c.readInput(ctx)
 	if err != nil {
 		return nil, err
@@ -142,17 +149,22 @@ func (c *Controller) changeMap(ctx context.Context, change func(placement.Input)
 		return nil, err
 	}
 	if next != input.Map {
-		difference, edits := topology.DiffMaps(input.Map, next)
-		err = c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_SetMap{SetMap: &certifierpb.SetMap{Map: difference, Edits: edits}}})
-		if errcode.Has(err, errcode.InvalidArgument) {
-			return nil, errcode.New(errcode.Unavailable, "another map change came first: %s", errcode.From(err).Message)
-		} else if err != nil {
+		if err := c.proposeMap(ctx, input.Map, next); err != nil {
 			return nil, err
 		}
 		c.logChanges(input.Map, next)
 	}
 	c.config.Log.SetDesiredVoters(placement.GetDesiredVoters(next))
 	return next, nil
+}
+
+func (c *Controller) proposeMap(ctx context.Context, current, next *topologypb.ClusterMap) error {
+	difference, edits := topology.DiffMaps(current, next)
+	err := c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_SetMap{SetMap: &certifierpb.SetMap{Map: difference, Edits: edits}}})
+	if errcode.Has(err, errcode.InvalidArgument) {
+		return errcode.New(errcode.Unavailable, "another map change came first: %s", errcode.From(err).Message)
+	}
+	return err
 }
 
 // editMap is changeMap for a change that depends on nothing but the map.

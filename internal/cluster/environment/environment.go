@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -32,6 +33,8 @@ type Environment struct {
 	Background *throttle.Limiter
 	// OnFatal reports a failure after which the node must stop. It does not block.
 	OnFatal func(error)
+	// Clock may be nil.
+	Clock clock.Clock
 	// MemoryBytes replaces the machine's memory in GetMemoryBytes, unless it is 0.
 	MemoryBytes int64
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
@@ -30,8 +31,8 @@ type Sender struct {
 	fillReport func(*topologypb.NodeReport)
 	saveMap    func(*topologypb.ClusterMap, topology.CommitPosition) error
 	tasks      *lifetime.Group
-	// mapFetchSlot admits one map fetch at a time.
-	mapFetchSlot chan struct{}
+	// mapFetchSlot admits one fetch from a member at a time, and mapSaveSlot one call of saveMap.
+	mapFetchSlot, mapSaveSlot chan struct{}
 	// shardsReportedAt belongs to the goroutine of sendRound.
 	shardsReportedAt time.Time
 
@@ -45,7 +46,7 @@ type Sender struct {
 func StartSender(env environment.Environment, fillReport func(*topologypb.NodeReport), saveMap func(*topologypb.ClusterMap, topology.CommitPosition) error) *Sender {
 	s := &Sender{
 		env: env, fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(),
-		mapFetchSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
+		mapFetchSlot: make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
 	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
 	s.tasks.Start(func(ctx context.Context) {
@@ -134,22 +135,40 @@ func (s *Sender) startMapFetch(method mapMethod, source topology.NodeID) {
 	}
 	s.tasks.Start(func(ctx context.Context) {
 		defer func() { <-s.mapFetchSlot }()
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		known := s.env.View.GetState().Map
-		response, err := method.Call(ctx, s.env.Peers.GetPeer(source), &heartbeatpb.GetMapRequest{KnownEpoch: known.Epoch})
-		if err != nil || response.Map == nil {
-			return
-		}
-		next, err := topology.ApplyMapEdits(known.ClusterMap, response.Map, response.Edits)
-		if err == nil {
-			s.env.View.Observed.Observe(topology.DecodeCommitPosition(response.Position))
-			err = s.saveMap(next, s.env.View.Observed.GetPosition())
-		}
-		if err != nil {
-			s.env.OnFatal(err)
-			return
-		}
-		s.env.View.SetMap(topology.NewMap(next))
+		s.fetchMap(ctx, method, s.env.Peers.GetPeer(source))
 	})
+}
+
+// FetchMapFrom adopts the map of the node at address, if it is newer. That node need not be a known member.
+func (s *Sender) FetchMapFrom(ctx context.Context, address string) {
+	s.fetchMap(ctx, getMapMethod, s.env.Peers.GetPeerAt(address))
+}
+
+func (s *Sender) fetchMap(ctx context.Context, method mapMethod, source *transport.Peer) {
+	callContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	known := s.env.View.GetState().Map
+	response, err := method.Call(callContext, source, &heartbeatpb.GetMapRequest{KnownEpoch: known.Epoch})
+	if err != nil || response.Map == nil {
+		return
+	}
+	select {
+	case s.mapSaveSlot <- struct{}{}:
+		defer func() { <-s.mapSaveSlot }()
+	case <-ctx.Done():
+		return
+	}
+	if current := s.env.View.GetState().Map; response.Map.Epoch <= current.Epoch || topology.CompareLineages(current.ClusterMap, response.Map) != 0 {
+		return
+	}
+	next, err := topology.ApplyMapEdits(known.ClusterMap, response.Map, response.Edits)
+	if err == nil {
+		s.env.View.Observed.Observe(topology.DecodeCommitPosition(response.Position))
+		err = s.saveMap(next, s.env.View.Observed.GetPosition())
+	}
+	if err != nil {
+		s.env.OnFatal(err)
+		return
+	}
+	s.env.View.SetMap(topology.NewMap(next))
 }

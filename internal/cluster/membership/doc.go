@@ -9,4 +9,6 @@
 //   - Nodes exchange calls only if they have adopted the same forced recoveries. A node adopts one
 //     only if it retained everything that the node has seen. Otherwise the node stops, once that
 //     recovery has a leader.
+//   - Each peer connection shows the caller's lineage. A node refuses a peer with another history, and
+//     stops for good if its own history is the one that descends from old disk images.
 package membership

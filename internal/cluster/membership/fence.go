@@ -104,7 +104,7 @@ func (f *Fence) AddRecovery(ctx context.Context, retained topology.CommitPositio
 
 // ShareRecovery returns nil if this node and the member nodeID have durably adopted the recovery recoveryID.
 func (f *Fence) ShareRecovery(ctx context.Context, recoveryID uint64, nodeID topology.NodeID) error {
-	answer, err := f.exchangeRecoveries(ctx, nodeID, f.getRecoveries())
+	answer, err := f.exchangeRecoveries(ctx, f.env.Peers.GetPeer(nodeID).GetTarget(), f.getRecoveries())
 	if err == nil && (!hasRecovery(answer, recoveryID) || !hasRecovery(f.getRecoveries(), recoveryID)) {
 		return errcode.New(errcode.Unavailable, "node %d follows a leader, or has seen commits that the recovery would drop", nodeID)
 	}
@@ -113,15 +113,21 @@ func (f *Fence) ShareRecovery(ctx context.Context, recoveryID uint64, nodeID top
 
 func (f *Fence) pollRandomMember(ctx context.Context) {
 	nodes, offer := f.env.View.GetState().Map.Nodes, f.getRecoveries()
+	target := transport.Target{Address: nodes[rand.IntN(len(nodes))].Address}
+	// The map of an old disk image may have none of the current members.
+	if seeds := f.member.config.Seeds; len(seeds) > 0 {
+		if seed := seeds[rand.IntN(len(seeds))]; !hasMemberAt(f.member.getIdentity().Map, seed) && rand.IntN(2) == 0 {
+			target.Address = seed
+		}
+	}
 	exchangeContext, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	if answer, err := f.exchangeRecoveries(exchangeContext, nodes[rand.IntN(len(nodes))].Id, offer); err == nil {
+	if answer, err := f.exchangeRecoveries(exchangeContext, target, offer); err == nil {
 		_ = f.adoptRecoveries(ctx, answer, offer) // The next poll retries.
 	}
 }
 
-func (f *Fence) exchangeRecoveries(ctx context.Context, id topology.NodeID, offer *membershippb.Recoveries) (*membershippb.Recoveries, error) {
-	target := transport.Target{Address: f.env.View.GetState().Map.FindNode(id).GetAddress(), NodeID: id}
+func (f *Fence) exchangeRecoveries(ctx context.Context, target transport.Target, offer *membershippb.Recoveries) (*membershippb.Recoveries, error) {
 	return exchangeMethod.Call(ctx, f.member.config.Pool.GetPeer(target), offer)
 }
 

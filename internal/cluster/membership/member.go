@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,12 +39,16 @@ type Config struct {
 	Directory string
 	// Node has the address, host, zone and declared role.
 	Node *topologypb.Node
-	// Seeds are the addresses that a node without an identity asks for admission.
+	// Seeds are the addresses that a node asks for admission, and once it has an identity, for a newer map.
 	Seeds  []string
 	Server *transport.Server
 	// Pool must have no cluster id, since its calls cross the cluster's boundary.
 	Pool   *transport.Pool
 	Logger *slog.Logger
+	// GetAppliedMap returns the map that the node's voter has applied, or nil.
+	GetAppliedMap func() *topologypb.ClusterMap
+	// OnFatal reports a failure after which the node must stop.
+	OnFatal func(error)
 }
 
 // Member is one node's membership.
@@ -54,14 +59,20 @@ type Member struct {
 	// adopted is closed once identity is set.
 	adopted chan struct{}
 	// updateSlot admits one call of updateIdentity at a time.
-	updateSlot chan struct{}
+	updateSlot  chan struct{}
+	hasDiverged atomic.Bool
 
 	mutex    sync.Mutex
 	identity *membershippb.Identity
+	// newestPeer is the last peer that has shown the highest map epoch, or nil.
+	newestPeer *membershippb.Lineage
 }
 
 // Open reads the identity of the data directory, if any, and registers the calls that assign one.
 func Open(config Config) (*Member, error) {
+	if err := checkNotDiverged(config); err != nil {
+		return nil, err
+	}
 	identity, err := readIdentity(config.FS, config.Directory)
 	if err != nil {
 		return nil, fmt.Errorf("%w; empty the data directory to let this node join as a new member", err)
@@ -80,9 +91,10 @@ func Open(config Config) (*Member, error) {
 		}
 		close(m.adopted)
 	}
-	describeMethod.Handle(config.Server, func(context.Context, *membershippb.DescribeRequest) (*membershippb.DescribeResponse, error) {
+	describeMethod.Handle(config.Server, func(_ context.Context, request *membershippb.DescribeRequest) (*membershippb.DescribeResponse, error) {
 		identity := m.getIdentity()
-		return &membershippb.DescribeResponse{Node: m.config.Node, ClusterId: identity.GetMap().GetClusterId(), NodeId: identity.GetNodeId()}, nil
+		response := &membershippb.DescribeResponse{Node: m.config.Node, ClusterId: identity.GetMap().GetClusterId(), NodeId: identity.GetNodeId(), Lineage: m.describeLineage()}
+		return response, m.observeLineage(request.Lineage.CloneVT())
 	})
 	adoptMethod.Handle(config.Server, func(_ context.Context, identity *membershippb.Identity) (*membershippb.Empty, error) {
 		return &membershippb.Empty{}, m.adoptIdentity(identity)
@@ -227,6 +239,7 @@ func (m *Member) IsDiskLost(ctx context.Context, id uint64) bool {
 	if node == nil {
 		return id < clusterMap.NextNodeId
 	}
-	response, err := describeMethod.Call(ctx, m.config.Pool.GetPeer(transport.Target{Address: node.Address}), &membershippb.DescribeRequest{})
-	return err == nil && (response.ClusterId != clusterMap.ClusterId || response.NodeId != id)
+	response, err := m.describeNode(ctx, node.Address)
+	// A member that joined after clusterMap proves only that this map is outdated.
+	return err == nil && (response.ClusterId != clusterMap.ClusterId || response.NodeId != id && response.NodeId < clusterMap.NextNodeId)
 }

@@ -11,6 +11,9 @@ import (
 // The functions in this file are an operator's changes. Each returns the next map, or the current one
 // if the change is in effect already. None needs a majority of the members.
 
+// maxRetiredAddressCount bounds ClusterMap.RetiredAddresses.
+const maxRetiredAddressCount = 256
+
 // FindNodeByDisk returns the member that owns the data directory with the given id, or nil.
 func FindNodeByDisk(clusterMap *topologypb.ClusterMap, diskID string) *topologypb.Node {
 	for _, node := range clusterMap.GetNodes() {
@@ -93,6 +96,9 @@ func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.Clu
 	}
 	next, action := beginNextMap(input.Map), "remove "+input.Map.Nodes[index].Address
 	next.Nodes = slices.Delete(next.Nodes, index, index+1)
+	address := input.Map.Nodes[index].Address
+	retired := append(subtractItems(next.RetiredAddresses, address), address)
+	next.RetiredAddresses = retired[max(0, len(retired)-maxRetiredAddressCount):]
 	if c := countCapacity(next.Nodes); c.voterCount == 0 || c.storageCount == 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "cannot %s: no node that can vote, or none that can store data, would remain", action)
 	}

@@ -20,6 +20,11 @@ func (p *Peers) GetPeer(id NodeID) *transport.Peer {
 	return p.pool.GetPeer(transport.Target{Address: address, NodeID: id})
 }
 
+// GetPeerAt returns whichever node of this cluster serves address.
+func (p *Peers) GetPeerAt(address string) *transport.Peer {
+	return p.pool.GetPeer(transport.Target{Address: address})
+}
+
 // IsHealthy reports whether both the leader and this node's connections consider id reachable.
 func (p *Peers) IsHealthy(id NodeID) bool {
 	return !p.view.GetState().IsDown(id) && p.GetPeer(id).IsHealthy()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -38,7 +39,7 @@ type table struct {
 	tokens  []*topologypb.AccessToken
 	entries map[string]*entry
 	// confirmedAt is a time at which the leader had no newer map, or zero.
-	confirmedAt time.Time
+	confirmedAt clock.Instant
 }
 
 // refresh is one call to the leader, shared by the callers that arrived before it began.
@@ -49,6 +50,7 @@ type refresh struct {
 
 // Registry is one node's view of the tokens. It also implements the public TokenService.
 type Registry struct {
+	clock      clock.Clock
 	leader     *sequencer.Client
 	signingKey auth.SigningKey
 	tasks      *lifetime.Group
@@ -63,8 +65,8 @@ type Registry struct {
 }
 
 // Start returns a Registry that follows view.
-func Start(view *topology.View, leader *sequencer.Client, signingKey auth.SigningKey) *Registry {
-	r := &Registry{leader: leader, signingKey: signingKey, tasks: lifetime.NewGroup(), refreshRequests: make(chan struct{}, 1)}
+func Start(view *topology.View, wallClock clock.Clock, leader *sequencer.Client, signingKey auth.SigningKey) *Registry {
+	r := &Registry{clock: wallClock, leader: leader, signingKey: signingKey, tasks: lifetime.NewGroup(), refreshRequests: make(chan struct{}, 1)}
 	r.table.Store(&table{})
 	r.tasks.Start(func(ctx context.Context) { r.followChanges(ctx, view) })
 	return r
@@ -99,7 +101,7 @@ func (r *Registry) CheckToken(ctx context.Context, accessKeyID string) (validity
 
 func (r *Registry) findEntry(ctx context.Context, accessKeyID string) (*entry, error) {
 	current := r.table.Load()
-	if found, age := current.entries[accessKeyID], time.Since(current.confirmedAt); found != nil && age < maxTableAge {
+	if found, age := current.entries[accessKeyID], r.clock.GetAge(current.confirmedAt); found != nil && age < maxTableAge {
 		if age >= refreshAge && !r.isRefreshing.Load() {
 			r.requestRefresh()
 		}
@@ -171,7 +173,7 @@ func (r *Registry) runRefresh(ctx context.Context) {
 	confirmed := *r.table.Load()
 	response, err := sequencer.CallLeader(ctx, r.leader, false, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.FetchResponse, error) {
 		// The age counts from before the request, so a delayed reply extends nothing.
-		confirmed.confirmedAt = time.Now()
+		confirmed.confirmedAt = r.clock.ReadInstant()
 		return fetchMethod.Call(ctx, peer, &tokenregistrypb.FetchRequest{KnownEpoch: confirmed.epoch})
 	})
 	switch {
@@ -185,7 +187,7 @@ func (r *Registry) runRefresh(ctx context.Context) {
 }
 
 // publishTable replaces the table, and then ends the validity of the tokens that it lacks.
-func (r *Registry) publishTable(epoch uint64, tokens []*topologypb.AccessToken, confirmedAt time.Time) {
+func (r *Registry) publishTable(epoch uint64, tokens []*topologypb.AccessToken, confirmedAt clock.Instant) {
 	previous := r.table.Load()
 	next := &table{epoch: epoch, tokens: tokens, entries: make(map[string]*entry, len(tokens)), confirmedAt: confirmedAt}
 	for _, token := range tokens {

@@ -32,7 +32,11 @@ type member struct {
 	isStalled, isFailing atomic.Bool
 	syncDelay, readDelay time.Duration
 	fatalError           atomic.Pointer[error]
+	wallClockOffset      atomic.Int64
 }
+
+// stepWallClock leaves the monotonic clock unchanged, as a suspend does.
+func (m *member) stepWallClock(step time.Duration) { m.wallClockOffset.Add(int64(step)) }
 
 func (m *member) injectFault(op errorfs.Op) error {
 	for op.Kind.ReadOrWrite() == errorfs.OpIsWrite && m.isStalled.Load() {
@@ -107,6 +111,7 @@ func (c *cluster) openMember(id uint64, isFirstStart bool) error {
 	m := &member{registry: prometheus.NewRegistry(), syncDelay: c.syncDelay, readDelay: c.readDelay}
 	env := c.RestartNode(id, errorfs.Wrap(c.disks[id], errorfs.InjectorFunc(m.injectFault)))
 	env.Metrics, env.Logger = m.registry, slog.New(slog.DiscardHandler)
+	env.Clock = func() time.Time { return time.Now().Add(time.Duration(m.wallClockOffset.Load())) }
 	env.OnFatal = func(err error) { m.fatalError.Store(&err) }
 	var err error
 	if m.machine, err = openListMachine(c.disks[id]); err != nil {

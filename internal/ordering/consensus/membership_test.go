@@ -7,7 +7,14 @@ import (
 	"time"
 )
 
+// setDesiredVoters publishes the voters in the map first, as the controller does.
 func (c *cluster) setDesiredVoters(ids ...uint64) {
+	clusterMap := c.Environments[1].View.GetState().Map.CloneVT()
+	clusterMap.Epoch++
+	for _, node := range clusterMap.Nodes {
+		node.IsVoter = slices.Contains(ids, node.Id)
+	}
+	c.SetMap(clusterMap)
 	for _, id := range c.listRunning() {
 		c.getMember(id).SetDesiredVoters(ids)
 	}

@@ -161,7 +161,7 @@ func (n *Node) loadAndSend(message *raftpb.Message) error {
 
 func (n *Node) encodeMessage(message *raftpb.Message) *consensuspb.RaftMessage {
 	encoded := &consensuspb.RaftMessage{
-		Type: int32(message.GetType()), From: n.config.NodeID, Incarnation: n.incarnation,
+		Type: int32(message.GetType()), From: n.config.NodeID, Incarnation: n.incarnation.Load(),
 		Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
 		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
 		Entries: make([]*consensuspb.Entry, len(message.Entries)),

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -73,6 +73,9 @@ type Config struct {
 	IsFirstStart bool
 	// IsDiskLost, if set, reports whether a voter that does not answer has lost its disk for good.
 	IsDiskLost func(ctx context.Context, id uint64) bool
+	// DescribeMapWait, if set, returns why the map in View may be outdated, or "" if no node that could be
+	// reached since recoveryStart has a newer one. It must not block or call the Node.
+	DescribeMapWait func(recoveryStart time.Time) string
 	// SegmentBytes is the target size of a log segment; 0 selects the default.
 	SegmentBytes int
 }
@@ -89,6 +92,8 @@ type Status struct {
 	IsRecovering bool
 	// Voters and Learners are the newest configuration known to be committed, in ascending order.
 	Voters, Learners []uint64
+	// RestartTerm is the term in which the node recovered without a leader, or 0.
+	RestartTerm uint64
 	// WaitReason says what a recovering node waits for.
 	WaitReason string
 }
@@ -99,8 +104,10 @@ type Node struct {
 	metrics metrics
 	files   *logstore.Files
 	group   *lifetime.Group
-	// incarnation distinguishes this Open from every other one with the same node id.
-	incarnation uint64
+	// incarnation distinguishes this recovery from every other one with the same node id.
+	incarnation atomic.Uint64
+	// activeAt is at most one tick before the latest call of runLocked.
+	activeAt atomic.Pointer[clock.Instant]
 	// machineLock is held around Apply and RestoreSnapshot.
 	machineLock chan struct{}
 	// applySignal, writeSignal and notifySignal wake the applier, the writer and the ticker.
@@ -158,11 +165,12 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, metrics: newMetrics(config.Metrics), files: store.Files, log: store.Log, group: lifetime.NewGroup(),
-		incarnation: rand.Uint64() | 1, machineLock: make(chan struct{}, 1),
+		machineLock: make(chan struct{}, 1),
 		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
 		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(),
 	}
+	n.activeAt.Store(new(config.Clock.ReadInstant()))
 	n.appliedIndex.Store(checkpointIndex)
 	n.advanceCommitPosition(max(checkpointIndex, n.log.State.Commit))
 	if n.raft, err = raft.NewRawNode(newRaftConfig(config.NodeID, store.Log)); err != nil {
@@ -170,7 +178,7 @@ func Open(config Config) (*Node, error) {
 	}
 
 	n.runLocked(func() {
-		n.startRecovery(store.RepairPeers)
+		n.startRecovery(store.RepairPeers, config.IsFirstStart)
 		n.campaignEagerly()
 		n.publishStatus()
 	})
@@ -222,7 +230,7 @@ func (n *Node) publishStatus() {
 	waitReason := n.describeWait()
 	n.status.Store(&Status{
 		LeaderID: n.leaderID, Term: n.log.State.Term, IsLeader: n.leadership != nil,
-		IsRecovering: waitReason != "", WaitReason: waitReason,
+		IsRecovering: waitReason != "", WaitReason: waitReason, RestartTerm: n.recovery.restartTerm,
 		Voters: n.configuration.Voters, Learners: n.configuration.Learners,
 	})
 }
@@ -235,6 +243,7 @@ func (n *Node) runLocked(action func()) bool {
 	if n.isStopped {
 		return false
 	}
+	n.detectSuspend()
 	action()
 	n.processReady()
 	n.writes.mayDefer = false

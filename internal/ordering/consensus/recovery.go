@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,9 @@ const (
 
 // recovery is the node's progress through the rule in recoveryrule.go.
 type recovery struct {
+	startTime time.Time
+	// restartTerm is Status.RestartTerm.
+	restartTerm uint64
 	// isAdmitted is false while the node ignores Raft messages.
 	isAdmitted bool
 	// closedTerm is the highest term in which the node may have voted before Open.
@@ -70,34 +74,59 @@ type RecoveryReport struct {
 	RetainedPosition LogPosition
 }
 
-func (n *Node) startRecovery(repairPeers []uint64) {
+// startRecovery begins a new incarnation.
+func (n *Node) startRecovery(repairPeers []uint64, isFirstStart bool) {
+	incarnation := rand.Uint64() | 1
+	n.incarnation.Store(incarnation)
 	r := &n.recovery
-	r.repairPeers, r.heard = repairPeers, answerSet{}
+	*r = recovery{startTime: time.Now(), restartTerm: r.restartTerm, repairPeers: repairPeers, heard: answerSet{}}
 	r.answers = answerSet{n.config.NodeID: n.describeState()}
-	switch {
-	case n.config.IsFirstStart && len(repairPeers) == 0:
-		r.isAdmitted = true
-	case n.isSufficient(r.answers, r.answers):
-		n.adoptBounds(r.answers.getBounds())
-	default:
-		n.group.Start(n.runRecovery)
+	if r.isAdmitted = isFirstStart && len(repairPeers) == 0; !r.isAdmitted {
+		n.group.Start(func(ctx context.Context) { n.runRecovery(ctx, incarnation) })
 	}
 }
 
 // isSufficient reports whether answers admit the node. A damaged log that names the node as the only
 // voter may merely have lost the later configurations.
 func (n *Node) isSufficient(answers, previous answerSet) bool {
+	if answers.findConfirmedLeader() != nil {
+		return true
+	}
 	isAlone := slices.Equal(answers.listRequiredVoters(), []uint64{n.config.NodeID})
-	return answers.findConfirmedLeader() != nil || answers.isStableSince(previous) && !answers.hasDamagedQuorum() && (!isAlone || len(n.recovery.repairPeers) == 0)
+	return answers.isStableSince(previous) && !answers.hasDamagedQuorum() && (!isAlone || len(n.recovery.repairPeers) == 0) &&
+		n.describeMapWait() == "" && len(n.listMissingVoters(answers)) == 0
+}
+
+func (n *Node) describeMapWait() string {
+	if n.config.DescribeMapWait == nil || n.recovery.isAdmitted {
+		return ""
+	}
+	return n.config.DescribeMapWait(n.recovery.startTime)
+}
+
+// listMissingVoters returns the required voters without an answer. The voters of the node's map are
+// required too, since the answers may predate their promotion. One that is leaving is exempt, if the
+// logs in answers have every entry that the node knows as committed.
+func (n *Node) listMissingVoters(answers answerSet) []uint64 {
+	ids, members := answers.listRequiredVoters(), n.config.View.GetState().Map.Nodes
+	_, floor := answers.getBounds()
+	isMapInLog := n.config.View.Observed.GetPosition().IsInLog(floor.Term, floor.Index)
+	for _, member := range members {
+		if member.IsVoter && (!member.IsLeavingVoter || !isMapInLog) {
+			ids = append(ids, member.Id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return answers[id] != nil })
 }
 
 // runRecovery queries peers until the node is admitted. It goes on while there is no leader and the
 // floor is not reached, because the log that set the floor may since have lost an unsynced tail.
-func (n *Node) runRecovery(ctx context.Context) {
+func (n *Node) runRecovery(ctx context.Context, incarnation uint64) {
 	for interval := minQueryInterval; ; interval = min(2*interval, maxQueryInterval) {
 		isComplete, needsAnswers := true, false
 		n.runLocked(func() {
-			isComplete = n.recovery.isComplete()
+			isComplete = n.recovery.isComplete() || n.incarnation.Load() != incarnation
 			needsAnswers = !n.recovery.isAdmitted || n.leaderID == 0 && n.isVoter(n.config.NodeID)
 		})
 		if isComplete {
@@ -121,13 +150,20 @@ func (n *Node) runQueryRound(ctx context.Context) {
 	}
 	answers := n.queryPeers(ctx, peerIDs, request, func(answers answerSet) bool {
 		answers[n.config.NodeID] = own
-		return answers.findConfirmedLeader() != nil || len(answers.listRequiredVoters()) > 1 && len(answers.listMissingVoters()) == 0
+		return answers.findConfirmedLeader() != nil || len(answers.listRequiredVoters()) > 1 && len(n.listMissingVoters(answers)) == 0
 	})
 	n.runLocked(func() {
 		r := &n.recovery
+		if n.incarnation.Load() != own.Incarnation {
+			return
+		}
 		answers[n.config.NodeID] = n.describeState()
 		if !r.isComplete() && n.isSufficient(answers, r.answers) && n.advanceFence(answers) {
-			n.adoptBounds(answers.getBounds())
+			term, floor := answers.getBounds()
+			if !r.isAdmitted && answers.findConfirmedLeader() == nil {
+				r.restartTerm = term
+			}
+			n.adoptBounds(term, floor)
 		}
 		r.answers = answers
 		maps.Copy(r.heard, answers)
@@ -229,7 +265,7 @@ func (n *Node) getOwnPosition() LogPosition {
 func (n *Node) describeState() *consensuspb.QueryResponse {
 	position := n.getOwnPosition()
 	return &consensuspb.QueryResponse{
-		Incarnation: n.incarnation, Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
+		Incarnation: n.incarnation.Load(), Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
 		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(),
 	}
 }
@@ -273,8 +309,14 @@ func (n *Node) describeWait() string {
 	if r.isAdmitted {
 		reason = fmt.Sprintf("waiting for a leader to replicate the log through index %d of term %d", r.floor.Index, r.floor.Term)
 	}
-	missingVoters := r.answers.listMissingVoters()
-	if !r.isAdmitted && r.answers.hasDamagedQuorum() {
+	missingVoters := n.listMissingVoters(r.answers)
+	if mapWait := n.describeMapWait(); mapWait != "" && len(missingVoters) == 0 {
+		return "the disk may be an old image: " + mapWait
+	}
+	// The voters of a newer map may have replaced the lost ones.
+	requiredVoters := r.answers.listRequiredVoters()
+	isMapNewer := slices.ContainsFunc(missingVoters, func(id uint64) bool { return !slices.Contains(requiredVoters, id) })
+	if !r.isAdmitted && r.answers.hasDamagedQuorum() && !isMapNewer {
 		return "the files of a majority of the voters are damaged or lost, so commits may be lost. Restore a backup into a new cluster"
 	}
 	if n.leaderID != 0 || len(missingVoters) == 0 {
@@ -293,7 +335,7 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 	maps.Copy(r.heard, r.answers)
 	report := RecoveryReport{IsRecovering: n.describeWait() != ""}
 	if report.IsRecovering {
-		report.MissingVoters = r.answers.listMissingVoters()
+		report.MissingVoters = n.listMissingVoters(r.answers)
 	}
 	_, report.RetainedPosition = r.answers.getBounds()
 	for _, id := range slices.Sorted(maps.Keys(r.heard)) {
@@ -321,7 +363,7 @@ func (n *Node) ForceRecovery(retained LogPosition) (err error) {
 				n.config.NodeID, floor.Index, floor.Term, appliedIndex, retained.Index, retained.Term)
 			return
 		}
-		n.config.Logger.Warn("forced the recovery", "missing_voters", r.answers.listMissingVoters(), "last_index", floor.Index)
+		n.config.Logger.Warn("forced the recovery", "missing_voters", n.listMissingVoters(r.answers), "last_index", floor.Index)
 		n.adoptBounds(term+forcedTermIncrement, floor)
 		n.publishStatus()
 	})

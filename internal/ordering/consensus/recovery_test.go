@@ -301,9 +301,6 @@ func TestDamagedLogIsRepairedFromPeers(t *testing.T) {
 				c.startFresh(2)
 				c.startFresh(3)
 				c.changeVoters(1, 2, 3)
-				clusterMap := c.Environments[1].View.GetState().Map.CloneVT()
-				clusterMap.Epoch, clusterMap.Nodes[1].IsVoter, clusterMap.Nodes[2].IsVoter = 2, true, true
-				c.SetMap(clusterMap)
 				fillLog(c)
 				c.cutPower(1, 2, 3)
 				damageDisk(t, c.disks[1])

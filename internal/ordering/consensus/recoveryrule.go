@@ -15,6 +15,9 @@ import (
 //   - Two answers from every other voter, with no restart between them, so that all answers held at
 //     one instant. Recovering nodes answer too, so a cluster returns from a power loss by itself.
 //
+// An old image also has an old configuration. So the second case needs the newest cluster map that the
+// node can find (Config.DescribeMapWait), and an answer from the voters of that map too.
+//
 // A voter whose disk is known to be lost answers with an empty log. Its old process may still lead,
 // and count an acknowledgement that this node has forgotten. So every other voter must first have
 // answered from a term above all that were heard: the fence.
@@ -71,11 +74,6 @@ func (answers answerSet) listRequiredVoters() []uint64 {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
-}
-
-// listMissingVoters returns the required voters without an answer.
-func (answers answerSet) listMissingVoters() []uint64 {
-	return slices.DeleteFunc(answers.listRequiredVoters(), func(id uint64) bool { return answers[id] != nil })
 }
 
 // hasDamagedQuorum reports whether the voters with known damage or a lost disk could have committed an

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -38,6 +39,7 @@ type Client struct {
 	RecentWrites recency.Table
 
 	nodeID     topology.NodeID
+	clock      clock.Clock
 	leader     *leaderTracker
 	tasks      *lifetime.Group
 	roundSlots chan struct{}
@@ -50,9 +52,9 @@ type Client struct {
 	// version and logTimeMs are the newest values that a leader has confirmed, at heardAt.
 	version   keyspace.Version
 	logTimeMs uint64
-	heardAt   time.Time
+	heardAt   clock.Instant
 	// confirmedAt is the start of the latest call that a majority of the voters has confirmed.
-	confirmedAt time.Time
+	confirmedAt clock.Instant
 	// nextRound is the read round that new callers join, and latestRound the last that began.
 	nextRound   *ReadRound
 	latestRound pacing.Batch
@@ -62,7 +64,7 @@ type Client struct {
 func NewClient(env environment.Environment) *Client {
 	tasks := lifetime.NewGroup()
 	return &Client{
-		nodeID: env.NodeID, leader: &leaderTracker{nodeID: env.NodeID, peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks,
+		nodeID: env.NodeID, clock: env.Clock, leader: &leaderTracker{nodeID: env.NodeID, peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks,
 		roundSlots: make(chan struct{}, maxRunningRounds), proposedBytes: semaphore.NewWeighted(maxProposedBytes),
 	}
 }
@@ -82,7 +84,7 @@ func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome
 		}
 	}
 	defer c.proposedBytes.Release(weight)
-	request, startedAt := &sequencerpb.ProposeRequest{Body: batch}, time.Now()
+	request, startedAt := &sequencerpb.ProposeRequest{Body: batch}, c.clock.ReadInstant()
 	// Every call in flight would get nearly the same summary, so frequent read rounds alone carry it.
 	needsSummary := !c.hasFrequentRounds()
 	if needsSummary {
@@ -137,13 +139,13 @@ func (c *Client) GetKnownVersion() keyspace.Version {
 func (c *Client) IsVersionConfirmed(version keyspace.Version) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return version <= max(c.version, c.leader.view.GetState().Watermarks.Version) && time.Since(c.confirmedAt) < ConfirmationLifetime
+	return version <= max(c.version, c.leader.view.GetState().Watermarks.Version) && c.clock.GetAge(c.confirmedAt) < ConfirmationLifetime
 }
 
 // GetLogTime returns a log time that a leader confirmed within the last second.
 func (c *Client) GetLogTime(ctx context.Context) (time.Duration, error) {
 	c.mutex.Lock()
-	isStale := time.Since(c.heardAt) > maxLogTimeAge
+	isStale := c.clock.GetAge(c.heardAt) > maxLogTimeAge
 	c.mutex.Unlock()
 	if isStale {
 		if _, err := c.ReadVersion(ctx); err != nil {
@@ -178,14 +180,14 @@ func (c *Client) applySummary(position *sequencerpb.Position) {
 	c.RecentWrites.ApplySummary(position.GetSummaryAfter(), position.GetVersion(), position.GetSummary())
 }
 
-func (c *Client) recordPosition(position *sequencerpb.Position, startedAt time.Time) {
+func (c *Client) recordPosition(position *sequencerpb.Position, startedAt clock.Instant) {
 	c.leader.view.Observed.Observe(topology.CommitPosition{Version: position.GetVersion(), Term: position.GetCommitTerm(), LogIndex: position.GetCommitIndex()})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if startedAt.After(c.confirmedAt) {
+	if startedAt.IsAfter(c.confirmedAt) {
 		c.confirmedAt = startedAt
 	}
 	c.version = max(c.version, position.GetVersion())
 	c.logTimeMs = max(c.logTimeMs, position.GetLogTimeMs())
-	c.heardAt = time.Now()
+	c.heardAt = c.clock.ReadInstant()
 }

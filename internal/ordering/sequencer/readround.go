@@ -78,9 +78,9 @@ func (c *Client) runRound(round *ReadRound) {
 	previous.WaitForNext(c.ScaleInterval(roundInterval, maxRoundsPerSecond))
 	c.roundSlots <- struct{}{}
 	defer func() { <-c.roundSlots }()
-	startedAt := time.Now()
+	startedAt := c.clock.ReadInstant()
 	c.mutex.Lock()
-	c.nextRound, c.latestRound = nil, pacing.Batch{StartedAt: startedAt, Size: round.callerCount, Done: round.done}
+	c.nextRound, c.latestRound = nil, pacing.Batch{StartedAt: time.Now(), Size: round.callerCount, Done: round.done}
 	c.mutex.Unlock()
 	position, err := CallLeader(c.tasks.GetContext(), c, false, c.readPosition)
 	round.version, round.err = position.GetVersion(), err

@@ -32,8 +32,8 @@ type Server struct {
 	clockTime time.Time
 }
 
-// NewServer registers the sequencer's calls. checkMembership returns an error while the voter has
-// not heard from a majority of all members.
+// NewServer registers the sequencer's calls. checkMembership returns an error while the voter must
+// certify nothing, for example because it has not heard from a majority of all members.
 func NewServer(env environment.Environment, log *consensus.Node, machine *certifier.Machine, feedServer *feed.Server, checkMembership func() error) *Server {
 	s := &Server{log: log, machine: machine, feed: feedServer, checkMembership: checkMembership, tasks: lifetime.NewGroup()}
 	certifyMethod.Handle(env.Server, s.certify)
@@ -146,6 +146,6 @@ func (s *Server) lookupOutcome(ctx context.Context, request *sequencerpb.LookupR
 }
 
 func (s *Server) findLeader(context.Context, *sequencerpb.FindLeaderRequest) (*sequencerpb.FindLeaderResponse, error) {
-	status := s.log.GetStatus()
+	status := s.log.GetCurrentStatus()
 	return &sequencerpb.FindLeaderResponse{LeaderId: status.LeaderID, Term: status.Term, WaitReason: status.WaitReason}, nil
 }

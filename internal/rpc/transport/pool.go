@@ -29,6 +29,8 @@ type PoolConfig struct {
 	Path string
 	// Header is added to each upgrade request, for example for Authorization.
 	Header http.Header
+	// UpdateHeader, unless it is nil, adds the values that change between upgrade requests.
+	UpdateHeader func(http.Header)
 	// Local, unless it is nil, serves calls to LocalAddress without encoding or a connection.
 	Local        *Server
 	LocalAddress string

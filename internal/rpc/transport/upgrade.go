@@ -167,6 +167,9 @@ func (p *Pool) newUpgradeRequest(target Target, lane Lane) *http.Request {
 	if header == nil {
 		header = http.Header{}
 	}
+	if p.config.UpdateHeader != nil {
+		p.config.UpdateHeader(header)
+	}
 	header.Set("Connection", "Upgrade")
 	header.Set("Upgrade", protocolToken)
 	header.Set(laneHeader, strconv.Itoa(int(lane)))

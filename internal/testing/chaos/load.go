@@ -35,6 +35,8 @@ var ErrNoProgress = errors.New("no progress")
 type Options struct {
 	// Config reaches the cluster. Every second worker uses only one of its Endpoints.
 	Config quire.Config
+	// RunningNodeCount, unless it is 0, states that only the first Endpoints have a node at the start.
+	RunningNodeCount int
 	// WorkerCount is the number of concurrent clients. A quarter of them also search and watch.
 	WorkerCount int
 	Seed        uint64
@@ -97,7 +99,7 @@ func (l *Load) startWorkers(ctx context.Context, output io.Writer) error {
 	for index := range workers {
 		var addresses []string
 		if index%2 == 1 {
-			addresses = append(addresses, options.Config.Endpoints[index/2%len(options.Config.Endpoints)])
+			addresses = append(addresses, options.Config.Endpoints[index/2%cmp.Or(options.RunningNodeCount, len(options.Config.Endpoints))])
 		}
 		workers[index] = &worker{generator: newGenerator(options.Seed, uint64(index), options.Prefix), load: l, index: index}
 		if workers[index].client, err = l.Connect(ctx, fmt.Sprintf("worker%d", index), addresses...); err != nil {

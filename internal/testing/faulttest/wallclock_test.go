@@ -28,6 +28,7 @@ var allowedWallClockUses = map[string]string{
 	"overlay.go":                                "reports a stated write time",
 	"write.go":                                  "sends a stated write time",
 	"internal/rpc/auth/clusterkey.go":           "makes certificates valid from 1970 through 9999",
+	"internal/base/clock/clock.go":              "ends leases early after a suspend",
 	"internal/gateway/read.go":                  "reports the write time",
 	"internal/gateway/writes.go":                "sets the write time, and keeps the node's clock out of the digest",
 	"internal/base/object/descriptor.go":        "encodes the write time",

@@ -46,6 +46,8 @@ type scenarioOptions struct {
 	init       quire.InitOptions
 	// prefix confines the recorded load, so that other clients may commit outside it.
 	prefix string
+	// seedlessIndexes are the nodes that run without seeds.
+	seedlessIndexes []int
 }
 
 // fixture is a simulated cluster under recorded load.
@@ -79,6 +81,9 @@ func runScenario(t *testing.T, options scenarioOptions, scenario func(*testing.T
 			NodeCount: options.nodeCount, Seed: 1, Init: init, LogLevel: slog.LevelInfo, OnNodeFailure: f.checkNodeFailure,
 			ConfigureNode: func(index int, config *node.Config) {
 				config.Zone = fmt.Sprint("zone", index%max(1, options.zoneCount))
+				if slices.Contains(options.seedlessIndexes, index) {
+					config.Seeds = nil
+				}
 			},
 		})
 		f.Network.SetDelay(200*time.Microsecond, time.Millisecond)
@@ -106,7 +111,7 @@ func (f *fixture) startLoad(options scenarioOptions) {
 	config.PinDelay = conflictWindow / 2
 	var err error
 	f.load, err = chaos.StartLoad(f.t.Context(), &f.output, chaos.Options{
-		Config: config, WorkerCount: workerCount, Seed: 1, ThinkTime: thinkTime, SnapshotWindow: conflictWindow,
+		Config: config, RunningNodeCount: options.nodeCount, WorkerCount: workerCount, Seed: 1, ThinkTime: thinkTime, SnapshotWindow: conflictWindow,
 		Prefix: options.prefix, IsExclusive: options.prefix == "", JournalRetention: journalRetention,
 	})
 	f.requireNoError(err)

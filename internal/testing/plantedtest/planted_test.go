@@ -65,8 +65,28 @@ var defects = []defect{
 	},
 	{
 		"vote_at_once_after_restart",
-		"ordering/consensus/recovery.go", "case n.config.IsFirstStart && len(repairPeers) == 0:", "case len(repairPeers) == 0:",
+		"ordering/consensus/recovery.go", "isFirstStart && len(repairPeers) == 0", "len(repairPeers) == 0",
 		"ordering/consensus", "TestOldImagesFormNoMajority", `became the leader`,
+	},
+	{
+		"trust_configuration_of_old_image",
+		"node/voter.go", " DescribeMapWait: n.discovery.DescribeWait,", "",
+		"testing/healtest", "TestImageFromBeforeGrowthRejoins/^partitioned$", `served the stale version`,
+	},
+	{
+		"omit_restart_mark",
+		"ordering/consensus/recovery.go", "r.restartTerm = term", "r.restartTerm = 0",
+		"testing/healtest", "TestUndetectedOldImagesStopAtFirstContact", `expected a divergence`,
+	},
+	{
+		"vote_at_once_after_suspend",
+		"ordering/consensus/node.go", "n.detectSuspend()", "",
+		"ordering/consensus", "TestRevertToMachineSnapshotFormsNoMajority", `became the leader`,
+	},
+	{
+		"extend_lease_by_suspend",
+		"base/clock/clock.go", "time.Duration(i.wallNanoseconds-earlier.wallNanoseconds)", "0",
+		"testing/healtest", "TestSuspendEndsTheConfirmationOfVersions", `outlasted its lease`,
 	},
 	{
 		"vote_below_recovery_floor",

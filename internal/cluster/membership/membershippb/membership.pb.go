@@ -158,15 +158,79 @@ func (x *Recovery) GetRetained() *topologypb.CommitPosition {
 	return nil
 }
 
+// Lineage identifies the history that a node follows.
+type Lineage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Has only the fields that topology.GetLineage sets.
+	Map *topologypb.ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	// The sum of the ids of the node's forced recoveries.
+	RecoveryDigest uint64 `protobuf:"fixed64,3,opt,name=recovery_digest,json=recoveryDigest,proto3" json:"recovery_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lineage) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Lineage) GetMap() *topologypb.ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *Lineage) GetRecoveryDigest() uint64 {
+	if x != nil {
+		return x.RecoveryDigest
+	}
+	return 0
+}
+
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lineage       *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +242,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,22 +255,30 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DescribeRequest) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 type DescribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *topologypb.Node       `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Empty while the node belongs to no cluster.
-	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId        uint64 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ClusterId     string   `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId        uint64   `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Lineage       *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +290,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +303,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DescribeResponse) GetNode() *topologypb.Node {
@@ -255,6 +327,13 @@ func (x *DescribeResponse) GetNodeId() uint64 {
 	return 0
 }
 
+func (x *DescribeResponse) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *topologypb.Node       `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -264,7 +343,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +355,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +368,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JoinRequest) GetNode() *topologypb.Node {
@@ -312,7 +391,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +403,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +416,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Recoveries) GetClusterId() string {
@@ -369,7 +448,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +460,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +473,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{7}
 }
 
 var File_internal_cluster_membership_membershippb_membership_proto protoreflect.FileDescriptor
@@ -413,13 +492,19 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\fmap_position\x18\x05 \x01(\v2'.quire.internal.topology.CommitPositionR\vmapPosition\"_\n" +
 	"\bRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12C\n" +
-	"\bretained\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\"\x11\n" +
-	"\x0fDescribeRequest\"}\n" +
+	"\bretained\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\"\x83\x01\n" +
+	"\aLineage\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
+	"\x03map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12'\n" +
+	"\x0frecovery_digest\x18\x03 \x01(\x06R\x0erecoveryDigest\"O\n" +
+	"\x0fDescribeRequest\x12<\n" +
+	"\alineage\x18\x01 \x01(\v2\".quire.internal.membership.LineageR\alineage\"\xbb\x01\n" +
 	"\x10DescribeResponse\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\"@\n" +
+	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12<\n" +
+	"\alineage\x18\x04 \x01(\v2\".quire.internal.membership.LineageR\alineage\"@\n" +
 	"\vJoinRequest\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\x93\x01\n" +
 	"\n" +
@@ -444,33 +529,37 @@ func file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(
 	return file_internal_cluster_membership_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []any{
 	(*Identity)(nil),                  // 0: quire.internal.membership.Identity
 	(*Recovery)(nil),                  // 1: quire.internal.membership.Recovery
-	(*DescribeRequest)(nil),           // 2: quire.internal.membership.DescribeRequest
-	(*DescribeResponse)(nil),          // 3: quire.internal.membership.DescribeResponse
-	(*JoinRequest)(nil),               // 4: quire.internal.membership.JoinRequest
-	(*Recoveries)(nil),                // 5: quire.internal.membership.Recoveries
-	(*Empty)(nil),                     // 6: quire.internal.membership.Empty
-	(*topologypb.ClusterMap)(nil),     // 7: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 8: quire.internal.topology.CommitPosition
-	(*topologypb.Node)(nil),           // 9: quire.internal.topology.Node
+	(*Lineage)(nil),                   // 2: quire.internal.membership.Lineage
+	(*DescribeRequest)(nil),           // 3: quire.internal.membership.DescribeRequest
+	(*DescribeResponse)(nil),          // 4: quire.internal.membership.DescribeResponse
+	(*JoinRequest)(nil),               // 5: quire.internal.membership.JoinRequest
+	(*Recoveries)(nil),                // 6: quire.internal.membership.Recoveries
+	(*Empty)(nil),                     // 7: quire.internal.membership.Empty
+	(*topologypb.ClusterMap)(nil),     // 8: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 9: quire.internal.topology.CommitPosition
+	(*topologypb.Node)(nil),           // 10: quire.internal.topology.Node
 }
 var file_internal_cluster_membership_membershippb_membership_proto_depIdxs = []int32{
-	7, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
-	7, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
-	1, // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
-	8, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
-	8, // 4: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
-	9, // 5: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
-	9, // 6: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
-	1, // 7: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
+	8,  // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
+	1,  // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
+	9,  // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
+	9,  // 4: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
+	8,  // 5: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
+	2,  // 6: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
+	10, // 7: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
+	2,  // 8: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
+	10, // 9: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
+	1,  // 10: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_membership_membershippb_membership_proto_init() }
@@ -484,7 +573,7 @@ func file_internal_cluster_membership_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_membership_membershippb_membership_proto_rawDesc), len(file_internal_cluster_membership_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

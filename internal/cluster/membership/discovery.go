@@ -1,0 +1,152 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+const (
+	discoveryInterval = 250 * time.Millisecond
+	probeTimeout      = time.Second
+	// listenDuration is the time in which a running cluster dials a member that has returned. It covers
+	// one discoveryInterval or heartbeat interval, and the transport's dial backoff.
+	listenDuration = time.Second
+	// maxDownProbeCount bounds the down members that the leader probes in one discoveryInterval.
+	maxDownProbeCount = 16
+)
+
+// Discovery finds the nodes that have a newer cluster map, without relying on the node's own map, which
+// may be that of an old disk image. It probes the seeds, and learns from every node that connects. The
+// leader probes the members that are down, since they may know no current member and have no seeds.
+type Discovery struct {
+	member *Member
+	env    environment.Environment
+	tasks  *lifetime.Group
+
+	mutex sync.Mutex
+	// recoveryStart is the latest argument of DescribeWait.
+	recoveryStart time.Time
+	probes        map[string]probeState
+}
+
+// probeState describes the probes of one address. The times are those at which the probes began.
+type probeState struct {
+	isRunning               bool
+	completedAt, answeredAt time.Time
+}
+
+// NewDiscovery returns a Discovery that has not started. The Member must have an identity.
+func (m *Member) NewDiscovery(env environment.Environment) *Discovery {
+	return &Discovery{member: m, env: env, tasks: lifetime.NewGroup(), probes: map[string]probeState{}}
+}
+
+// Start begins the probes. fetchMap adopts the map of the node at an address, if it is newer.
+func (d *Discovery) Start(isLeader, hasHeardLeader func() bool, fetchMap func(ctx context.Context, address string)) {
+	d.tasks.StartPeriodic(discoveryInterval, func(context.Context) { d.startProbes(isLeader(), hasHeardLeader()) })
+	d.tasks.StartPeriodic(discoveryInterval, func(ctx context.Context) {
+		if peer := d.member.findNewerPeer(d.env.View.GetState().Map.Epoch); peer != nil {
+			fetchMap(ctx, peer.Address)
+		}
+	})
+}
+
+// Close ends the probes.
+func (d *Discovery) Close() { d.tasks.Stop() }
+
+// DescribeWait returns why the voters in the node's map may be outdated, or "" if everything that the
+// node could learn since recoveryStart agrees with that map.
+func (d *Discovery) DescribeWait(recoveryStart time.Time) string {
+	clusterMap := d.env.View.GetState().Map
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.recoveryStart = recoveryStart
+	if peer := d.member.findNewerPeer(clusterMap.Epoch); peer != nil {
+		return fmt.Sprintf("waiting for the cluster map of epoch %d from node %s", peer.Map.Epoch, peer.Address)
+	}
+	if time.Since(recoveryStart) < listenDuration {
+		return fmt.Sprintf("waiting %v for nodes with a newer cluster map", listenDuration)
+	}
+	if seeds := d.listPendingSeeds(clusterMap); len(seeds) > 0 {
+		return fmt.Sprintf("seeds %v have not answered, and may have become voters. If they are not nodes of this cluster, restart without them in --join", seeds)
+	}
+	return ""
+}
+
+// listPendingSeeds returns the seeds on which the recovery waits. It requires the mutex.
+func (d *Discovery) listPendingSeeds(clusterMap *topology.Map) []string {
+	// Other voters would know of a later promotion of a member. A sole voter can ask only the member.
+	isSoleVoter := len(clusterMap.GetVoterIDs()) == 1
+	return slices.DeleteFunc(slices.Clone(d.member.config.Seeds), func(seed string) bool {
+		isMember := hasMemberAt(clusterMap.ClusterMap, seed)
+		wasMember := slices.Contains(clusterMap.RetiredAddresses, seed) || hasMemberAt(d.member.getIdentity().InitialMap, seed)
+		if isMember && isSoleVoter || !isMember && !wasMember {
+			return !d.probes[seed].answeredAt.Before(d.recoveryStart)
+		}
+		return !d.probes[seed].completedAt.Before(d.recoveryStart)
+	})
+}
+
+func hasMemberAt(clusterMap *topologypb.ClusterMap, address string) bool {
+	return slices.ContainsFunc(clusterMap.Nodes, func(node *topologypb.Node) bool { return node.Address == address })
+}
+
+func (d *Discovery) startProbes(isLeader, hasHeardLeader bool) {
+	state, seeds := d.env.View.GetState(), d.member.config.Seeds
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	addresses := d.listPendingSeeds(state.Map)
+	if len(seeds) > 0 {
+		// Even a node with a leader may have diverged from the cluster of a seed that it does not know.
+		if seed := seeds[rand.IntN(len(seeds))]; !hasHeardLeader || isLeader && !hasMemberAt(state.Map.ClusterMap, seed) {
+			addresses = append(addresses, seed)
+		}
+	}
+	if isLeader {
+		for _, index := range rand.Perm(len(state.DownNodes))[:min(len(state.DownNodes), maxDownProbeCount)] {
+			addresses = append(addresses, state.Map.FindNode(state.DownNodes[index]).GetAddress())
+		}
+	}
+	for _, address := range addresses {
+		if probe := d.probes[address]; !probe.isRunning {
+			probe.isRunning = true
+			d.probes[address] = probe
+			d.tasks.Start(func(ctx context.Context) { d.probeAddress(ctx, address) })
+		}
+	}
+}
+
+func (d *Discovery) probeAddress(ctx context.Context, address string) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	startTime := time.Now()
+	response, err := d.member.describeNode(ctx, address)
+	own := d.member.describeLineage()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	probe := probeState{completedAt: startTime, answeredAt: d.probes[address].answeredAt}
+	// The map of a node with other forced recoveries counts only once the Fence has reconciled them.
+	if err == nil && (response.ClusterId != own.Map.ClusterId || areComparable(own, response.Lineage)) {
+		probe.answeredAt = startTime
+	}
+	d.probes[address] = probe
+}
+
+// describeNode exchanges lineages with whichever node serves address.
+func (m *Member) describeNode(ctx context.Context, address string) (*membershippb.DescribeResponse, error) {
+	response, err := describeMethod.Call(ctx, m.config.Pool.GetPeer(transport.Target{Address: address}), &membershippb.DescribeRequest{Lineage: m.describeLineage()})
+	if err != nil {
+		return nil, err
+	}
+	return response, m.observeLineage(response.Lineage.CloneVT())
+}

@@ -1,0 +1,42 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// maxInactiveDuration is the longest gap in its own execution after which a node trusts its memory. A
+// suspend, a pause and a forward step of the wall clock all look like a revert to a machine snapshot.
+// A lower limit would turn more stalls into a wait for a voter that is down.
+const maxInactiveDuration = 5 * time.Second
+
+// detectSuspend restarts the recovery if the node has not run for maxInactiveDuration. It precedes every input.
+func (n *Node) detectSuspend() {
+	now := n.config.Clock.ReadInstant()
+	gap := now.Sub(*n.activeAt.Load())
+	if gap >= tickInterval {
+		// GetCurrentStatus must not see the new time with the old status.
+		defer n.activeAt.Store(new(now))
+	}
+	if gap <= maxInactiveDuration {
+		return
+	}
+	n.config.Logger.Warn("the process was suspended or the wall clock stepped forward; the voter recovers as after a restart", "gap", gap)
+	if n.role == raft.StateLeader || n.role == raft.StateCandidate {
+		n.adoptTerm(n.log.State.Term + 1)
+	}
+	_ = n.raft.ForgetLeader()
+	n.processReady()
+	n.startRecovery(n.recovery.repairPeers, false)
+	n.publishStatus()
+}
+
+// GetCurrentStatus is GetStatus for a caller that counts the node toward a quorum. It never returns a
+// status from before a suspend.
+func (n *Node) GetCurrentStatus() Status {
+	if n.config.Clock.GetAge(*n.activeAt.Load()) > maxInactiveDuration {
+		n.runLocked(func() {})
+	}
+	return n.GetStatus()
+}
