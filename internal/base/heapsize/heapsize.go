@@ -1,6 +1,3 @@
-// Package heapsize sets the garbage collector's target in a process whose live heap is small beside
-// its allocation rate. Requests are slower while the collector marks, so the share of the time in
-// which it does must be small beside the 1% that p99 ignores. See journal/heap.md.
 package heapsize
 
 import (
@@ -26,9 +23,9 @@ const (
 	percentStep    = 50
 	targetInterval = 10 * time.Second
 	memoryDivisor  = 16
-	// Near heapLimitEighths of the memory limit, the runtime collects earlier than the target and returns
+	// Near heapLimitSixteenths of the memory limit, the runtime collects earlier than the target and returns
 	// free pages. The rest is for the shard store, whose buffers are outside the heap, and for the kernel.
-	heapLimitEighths = 5
+	heapLimitSixteenths = 10
 	// tuningInterval is also the least time between two changes, each of which stops the world.
 	tuningInterval = time.Second
 )
@@ -36,36 +33,46 @@ const (
 // ballast has no pointers and is never written, so it is neither scanned nor resident.
 var ballast []byte
 
-// StartTuning adjusts the heap of this process until stop is called. It does nothing if GOGC or
-// GOMEMLIMIT is set.
+// StartTuning adjusts the heap of this process until stop is called. It does nothing if GOMEMLIMIT is
+// set, and only sets the runtime's soft limit if GOGC is.
 func StartTuning() (stop func()) {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+	if os.Getenv("GOMEMLIMIT") != "" {
 		return func() {}
 	}
-	ballast = make([]byte, min(runtime.GOMAXPROCS(0)*ballastPerProcessor, maxBallastBytes))
+	memoryLimit, setsPercent := GetMemoryLimit(), os.Getenv("GOGC") == ""
+	if setsPercent {
+		ballast = make([]byte, computeBallastBytes(memoryLimit, runtime.GOMAXPROCS(0)))
+	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	state := tuner{memoryLimit: GetMemoryLimit(), allocatedBytes: samples[0].Value.Uint64(), percent: minPercent}
-	var heapLimit int64
+	state := tuner{memoryLimit: memoryLimit, allocatedBytes: samples[0].Value.Uint64(), percent: minPercent}
+	softLimit := computeSoftLimit(memoryLimit, 0, int64(len(ballast)))
+	debug.SetMemoryLimit(softLimit)
 	tasks := lifetime.NewGroup()
 	tasks.StartPeriodic(tuningInterval, func(context.Context) {
 		metrics.Read(samples)
-		if state.updatePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
+		if setsPercent && state.updatePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
 			debug.SetGCPercent(state.percent)
 		}
-		if next := computeHeapLimit(state.memoryLimit, int64(samples[1].Value.Uint64())); next != heapLimit {
-			heapLimit = next
-			debug.SetMemoryLimit(heapLimit + int64(len(ballast)))
+		if next := computeSoftLimit(memoryLimit, int64(samples[1].Value.Uint64()), int64(len(ballast))); next != softLimit {
+			softLimit = next
+			debug.SetMemoryLimit(softLimit)
 		}
 	})
 	return tasks.Stop
 }
 
-// computeHeapLimit returns the runtime's soft limit, in eighths of memoryLimit. It stays at least a
-// quarter above liveBytes, since the collector would otherwise run without a pause.
-func computeHeapLimit(memoryLimit, liveBytes int64) int64 {
-	stepBytes := memoryLimit / 8
-	return max(heapLimitEighths, (liveBytes+liveBytes/4)/stepBytes+1) * stepBytes
+// computeBallastBytes follows memoryLimit too, because each byte of ballast permits one of garbage.
+func computeBallastBytes(memoryLimit int64, processorCount int) int64 {
+	return min(int64(processorCount)*ballastPerProcessor, maxBallastBytes, memoryLimit/memoryDivisor)
+}
+
+// computeSoftLimit returns the runtime's soft limit. Like liveBytes it includes the ballast, which is
+// not resident. It stays at least an eighth above the rest of the live heap, since the collector would
+// otherwise run without a pause.
+func computeSoftLimit(memoryLimit, liveBytes, ballastBytes int64) int64 {
+	stepBytes, residentBytes := memoryLimit/16, liveBytes-ballastBytes
+	return ballastBytes + max(heapLimitSixteenths, (residentBytes+residentBytes/8)/stepBytes+1)*stepBytes
 }
 
 // tuner chooses the collector's percentage from one sample per tuningInterval.

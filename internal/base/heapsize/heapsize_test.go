@@ -1,6 +1,10 @@
 package heapsize
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
 
 func TestPercentFollowsTheAllocationRateWithinItsLimits(t *testing.T) {
 	const liveBytes = 1 << 30
@@ -33,10 +37,34 @@ func TestPercentFollowsTheAllocationRateWithinItsLimits(t *testing.T) {
 	}
 }
 
-func TestHeapLimitRisesOnlyForALargeLiveHeap(t *testing.T) {
-	for liveBytes, expectedLimit := range map[int64]int64{0: 5 << 30, 3 << 30: 5 << 30, 4 << 30: 6 << 30, 16 << 30: 21 << 30} {
-		if limit := computeHeapLimit(8<<30, liveBytes); limit != expectedLimit {
-			t.Errorf("the limit for %d live bytes is %d, expected %d", liveBytes, limit, expectedLimit)
+func TestSoftLimitRisesOnlyForALargeLiveHeap(t *testing.T) {
+	for _, ballastBytes := range []int64{0, 64 << 20, 1 << 30} {
+		for residentBytes, expectedLimit := range map[int64]int64{0: 640 << 20, 500 << 20: 640 << 20, 600 << 20: 704 << 20, 2048 << 20: 2368 << 20} {
+			if limit := computeSoftLimit(1<<30, residentBytes+ballastBytes, ballastBytes) - ballastBytes; limit != expectedLimit {
+				t.Errorf("with %d live bytes and a ballast of %d, %d bytes may be resident; expected %d", residentBytes, ballastBytes, limit, expectedLimit)
+			}
+		}
+	}
+}
+
+func TestBallastFollowsTheMemoryLimit(t *testing.T) {
+	for memoryLimit, expectedBytes := range map[int64]int64{1 << 30: 64 << 20, 128 << 30: 1 << 30} {
+		if ballastBytes := computeBallastBytes(memoryLimit, 32); ballastBytes != expectedBytes {
+			t.Errorf("the ballast for 32 processors and %d bytes is %d, expected %d", memoryLimit, ballastBytes, expectedBytes)
+		}
+	}
+}
+
+func TestMemoryLimitIsTheLowestThatIsReported(t *testing.T) {
+	getNoLimit := func() (uint64, error) { return 0, memlimit.ErrNoLimit }
+	for expectedLimit, providers := range map[int64][2]memlimit.Provider{
+		1 << 30:            {memlimit.Limit(8 << 30), memlimit.Limit(1 << 30)},
+		2 << 30:            {memlimit.Limit(2 << 30), memlimit.Limit(8 << 30)},
+		8 << 30:            {memlimit.Limit(8 << 30), getNoLimit},
+		assumedMemoryBytes: {getNoLimit, getNoLimit},
+	} {
+		if limit := chooseMemoryLimit(providers[0], providers[1]); limit != expectedLimit {
+			t.Errorf("the limit is %d, expected %d", limit, expectedLimit)
 		}
 	}
 }

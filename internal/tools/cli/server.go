@@ -23,7 +23,10 @@ type serverFlags struct {
 	logLevel       slog.Level
 	logFormat      string
 	processorLimit int
+	memoryMiB      uint32
 }
+
+const minMemoryMiB = 512
 
 func (inv *invocation) newServerCommand() *cobra.Command {
 	var flags serverFlags
@@ -52,6 +55,7 @@ a --join node belongs to a cluster. Listening beyond loopback requires --cluster
 	set.TextVar(&flags.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	set.StringVar(&flags.logFormat, "log-format", "text", "log `FORMAT`: text or json")
 	set.IntVar(&flags.processorLimit, "max-procs", 0, "run Go code on at most `N` processors at once (default: GOMAXPROCS)")
+	set.Uint32Var(&flags.memoryMiB, "memory-mib", 0, "size budgets and the heap for `N` MiB of memory (default: the cgroup's limit or the machine's memory)")
 	return command
 }
 
@@ -63,6 +67,7 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 	if flags.processorLimit > 0 {
 		runtime.GOMAXPROCS(flags.processorLimit)
 	}
+	heapsize.SetMemoryLimit(int64(flags.memoryMiB) << 20)
 	defer heapsize.StartTuning()()
 	server, err := node.Start(config)
 	if err == nil {
@@ -92,6 +97,9 @@ func (inv *invocation) buildNodeConfig(flags serverFlags) (node.Config, error) {
 	}
 	if err := placement.ValidateRole(config.Role); err != nil {
 		return config, newUsageError("invalid value for --role: %s", errcode.From(err).Message)
+	}
+	if flags.memoryMiB != 0 && flags.memoryMiB < minMemoryMiB {
+		return config, newUsageError("invalid value for --memory-mib: %d is below the minimum of %d", flags.memoryMiB, minMemoryMiB)
 	}
 	if flags.processorLimit < 0 {
 		return config, newUsageError("invalid value for --max-procs: %d is negative", flags.processorLimit)
