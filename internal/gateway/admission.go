@@ -61,7 +61,7 @@ func newQueues(registerer prometheus.Registerer) queues {
 	created := queues{
 		requests:    &admission.Queue{Name: "request slots", Capacity: requestSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
 		remoteReads: &admission.Queue{Name: "remote read slots", Capacity: remoteReadSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
-		largePages:  &admission.Queue{Name: "large page slots", Capacity: int64(max(2, runtime.GOMAXPROCS(0)/2)), MaxDelay: maxLargePageDelay, HasExpiry: true},
+		largePages:  &admission.Queue{Name: "large page slots", Capacity: admission.ComputeSlotCapacity(int64(max(2, runtime.GOMAXPROCS(0)/2))), MaxDelay: maxLargePageDelay, HasExpiry: true},
 		commits:     &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},
 	}
 	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.largePages, created.commits)
@@ -129,7 +129,7 @@ func (g *Gateway) listWithinReservation(ctx context.Context, snapshot keyspace.V
 	if page, err := g.shards.listPage(ctx, snapshot, small); err != nil || !page.HasReachedMaxBytes {
 		return page, err
 	}
-	ticket, err := g.largePages.WaitForAdmission(ctx, admission.NewFlow(getPrincipalName(ctx), options.Prefix), 1)
+	ticket, err := g.largePages.WaitForAdmission(ctx, admission.NewFlow(getPrincipalName(ctx), options.Prefix), admission.SlotCost)
 	if err != nil {
 		return shard.Page{}, err
 	}

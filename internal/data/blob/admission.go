@@ -2,10 +2,10 @@ package blob
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
 const (
@@ -19,23 +19,19 @@ const (
 	itemOverheadBytes = 256
 )
 
-// admission bounds the memory of the requests of one kind that are using the disk. A file operation
+// diskQueues bounds the memory of the requests of one kind that are using the disk. A file operation
 // cannot be canceled, so such a request keeps its buffers after its caller has timed out and sent more.
-type admission struct {
-	maxWriteBytes int64
-	writeBytes    atomic.Int64
-	// readSlots has an element for each running read.
-	readSlots chan struct{}
-}
+type diskQueues struct{ writes, reads admission.Queue }
 
-func newAdmission(memoryBytes, writeMemoryDivisor int64) *admission {
-	return &admission{
-		maxWriteBytes: memoryBytes / writeMemoryDivisor,
-		readSlots:     make(chan struct{}, max(minReadSlotCount, memoryBytes/readMemoryDivisor/maxBulkResponseBytes)),
+func newDiskQueues(memoryBytes, writeMemoryDivisor int64) *diskQueues {
+	return &diskQueues{
+		// The only flow gets four fifths of the capacity.
+		writes: admission.Queue{Name: "bytes that wait for the disk", Capacity: memoryBytes / writeMemoryDivisor * 5 / 4},
+		reads:  admission.Queue{Capacity: admission.ComputeSlotCapacity(max(minReadSlotCount, memoryBytes/readMemoryDivisor/maxBulkResponseBytes))},
 	}
 }
 
-func (h *Holder) getAdmission(kind blobpb.Kind) *admission {
+func (h *Holder) getAdmission(kind blobpb.Kind) *diskQueues {
 	if kind == blobpb.Kind_KIND_BATCH {
 		return h.batchAdmission
 	}
@@ -47,26 +43,16 @@ func getChargedBytes(itemCount, byteCount int) int64 {
 	return int64(byteCount + itemCount*itemOverheadBytes + callOverheadBytes)
 }
 
-// beginWrite returns Overloaded if the running writes have reached maxWriteBytes. It does not wait,
-// because a waiting write would hold its items too. After a success the caller must call endWrite.
-func (a *admission) beginWrite(chargedBytes int64) error {
-	if runningBytes := a.writeBytes.Add(chargedBytes) - chargedBytes; runningBytes >= a.maxWriteBytes {
-		a.endWrite(chargedBytes)
-		return errcode.New(errcode.Overloaded, "%d bytes of writes are waiting for the disk; the limit is %d", runningBytes, a.maxWriteBytes)
-	}
-	return nil
+// admitWrite does not wait, because a waiting write would hold its items too. Writes that exceed the
+// queue run one at a time.
+func (q *diskQueues) admitWrite(chargedBytes int64) (admission.Ticket, error) {
+	return q.writes.TryAdmit(admission.Flow{}, min(chargedBytes, q.writes.Capacity/2))
 }
 
-func (a *admission) endWrite(chargedBytes int64) { a.writeBytes.Add(-chargedBytes) }
-
-// beginRead waits for a slot until ctx ends. After a success the caller must call endRead.
-func (a *admission) beginRead(ctx context.Context) error {
-	select {
-	case a.readSlots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return errcode.New(errcode.Unavailable, "the request ended while %d reads were waiting for the disk", cap(a.readSlots))
+func (q *diskQueues) admitRead(ctx context.Context) (admission.Ticket, error) {
+	ticket, err := q.reads.WaitForAdmission(ctx, admission.Flow{}, admission.SlotCost)
+	if err != nil {
+		return ticket, errcode.New(errcode.Unavailable, "the request ended while other reads were waiting for the disk")
 	}
+	return ticket, nil
 }
-
-func (a *admission) endRead() { <-a.readSlots }

@@ -90,11 +90,11 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 		return &blobpb.PutResponse{IsFenced: true}, nil
 	}
 	limits, chargedBytes := h.getAdmission(request.Kind), getChargedBytes(len(request.Items), byteCount)
-	err := limits.beginWrite(chargedBytes)
+	ticket, err := limits.admitWrite(chargedBytes)
 	if err != nil {
 		return nil, err
 	}
-	defer limits.endWrite(chargedBytes)
+	defer limits.writes.Release(ticket)
 	if isBatch && request.IsDeferred {
 		err = h.batches.storeDeferred(request.GroupId, request.Items)
 	} else {
@@ -140,10 +140,11 @@ func (h *Holder) readBatch(groupID, batchID uint64) (batchReader, error) {
 
 // handleGetBundles answers the longest prefix of the request that fits maxBytes, and at least minCount bundles.
 func (h *Holder) handleGetBundles(ctx context.Context, request *blobpb.GetBundlesRequest, maxBytes, minCount int) (*blobpb.GetBundlesResponse, error) {
-	if err := h.batchAdmission.beginRead(ctx); err != nil {
+	ticket, err := h.batchAdmission.admitRead(ctx)
+	if err != nil {
 		return nil, err
 	}
-	defer h.batchAdmission.endRead()
+	defer h.batchAdmission.reads.Release(ticket)
 	response := &blobpb.GetBundlesResponse{}
 	var reader batchReader
 	for index, location := range request.Locations {
@@ -169,10 +170,11 @@ func (h *Holder) handleFetch(ctx context.Context, request *blobpb.FetchRequest) 
 		return nil, err
 	}
 	limits := h.getAdmission(request.Kind)
-	if err := limits.beginRead(ctx); err != nil {
+	ticket, err := limits.admitRead(ctx)
+	if err != nil {
 		return nil, err
 	}
-	defer limits.endRead()
+	defer limits.reads.Release(ticket)
 	response := &blobpb.FetchResponse{}
 	err = h.useInventory(request.Kind, func(store inventory) error {
 		for byteCount := 0; int(response.ExaminedCount) < len(ids) && byteCount < maxBulkResponseBytes; response.ExaminedCount++ {

@@ -28,7 +28,7 @@ type Holder struct {
 	cache     *batchCache
 	batches   *batchStore
 
-	chunkAdmission, batchAdmission *admission
+	chunkAdmission, batchAdmission *diskQueues
 
 	indexDamaged, scrubRequested, compactionRequested lifetime.Signal
 	// damagedItemCount limits logging when a whole pack is lost.
@@ -46,7 +46,7 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 	h := &Holder{
 		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(),
 		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), compactionRequested: lifetime.NewSignal(), groups: map[uint64]*groupState{},
-		chunkAdmission: newAdmission(env.GetMemoryBytes(), chunkWriteMemoryDivisor), batchAdmission: newAdmission(env.GetMemoryBytes(), batchWriteMemoryDivisor),
+		chunkAdmission: newDiskQueues(env.GetMemoryBytes(), chunkWriteMemoryDivisor), batchAdmission: newDiskQueues(env.GetMemoryBytes(), batchWriteMemoryDivisor),
 	}
 	var err error
 	h.batches, err = openBatchStore(env, env.FS.PathJoin(directory, "batches"), h.handleItemDamage, func(segment uint64, err error) {

@@ -6,17 +6,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// maxConcurrentSearches bounds the searches that one node coordinates, waiting ones included.
+// maxConcurrentSearches bounds the searches of one flow that a node coordinates, waiting ones included.
 const maxConcurrentSearches = 2048
 
 var latencyBuckets = prometheus.ExponentialBuckets(64e-6, 2, 18)
@@ -35,7 +35,7 @@ type ChunkSource interface {
 type Coordinator struct {
 	env           environment.Environment
 	checkVersion  func(context.Context, uint64) (uint64, error)
-	searches      *semaphore.Weighted
+	searches      *admission.Queue
 	snippets      *snippetBuilder
 	searchSeconds *prometheus.HistogramVec
 }
@@ -46,8 +46,11 @@ func NewCoordinator(
 	env environment.Environment, objects ObjectSource, chunks ChunkSource, checkVersion func(context.Context, uint64) (uint64, error),
 ) *Coordinator {
 	return &Coordinator{
-		env: env, checkVersion: checkVersion, searches: semaphore.NewWeighted(maxConcurrentSearches),
-		snippets: &snippetBuilder{objects: objects, chunks: chunks, readers: semaphore.NewWeighted(maxSnippetReaders), workers: semaphore.NewWeighted(getWorkerCount())},
+		env: env, checkVersion: checkVersion, searches: newSlotQueue(env.Metrics, "coordinated searches", maxConcurrentSearches, 0),
+		snippets: &snippetBuilder{
+			objects: objects, chunks: chunks,
+			readers: newSlotQueue(env.Metrics, "snippet readers", maxSnippetReaders, 0), workers: newSlotQueue(env.Metrics, "snippet workers", getWorkerCount(), 0),
+		},
 		searchSeconds: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "quire_query_search_seconds", Help: "Time to answer one page of a search, by result: ok or an error code.", Buckets: latencyBuckets,
 		}, []string{"result"}),
@@ -63,14 +66,16 @@ func (c *Coordinator) Search(ctx context.Context, request *quirev1.SearchRequest
 		}
 		c.searchSeconds.WithLabelValues(result).Observe(time.Since(start).Seconds())
 	}(time.Now())
-	if !c.searches.TryAcquire(1) {
-		return nil, errcode.New(errcode.Overloaded, "%d searches are in progress on node %d; retry later", maxConcurrentSearches, c.env.NodeID)
-	}
-	defer c.searches.Release(1)
 	p, err := newPlan(request)
 	if err != nil {
 		return nil, err
 	}
+	flow := admission.NewFlow(getPrincipalName(ctx), p.keyRange.Start)
+	ticket, err := c.searches.TryAdmit(flow, admission.SlotCost)
+	if err != nil {
+		return nil, err
+	}
+	defer c.searches.Release(ticket)
 	if p.keyRange.IsEmpty() {
 		// The query contradicts its scope, so the empty answer is exact at every version.
 		version, err := c.checkVersion(ctx, p.minVersion)
@@ -92,7 +97,7 @@ func (c *Coordinator) Search(ctx context.Context, request *quirev1.SearchRequest
 		return nil, err
 	}
 	if response, err = buildResponse(p, s.state, hits); err == nil && request.WithSnippets && p.textQuery != nil {
-		c.snippets.addSnippets(ctx, p.textQuery, response)
+		c.snippets.addSnippets(ctx, flow, p.textQuery, response)
 	}
 	return response, err
 }

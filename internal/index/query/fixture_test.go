@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -82,7 +81,7 @@ func newFixture(t *testing.T, bounds ...string) *fixture {
 		if index == 0 {
 			// The first node evaluates even small scopes in parallel, whatever the number of cores.
 			parallel := newServer(nil, catalog)
-			parallel.workers, parallel.minKeysPerWorker, parallel.maxWorkersPerEvaluation = semaphore.NewWeighted(8), 1, maxWorkersPerEvaluation
+			parallel.workers, parallel.minKeysPerWorker, parallel.maxWorkersPerEvaluation = newSlotQueue(nil, "search workers", 8, queueTimeout), 1, maxWorkersPerEvaluation
 			partitionMethod.Handle(env.Server, parallel.handleRequest)
 		} else {
 			Serve(env, catalog)

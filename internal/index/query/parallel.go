@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
 const (
@@ -16,13 +17,15 @@ const (
 )
 
 // acquireExtraWorkers acquires the idle workers that a scan of view can use besides the caller's, and
-// returns their number. It never waits, so a busy node evaluates each query on one worker.
-func (s *server) acquireExtraWorkers(view *bindings.View) (extraCount int) {
+// returns their ticket. It never waits, so a busy node evaluates each query on one worker.
+func (s *server) acquireExtraWorkers(flow admission.Flow, view *bindings.View) (ticket admission.Ticket) {
 	usefulCount := int(min(view.GetTotals().Count/s.minKeysPerWorker, uint64(s.maxWorkersPerEvaluation)))
-	for extraCount < usefulCount-1 && s.workers.TryAcquire(1) {
-		extraCount++
+	for range usefulCount - 1 {
+		if s.workers.TryGrow(&ticket, flow, admission.SlotCost) != nil {
+			break
+		}
 	}
-	return extraCount
+	return ticket
 }
 
 // runInParallel calls run with each index below taskCount on workerCount goroutines, of which one is

@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/segment"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -231,11 +232,25 @@ func TestEvaluationsAreBounded(t *testing.T) {
 		if _, err := s.handleRequest(expired, request); !errcode.Has(err, errcode.TooLarge) {
 			t.Fatalf("an evaluation past its deadline returned %v; expected too_large", err)
 		}
-		s.workers.TryAcquire(getWorkerCount())
+		request.SearchStart = []byte("b/")
+		for range getWorkerCount() {
+			_, _ = s.workers.TryAdmit(getRequestFlow(request), admission.SlotCost)
+		}
 		if _, err := s.handleRequest(t.Context(), request); !errcode.Has(err, errcode.Overloaded) {
 			t.Fatalf("a request without a free worker returned %v; expected overloaded", err)
 		}
-		f.coordinators[0].searches.TryAcquire(maxConcurrentSearches)
-		f.checkRefusal(newPrefixRequest(""), errcode.Overloaded, "in progress")
+		for _, other := range [][2]string{{"", "a/"}, {"token", "b/"}} {
+			request.PrincipalName, request.SearchStart = other[0], []byte(other[1])
+			if _, err := s.handleRequest(t.Context(), request); err != nil {
+				t.Fatalf("the search of %q returned %v while another flow held its workers", other, err)
+			}
+		}
+		for range maxConcurrentSearches {
+			_, _ = f.coordinators[0].searches.TryAdmit(admission.NewFlow("", ""), admission.SlotCost)
+		}
+		f.checkRefusal(newPrefixRequest(""), errcode.Overloaded, "coordinated searches")
+		if _, err := f.coordinators[0].Search(t.Context(), newPrefixRequest("a/")); err != nil {
+			t.Fatalf("the search of another prefix returned %v", err)
+		}
 	})
 }

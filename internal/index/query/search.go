@@ -199,6 +199,7 @@ func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) 
 	request := &querypb.PartitionRequest{
 		PartitionId: target.partitionID, Range: topology.EncodeRange(target.keyRange), Step: step, Glob: s.plan.glob, Text: s.plan.text,
 		Version: s.state.Version, Limit: uint32(target.limit), After: s.state.LastHit, Statistics: s.state.Statistics,
+		PrincipalName: getPrincipalName(ctx), SearchStart: []byte(s.plan.keyRange.Start),
 		HasOtherPartitions: len(s.parts) > 1, IsLaterPage: s.plan.token != nil,
 	}
 	timeout := callTimeout

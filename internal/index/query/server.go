@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -16,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/segment"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -34,7 +34,7 @@ var partitionMethod = transport.NewMethod[querypb.PartitionRequest, querypb.Part
 
 type server struct {
 	catalog           *generation.Catalog
-	pending, workers  *semaphore.Weighted
+	pending, workers  *admission.Queue
 	evaluationSeconds *prometheus.HistogramVec
 	matches           matchCache
 	// These bound the workers of one evaluation.
@@ -49,7 +49,8 @@ func Serve(env environment.Environment, catalog *generation.Catalog) {
 
 func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *server {
 	return &server{
-		catalog: catalog, pending: semaphore.NewWeighted(maxPendingRequests), workers: semaphore.NewWeighted(getWorkerCount()),
+		catalog: catalog,
+		pending: newSlotQueue(registerer, "pending searches", maxPendingRequests, 0), workers: newSlotQueue(registerer, "search workers", getWorkerCount(), queueTimeout),
 		minKeysPerWorker: defaultMinKeysPerWorker, maxWorkersPerEvaluation: min(maxWorkersPerEvaluation, getWorkerCount()/2),
 		evaluationSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "quire_query_evaluation_seconds", Help: "Time to evaluate a query in one partition.", Buckets: latencyBuckets,
@@ -60,10 +61,12 @@ func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *s
 func getWorkerCount() int64 { return int64(max(runtime.GOMAXPROCS(0)/coresPerWorker, minWorkerCount)) }
 
 func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRequest) (*querypb.PartitionResponse, error) {
-	if !s.pending.TryAcquire(1) {
-		return nil, errcode.New(errcode.Overloaded, "%d searches are pending on the builder; retry later", maxPendingRequests)
+	flow := getRequestFlow(request)
+	pendingTicket, err := s.pending.TryAdmit(flow, admission.SlotCost)
+	if err != nil {
+		return nil, err
 	}
-	defer s.pending.Release(1)
+	defer s.pending.Release(pendingTicket)
 	selector := generation.Selector{PartitionID: request.PartitionId, Range: topology.DecodeRange(request.Range)}
 	if request.Text != "" {
 		selector.Kind = generation.KindText
@@ -88,10 +91,11 @@ func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRe
 		return nil, err
 	}
 	defer g.Release()
-	if err := s.acquireWorker(ctx); err != nil {
+	workerTicket, err := s.workers.WaitForAdmission(ctx, flow, admission.SlotCost)
+	if err != nil {
 		return nil, err
 	}
-	defer s.workers.Release(1)
+	defer s.workers.Release(workerTicket)
 	if request.Version == 0 {
 		if response.Version = g.Through; g.Through < request.MinVersion {
 			return nil, newLagError(selector, g.Through, request)
@@ -143,18 +147,6 @@ func newLagError(selector generation.Selector, newest uint64, request *querypb.P
 		selector.Kind, newest, request.MinVersion, getMaxWait(request.MaxWaitMs))
 }
 
-func (s *server) acquireWorker(ctx context.Context) error {
-	if s.workers.TryAcquire(1) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	if s.workers.Acquire(ctx, 1) != nil {
-		return errcode.New(errcode.Overloaded, "the search waited %v for a worker; retry later", queueTimeout)
-	}
-	return nil
-}
-
 // evaluateRequest fills response, whose version g covers.
 func (s *server) evaluateRequest(
 	ctx context.Context, selector generation.Selector, g *generation.Generation, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
@@ -168,8 +160,9 @@ func (s *server) evaluateRequest(
 	view := g.Bindings.GetView(response.Version, selector.Range)
 	workerCount := 1
 	if needsFullScan(request) {
-		workerCount += s.acquireExtraWorkers(view)
-		defer s.workers.Release(int64(workerCount - 1))
+		ticket := s.acquireExtraWorkers(getRequestFlow(request), view)
+		defer s.workers.Release(ticket)
+		workerCount += int(ticket.GetCost() / admission.SlotCost)
 	}
 	var err error
 	if selector.Kind == generation.KindText {

@@ -7,10 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/index/textquery"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -27,11 +26,11 @@ type snippetBuilder struct {
 	objects ObjectSource
 	chunks  ChunkSource
 	// workers bounds the concurrent tokenization.
-	readers, workers *semaphore.Weighted
+	readers, workers *admission.Queue
 }
 
 // addSnippets fills in the snippets of response. One that fails or exceeds a bound stays empty.
-func (b *snippetBuilder) addSnippets(ctx context.Context, query *textquery.Query, response *quirev1.SearchResponse) {
+func (b *snippetBuilder) addSnippets(ctx context.Context, flow admission.Flow, query *textquery.Query, response *quirev1.SearchResponse) {
 	ctx, cancel := context.WithTimeout(ctx, snippetTimeout)
 	defer cancel()
 	keys := make([]string, min(len(response.Hits), maxSnippetCount))
@@ -55,12 +54,13 @@ func (b *snippetBuilder) addSnippets(ctx context.Context, query *textquery.Query
 			continue
 		}
 		remainingBytes -= fetchBytes
-		if b.readers.Acquire(ctx, 1) != nil {
+		ticket, err := b.readers.WaitForAdmission(ctx, flow, admission.SlotCost)
+		if err != nil {
 			return
 		}
 		tasks.Go(func() {
-			defer b.readers.Release(1)
-			snippet, err := b.buildSnippet(ctx, query, &descriptor)
+			defer b.readers.Release(ticket)
+			snippet, err := b.buildSnippet(ctx, flow, query, &descriptor)
 			if err != nil {
 				return
 			}
@@ -84,7 +84,7 @@ func truncateChunks(descriptor *object.Descriptor) (byteCount int) {
 	return byteCount
 }
 
-func (b *snippetBuilder) buildSnippet(ctx context.Context, query *textquery.Query, descriptor *object.Descriptor) (textquery.Snippet, error) {
+func (b *snippetBuilder) buildSnippet(ctx context.Context, flow admission.Flow, query *textquery.Query, descriptor *object.Descriptor) (textquery.Snippet, error) {
 	readers := []io.Reader{bytes.NewReader(descriptor.Inline)}
 	for _, ref := range descriptor.Chunks {
 		data, err := b.chunks.GetChunk(ctx, ref)
@@ -93,9 +93,13 @@ func (b *snippetBuilder) buildSnippet(ctx context.Context, query *textquery.Quer
 		}
 		readers = append(readers, bytes.NewReader(data))
 	}
-	if err := b.workers.Acquire(ctx, 1); err != nil {
+	ticket, err := b.workers.WaitForAdmission(ctx, flow, admission.SlotCost)
+	if err != nil {
 		return textquery.Snippet{}, err
 	}
-	defer b.workers.Release(1)
+	defer b.workers.Release(ticket)
+	if ctx.Err() != nil {
+		return textquery.Snippet{}, ctx.Err()
+	}
 	return query.BuildSnippet(io.MultiReader(readers...), descriptor.ContentType)
 }

@@ -10,6 +10,13 @@ import (
 // reserveDivisor is the inverse of the fraction of its holdings that an account must leave free.
 const reserveDivisor = 8
 
+// SlotCost is the cost of one slot in a Queue whose capacity comes from ComputeSlotCapacity.
+const SlotCost = reserveDivisor
+
+// ComputeSlotCapacity returns the capacity at which one flow gets slotCount slots. However small
+// that is, it leaves a slot for another flow.
+func ComputeSlotCapacity(slotCount int64) int64 { return (SlotCost+2)*slotCount + SlotCost }
+
 // account is the state of a principal or a flow. It exists while it has tickets or waiters.
 type account struct {
 	key      uint64

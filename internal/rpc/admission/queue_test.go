@@ -111,6 +111,17 @@ func TestHoldersLeaveRoomForNewcomers(t *testing.T) {
 	}
 }
 
+func TestSlotCapacityLeavesASlotForAnotherFlow(t *testing.T) {
+	for slotCount := int64(1); slotCount < 100; slotCount++ {
+		queue := &Queue{Capacity: ComputeSlotCapacity(slotCount)}
+		fillShare(queue, heavyFlow, SlotCost)
+		heldCount := queue.GetUsage().HeldCost / SlotCost
+		if _, err := queue.TryAdmit(siblingFlow, SlotCost); err != nil || heldCount != slotCount {
+			t.Errorf("one flow got %d of %d slots, and another got %v", heldCount, slotCount, err)
+		}
+	}
+}
+
 // load is a number of closed-loop clients of one flow.
 type load struct {
 	flow        Flow

@@ -98,7 +98,10 @@ type PartitionRequest struct {
 	// returns every hit.
 	HasOtherPartitions bool `protobuf:"varint,12,opt,name=has_other_partitions,json=hasOtherPartitions,proto3" json:"has_other_partitions,omitempty"`
 	// The request is for a page after the first.
-	IsLaterPage   bool `protobuf:"varint,13,opt,name=is_later_page,json=isLaterPage,proto3" json:"is_later_page,omitempty"`
+	IsLaterPage bool `protobuf:"varint,13,opt,name=is_later_page,json=isLaterPage,proto3" json:"is_later_page,omitempty"`
+	// The caller of the search and the start of its whole range, by which the builder shares its workers.
+	PrincipalName string `protobuf:"bytes,20,opt,name=principal_name,json=principalName,proto3" json:"principal_name,omitempty"`
+	SearchStart   []byte `protobuf:"bytes,21,opt,name=search_start,json=searchStart,proto3" json:"search_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +225,20 @@ func (x *PartitionRequest) GetIsLaterPage() bool {
 		return x.IsLaterPage
 	}
 	return false
+}
+
+func (x *PartitionRequest) GetPrincipalName() string {
+	if x != nil {
+		return x.PrincipalName
+	}
+	return ""
+}
+
+func (x *PartitionRequest) GetSearchStart() []byte {
+	if x != nil {
+		return x.SearchStart
+	}
+	return nil
 }
 
 type PartitionResponse struct {
@@ -582,7 +599,7 @@ var File_internal_index_query_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_index_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/index/query/querypb/query.proto\x12\x14quire.internal.query\x1a3internal/cluster/topology/topologypb/topology.proto\"\x80\x04\n" +
+	"(internal/index/query/querypb/query.proto\x12\x14quire.internal.query\x1a3internal/cluster/topology/topologypb/topology.proto\"\xca\x04\n" +
 	"\x10PartitionRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12.\n" +
@@ -600,7 +617,9 @@ const file_internal_index_query_querypb_query_proto_rawDesc = "" +
 	"statistics\x18\v \x01(\v2 .quire.internal.query.StatisticsR\n" +
 	"statistics\x120\n" +
 	"\x14has_other_partitions\x18\f \x01(\bR\x12hasOtherPartitions\x12\"\n" +
-	"\ris_later_page\x18\r \x01(\bR\visLaterPage\"\x91\x02\n" +
+	"\ris_later_page\x18\r \x01(\bR\visLaterPage\x12%\n" +
+	"\x0eprincipal_name\x18\x14 \x01(\tR\rprincipalName\x12!\n" +
+	"\fsearch_start\x18\x15 \x01(\fR\vsearchStart\"\x91\x02\n" +
 	"\x11PartitionResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12:\n" +
 	"\bcoverage\x18\x02 \x03(\v2\x1e.quire.internal.query.IntervalR\bcoverage\x12\x14\n" +
