@@ -143,6 +143,9 @@ func (r *BodyReader) fillUnread() error {
 }
 
 func (r *BodyReader) takePiece() ([]byte, error) {
+	if err := r.pin.checkRefusal(); err != nil {
+		return nil, err
+	}
 	piece := r.pieces[0]
 	<-piece.done
 	if piece.err != nil {

@@ -134,7 +134,8 @@ type InitOptions struct {
 	// ConflictWindow is the age up to which a snapshot can commit.
 	ConflictWindow time.Duration
 	// ReadWindow is the age up to which a snapshot without a pin can be read.
-	ReadWindow       time.Duration
+	ReadWindow time.Duration
+	// OutcomeRetention applies to generated ids. Other ids and idempotency keys never expire.
 	OutcomeRetention time.Duration
 	JournalRetention time.Duration
 	UploadLease      time.Duration

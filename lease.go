@@ -90,7 +90,7 @@ func (r *leaseRenewer) runRenewal(ctx context.Context) {
 	if err != nil {
 		// After a final refusal, the read or the commit that needs the lease reports the loss.
 		if errors.Is(err, ErrUploadExpired) || errors.Is(err, ErrSnapshotTooOld) || errors.Is(err, ErrInvalidArgument) ||
-			errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrUnauthenticated) {
+			errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrUnauthenticated) || errors.Is(err, ErrTooLarge) {
 			return
 		}
 		delay = leaseRetryDelay

@@ -195,6 +195,9 @@ func (c *listCursor) fillPage(ctx context.Context) (err error) {
 			c.page = listPage{}
 			return nil
 		}
+		if err := c.pin.checkRefusal(); err != nil {
+			return err
+		}
 		// Pages grow beyond the limit because the overlay may have deleted any number of items.
 		c.pageItemCount = min(pageGrowthFactor*c.pageItemCount, maxPageItemCount)
 		unlimited := listQuery{prefix: c.query.prefix, isRecursive: c.query.isRecursive}

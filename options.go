@@ -122,6 +122,7 @@ type TxOption func(*Tx)
 
 // WithID sets the transaction id, of 1 to 128 bytes. One id has one outcome: a later commit with
 // the same id and the same writes returns it, and one with other writes fails with ErrIDReused.
+// The outcome is kept without a time limit.
 func WithID(id string) TxOption { return func(tx *Tx) { tx.setCallerID(id) } }
 
 // AtSnapshot makes the transaction read at version instead of a fresh snapshot.
@@ -136,7 +137,7 @@ type transactOptions struct {
 
 // WithIdempotencyKey makes all calls of Transact with this key, from any process of the same
 // principal, commit at most once. The later calls return the Result of the one that committed. The
-// guarantee lasts for the cluster's outcome retention, counted from the first call.
+// guarantee has no time limit.
 func WithIdempotencyKey(key string) TransactOption {
 	return func(options *transactOptions) { options.idempotencyKey = &key }
 }

@@ -3,6 +3,7 @@ package quire
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,8 @@ const (
 )
 
 // Snapshot reads at one version. It is safe for concurrent use. A Snapshot that stays open beyond
-// Config.PinDelay is pinned, so it remains readable until Close.
+// Config.PinDelay is pinned, so it remains readable until Close. If the caller is at its limit of pins,
+// every read from then on fails with ErrTooLarge.
 type Snapshot struct {
 	reader
 	// template is copied for each read.
@@ -75,6 +77,9 @@ func (s *Snapshot) openSession(context.Context) (*session, error) {
 	if s.isClosed.Load() {
 		return nil, newError(CodeInvalidArgument, "the snapshot at version %d is closed", s.Version())
 	}
+	if err := s.template.pin.checkRefusal(); err != nil {
+		return nil, err
+	}
 	opened := s.template
 	return &opened, nil
 }
@@ -87,6 +92,9 @@ type pin struct {
 	keyRange       keyspace.Range
 	lease          *lease
 	referenceCount atomic.Int32
+	// refusal is set once the server has refused the pin for the caller's limit. It is allocated apart,
+	// since the renewal must not reference the pin.
+	refusal *atomic.Pointer[Error]
 }
 
 // acquirePin returns a reference to a pin of the session's version that covers prefix.
@@ -100,14 +108,26 @@ func (s *session) acquirePin(prefix string) *pin {
 		currentTime = client.versions.getCurrentTime(s.version)
 	}
 	request := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: s.version, Prefix: prefix}
-	acquired := &pin{client: client, id: request.PinId, keyRange: keyRange}
+	refusal := new(atomic.Pointer[Error])
+	acquired := &pin{client: client, id: request.PinId, keyRange: keyRange, refusal: refusal}
 	acquired.referenceCount.Store(1)
 	delay := max(client.pinDelay-time.Since(currentTime), minPinDelay)
 	acquired.lease = client.startLease(delay, func(ctx context.Context) (time.Duration, error) {
 		response, err := invoke(ctx, client, &callOptions{}, api.PinSnapshot.Call, request)
+		if errors.Is(err, ErrTooLarge) {
+			refusal.Store(convertError(err))
+		}
 		return convertMilliseconds(response.GetLeaseMs()), err
 	})
 	return acquired
+}
+
+// checkRefusal returns the error with which the server refused the pin, or nil. A nil pin is allowed.
+func (p *pin) checkRefusal() error {
+	if p == nil || p.refusal.Load() == nil {
+		return nil
+	}
+	return convertError(p.refusal.Load())
 }
 
 // addReference fails if the last reference was released.

@@ -182,7 +182,7 @@ func TestListingDependencyIgnoresExistingSubtreesOnly(t *testing.T) {
 	})
 }
 
-func TestResendReturnsTheFirstOutcomeUntilItExpires(t *testing.T) {
+func TestResendReturnsTheFirstOutcome(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		request := newRequest(newMove(&quirev1.Transfer{From: "a", To: "b"}))
 		snapshot := f.commitWrites(newPut("a", "1"))
@@ -207,8 +207,14 @@ func TestResendReturnsTheFirstOutcomeUntilItExpires(t *testing.T) {
 		// An outcome is kept at least as long as its version is the current one.
 		f.commitWrites()
 		time.Sleep(2 * time.Minute)
+		for _, request.Snapshot = range []uint64{0, snapshot} {
+			if resent := f.decideRequest(0, request); resent.IdReused || resent.Outcome.Version != first.Version {
+				f.Errorf("the resend at snapshot %d past the retention returned %v, expected %v", request.Snapshot, resent, first)
+			}
+		}
+		request.Id = keyspace.FormatGeneratedID(snapshot, 1, 2)
 		_, err := api.Commit.Call(f.Context(), f.peers[0], request)
-		f.expectCode(err, errcode.OutcomeExpired, `"move"`)
+		f.expectCode(err, errcode.OutcomeExpired, request.Id)
 		f.expectContents("b=1")
 	})
 }

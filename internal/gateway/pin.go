@@ -12,7 +12,11 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-const pinLeaseMs = 60_000
+const (
+	pinLeaseMs = 60_000
+	// maxPinPrefixBytes bounds the memory of a pin. A longer prefix is truncated, which pins more keys.
+	maxPinPrefixBytes = 128
+)
 
 // scopePinID returns the id under which the log stores a principal's pin.
 func scopePinID(ctx context.Context, pinID string) (string, error) {
@@ -35,8 +39,9 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
 		return nil, err
 	}
+	keyRange := keyspace.NewPrefixRange(request.Prefix[:min(len(request.Prefix), maxPinPrefixBytes)])
 	pin := &certifierpb.SetPin{
-		Id: id, Version: request.Snapshot, Range: topology.EncodeRange(keyspace.NewPrefixRange(request.Prefix)), TtlMs: pinLeaseMs,
+		Id: id, Owner: getPrincipalName(ctx), Version: request.Snapshot, Range: topology.EncodeRange(keyRange), TtlMs: pinLeaseMs,
 	}
 	err = g.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}})
 	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, err

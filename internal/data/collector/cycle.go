@@ -72,7 +72,7 @@ func (c *cycle) runPinned(ctx context.Context, scan func(context.Context) error)
 	pin := &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: &certifierpb.SetPin{
 		Id: pinID, Version: c.marks.Version, TtlMs: uint64(pinTTL.Milliseconds()),
 	}}}
-	// Without the pin, as when clients hold the maximum number, a scan within the read window still succeeds.
+	// Without the pin, a scan within the read window still succeeds.
 	_ = c.config.Sequencer.ApplyCommand(ctx, pin)
 	scanContext, cancel := context.WithCancel(ctx)
 	var renewal sync.WaitGroup

@@ -2,7 +2,6 @@ package collector
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -76,8 +75,10 @@ func (s *schedule) isDue(state *topology.State, now time.Time) bool {
 		return false
 	}
 	isReleased := func(previous *topologypb.Pin) bool {
-		index, exists := slices.BinarySearchFunc(marks.Pins, previous.Id, func(pin *topologypb.Pin, id string) int { return strings.Compare(pin.Id, id) })
-		return !exists || marks.Pins[index].Version > previous.Version
+		keyRange := topology.DecodeRange(previous.Range)
+		return !slices.ContainsFunc(marks.Pins, func(pin *topologypb.Pin) bool {
+			return pin.Version <= previous.Version && topology.DecodeRange(pin.Range).Covers(keyRange)
+		})
 	}
 	return !now.Before(s.latest) || s.readFloors.isReached(marks.ReadFloor) || s.leaseFloors.isReached(marks.LeaseFloor) ||
 		slices.ContainsFunc(s.pins, isReleased) || slices.ContainsFunc(s.missedHolders, func(id topology.NodeID) bool { return !state.IsDown(id) })

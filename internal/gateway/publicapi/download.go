@@ -22,6 +22,8 @@ const (
 	minPinDelay  = 100 * time.Millisecond
 	pinTimeout   = 2 * time.Second
 	unpinTimeout = time.Second
+	// refusedPinLeaseMs makes a download request a refused pin again after a third of this time.
+	refusedPinLeaseMs = 15_000
 )
 
 // scriptDestinations are the values of Sec-Fetch-Dest with which a browser executes a response.
@@ -161,6 +163,10 @@ func (o *objectServer) holdPin(ctx context.Context, key string, snapshot uint64,
 		pinContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), pinTimeout)
 		defer cancel()
 		response, err := o.pinSnapshot(pinContext, request)
+		if errcode.Has(err, errcode.TooLarge) {
+			// The caller is at its limit of pins. A response in progress cannot carry the refusal.
+			return refusedPinLeaseMs, nil
+		}
 		if err != nil {
 			return 0, err
 		}

@@ -193,7 +193,7 @@ func (m *Machine) LookupOutcome(id TransactionID) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, m.reportCorruption(err)
 	}
-	if !isDecided && isIDExpired(id, m.outcomes.GetFloor()) {
+	if !isDecided && isIDExpired(id, m.outcomes.GetFloors().Generated) {
 		outcome.Status = StatusExpired
 	}
 	return outcome, nil

@@ -20,8 +20,14 @@ import (
 // would cost as many disk bytes again as the log.
 const (
 	checkpointFileName      = "checkpoint"
-	checkpointFormatVersion = 1
+	checkpointFormatVersion = 2
+	// A checkpoint of oldestCheckpointFormatVersion has no floor of chosen ids, and its pins are in the watermarks.
+	oldestCheckpointFormatVersion = 1
 )
+
+func getOutcomeFloors(checkpoint *certifierpb.Checkpoint) outcomestore.Floors {
+	return outcomestore.Floors{Generated: checkpoint.OutcomeFloor, Chosen: checkpoint.ChosenIdFloor}
+}
 
 func writeCheckpointFile(config Config, checkpoint *certifierpb.Checkpoint) error {
 	return durable.WriteFile(config.FS, config.FS.PathJoin(config.Directory, checkpointFileName), checkpointFormatVersion, marshalMessage(checkpoint))
@@ -37,7 +43,7 @@ func loadCheckpoint(config Config) (*certifierpb.Checkpoint, *certifierpb.State,
 	if err := durable.SyncDirectory(config.FS, config.Directory); err != nil {
 		return nil, nil, err
 	}
-	payload, err := durable.ReadFile(config.FS, config.FS.PathJoin(config.Directory, checkpointFileName), checkpointFormatVersion)
+	payload, _, err := durable.ReadFileSince(config.FS, config.FS.PathJoin(config.Directory, checkpointFileName), oldestCheckpointFormatVersion, checkpointFormatVersion)
 	if errors.Is(err, fs.ErrNotExist) {
 		return createInitialCheckpoint(config)
 	} else if err != nil {
@@ -58,7 +64,8 @@ func createInitialCheckpoint(config Config) (*certifierpb.Checkpoint, *certifier
 	message := newInitialState(config.InitialMap)
 	marks := message.Watermarks
 	checkpoint := &certifierpb.Checkpoint{
-		State: marshalMessage(message), DecidedIndex: marks.LogIndex, DecidedVersion: marks.Version, OutcomeFloor: marks.OutcomeFloor,
+		State: marshalMessage(message), DecidedIndex: marks.LogIndex, DecidedVersion: marks.Version,
+		OutcomeFloor: marks.OutcomeFloor, ChosenIdFloor: message.ChosenIdFloor,
 	}
 	return checkpoint, message, writeCheckpointFile(config, checkpoint)
 }
@@ -69,6 +76,10 @@ func decodeCheckpoint(payload []byte) (*certifierpb.Checkpoint, *certifierpb.Sta
 		message.Watermarks == nil || message.Map == nil || message.KeyWindow == nil || message.ConflictWindow == nil ||
 		message.ReadWindow == nil || message.OutcomeWindow == nil || message.JournalWindow == nil {
 		return nil, nil, fmt.Errorf("checkpoint of %d bytes is malformed: %w", len(payload), ErrCorrupt)
+	}
+	if isOldestFormat := checkpoint.ChosenIdFloor == 0; isOldestFormat {
+		checkpoint.ChosenIdFloor, checkpoint.Pins = checkpoint.OutcomeFloor, message.Watermarks.Pins
+		message.ChosenIdFloor = message.Watermarks.OutcomeFloor
 	}
 	return checkpoint, message, nil
 }
@@ -100,19 +111,20 @@ func newCheckpointer(config Config, outcomes *outcomestore.Store, metrics *metri
 
 func (c *checkpointer) isBusy() bool { return c.isWriting.Load() }
 
-// start flushes table and writes checkpoint, whose state is that at index. It requires !isBusy().
-func (c *checkpointer) start(index uint64, table *outcomestore.Table, checkpoint *certifierpb.Checkpoint) {
+// start flushes table and writes checkpoint, whose state is that of chosen. It requires !isBusy().
+func (c *checkpointer) start(chosen candidate, table *outcomestore.Table, checkpoint *certifierpb.Checkpoint) {
 	c.isWriting.Store(true)
 	c.waitGroup.Go(func() {
 		startTime := time.Now()
-		err := c.outcomes.Flush(c.ctx, table, checkpoint.OutcomeFloor, func(runs []*certifierpb.OutcomeRun) error {
-			return c.commit(index, checkpoint, runs)
+		checkpoint.Pins = encodePins(chosen.pins)
+		err := c.outcomes.Flush(c.ctx, table, getOutcomeFloors(checkpoint), func(runs []*certifierpb.OutcomeRun) error {
+			return c.commit(chosen.index, checkpoint, runs)
 		})
 		if err == nil {
 			c.metrics.checkpointSeconds.Observe(time.Since(startTime).Seconds())
 			c.isWriting.Store(false)
 		} else if c.ctx.Err() == nil {
-			c.fail(fmt.Errorf("write certifier checkpoint at index %d: %w", index, err))
+			c.fail(fmt.Errorf("write certifier checkpoint at index %d: %w", chosen.index, err))
 		}
 	})
 }

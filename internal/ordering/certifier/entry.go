@@ -12,9 +12,14 @@ import (
 // A log entry is the format version, the increment of log time as a varint, and a body. A body is
 // its kind followed by an encoded Command, or by the group id, the batch id and the records.
 const (
-	entryFormatVersion = 1
-	bodyKindBatch      = 1
-	bodyKindCommand    = 2
+	entryFormatVersion = 2
+	// legacyEntryFormatVersion has the same layout. Some voters applied such an entry with release 0.2.0
+	// or earlier, so all apply it under the rules of those releases: chosen ids expire, and all
+	// principals share the limits of pins and lease holds.
+	legacyEntryFormatVersion = 1
+
+	bodyKindBatch   = 1
+	bodyKindCommand = 2
 	// maxElapsedMs caps the increment of one entry, so that a paused leader expires nothing.
 	maxElapsedMs = 2000
 )
@@ -61,10 +66,12 @@ func StampEntry(elapsedMs uint64, body []byte) []byte {
 	return append(binary.AppendUvarint(entry, elapsedMs), body...)
 }
 
+func isLegacyEntry(entry []byte) bool { return len(entry) > 0 && entry[0] == legacyEntryFormatVersion }
+
 // splitEntry parses the header of entry. The kind is 0 if the header is malformed.
 func splitEntry(entry []byte) (elapsedMs uint64, kind uint8, payload []byte) {
 	reader := codec.NewReader(entry)
-	if reader.ReadUint8() != entryFormatVersion {
+	if version := reader.ReadUint8(); version != entryFormatVersion && version != legacyEntryFormatVersion {
 		return 0, 0, nil
 	}
 	elapsedMs = min(reader.ReadUvarint(), maxElapsedMs)

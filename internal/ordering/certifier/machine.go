@@ -71,7 +71,7 @@ func Open(config Config) (*Machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open certifier in %s: %w", config.Directory, err)
 	}
-	outcomes, err := outcomestore.Open(config.FS, config.Directory, checkpoint.OutcomeRuns, checkpoint.OutcomeFloor)
+	outcomes, err := outcomestore.Open(config.FS, config.Directory, checkpoint.OutcomeRuns, getOutcomeFloors(checkpoint))
 	if err != nil {
 		return nil, fmt.Errorf("open certifier in %s: %w", config.Directory, err)
 	}
@@ -91,9 +91,9 @@ func (m *Machine) Close() error {
 
 // resetState moves the machine to the checkpoint index, whose state is message.
 func (m *Machine) resetState(checkpoint *certifierpb.Checkpoint, message *certifierpb.State) {
-	m.state, m.history = newState(message), conflict.NewHistory()
+	m.state, m.history = newState(message, checkpoint.Pins), conflict.NewHistory()
 	m.verdicts = verdictLog{replay: checkpoint.Verdicts}
-	m.schedule = newCheckpointSchedule(message.Watermarks, checkpoint.State)
+	m.schedule = newCheckpointSchedule(m.captureCandidate(), message.Watermarks.LogTimeMs)
 	m.recovered.index, m.recovered.version = checkpoint.DecidedIndex, checkpoint.DecidedVersion
 	if m.config.Listener != nil {
 		m.config.Listener.Reset(message.Watermarks.Version)
@@ -144,8 +144,8 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 		return nil, fmt.Errorf("the log skipped entry %d of the checkpoint: %w", m.recovered.index, ErrCorrupt)
 	}
 	elapsedMs, kind, payload := splitEntry(entry)
-	m.state.beginEntry(index, elapsedMs)
-	m.outcomes.Advance(marks.OutcomeFloor, marks.ConflictFloor)
+	m.state.beginEntry(index, elapsedMs, isLegacyEntry(entry))
+	m.advanceOutcomeFloors()
 
 	result := &Result{}
 	var committed []uint32
@@ -163,13 +163,18 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 	}
 
 	m.state.finishEntry(previousVersion)
-	m.outcomes.Advance(marks.OutcomeFloor, marks.ConflictFloor)
+	m.advanceOutcomeFloors()
 	m.history.Trim(marks.ConflictFloor)
 	if len(committed) > 0 && m.config.Listener != nil {
 		m.config.Listener.Publish(Decision{LogIndex: index, FirstVersion: previousVersion + 1, Committed: committed}, entry)
 	}
 	m.publishState()
 	return result, nil
+}
+
+func (m *Machine) advanceOutcomeFloors() {
+	marks := m.state.Watermarks
+	m.outcomes.Advance(outcomestore.Floors{Generated: marks.OutcomeFloor, Chosen: m.state.ChosenIdFloor}, marks.ConflictFloor)
 }
 
 // fail makes every later Apply return err.

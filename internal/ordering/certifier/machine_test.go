@@ -1,7 +1,6 @@
 package certifier
 
 import (
-	"fmt"
 	"math"
 	"testing"
 
@@ -91,18 +90,12 @@ func TestPins(t *testing.T) {
 	requireCode(t, setPin("second", 2, "b/"), errcode.SnapshotTooOld)
 	requireNoError(t, setPin("second", 2, "a/b/"))
 	requireNoError(t, setPin("first", 2, "a/"))
-	requireEqual(t, "expiry in earlier watermarks", published.Pins[0].ExpiresAtMs, 10_000)
 	requireNoError(t, voter.applyCommand(&certifierpb.RemovePin{Id: "second"}))
 	voter.advanceSeconds(9)
 	requireEqual(t, "pin count before expiry", len(voter.GetWatermarks().Pins), 1)
 	voter.advanceSeconds(1)
 	requireCode(t, setPin("first", 2, "a/"), errcode.SnapshotTooOld)
-
-	for index := range MaxPinCount {
-		requireNoError(t, setPin(fmt.Sprint(index), 3, ""))
-	}
-	requireCode(t, setPin("extra", 3, ""), errcode.Overloaded)
-	requireNoError(t, setPin("0", 3, ""))
+	requireEqual(t, "pin count in earlier watermarks", len(published.Pins), 1)
 }
 
 func TestLeaseHolds(t *testing.T) {
@@ -115,11 +108,21 @@ func TestLeaseHolds(t *testing.T) {
 	requireEqual(t, "held lease floor", voter.GetWatermarks().LeaseFloor, 3)
 	voter.advanceSeconds(1)
 	requireEqual(t, "released lease floor", voter.GetWatermarks().LeaseFloor, 13)
+}
 
-	for index := range uint64(MaxLeaseHoldCount) {
-		requireNoError(t, voter.applyCommand(&certifierpb.HoldLease{Epoch: 13 + index, TtlMs: 1000}))
+func TestFullListOfLeaseHoldsRefusesNoUpload(t *testing.T) {
+	for _, epoch := range []uint64{1, 3} {
+		voter := newTestVoter(t, newShortSettings())
+		for index := range uint64(maxLeaseHoldCount) {
+			requireNoError(t, voter.applyCommand(&certifierpb.HoldLease{Epoch: 2 + 2*index, TtlMs: 1000}))
+		}
+		requireNoError(t, voter.applyCommand(&certifierpb.HoldLease{Epoch: epoch, TtlMs: 30_000}))
+		requireEqual(t, "hold count", len(voter.state.LeaseHolds), maxLeaseHoldCount)
+		voter.advanceSeconds(29)
+		requireEqual(t, "held lease floor", voter.GetWatermarks().LeaseFloor, min(epoch, 2))
+		voter.advanceSeconds(1)
+		requireEqual(t, "released lease floor", voter.GetWatermarks().LeaseFloor, 25)
 	}
-	requireCode(t, voter.applyCommand(&certifierpb.HoldLease{Epoch: math.MaxUint64, TtlMs: 1000}), errcode.Overloaded)
 }
 
 func TestBundleFloorWaitsForTheFeedFloor(t *testing.T) {

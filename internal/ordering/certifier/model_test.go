@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 )
@@ -33,7 +34,7 @@ func newModel() *model {
 }
 
 func (m *model) lookUpOutcome(id TransactionID, marks *topologypb.Watermarks) Outcome {
-	if decision, isDecided := m.decisions[id]; isDecided && decision.version >= marks.OutcomeFloor {
+	if decision, isDecided := m.decisions[id]; isDecided && (id.Snapshot == 0 || decision.version >= marks.OutcomeFloor) {
 		decision.outcome.IsDuplicate = true
 		return decision.outcome
 	}
@@ -88,7 +89,7 @@ func (m *model) checkRecord(t testingT, record Record, marks *topologypb.Waterma
 	}
 	requireEqual(t, fmt.Sprintf("outcome of %+v", record), actual, expected)
 	if !expected.IsDuplicate && (expected.Status == StatusCommitted || expected.Status == StatusAborted) {
-		if earlier, isDecided := m.decisions[record.ID]; isDecided && (record.ID.Snapshot != 0 || record.Snapshot <= earlier.version) {
+		if earlier, isDecided := m.decisions[record.ID]; isDecided {
 			t.Fatalf("record %+v was decided again after %+v", record, earlier)
 		}
 		m.decisions[record.ID] = modelDecision{outcome: expected, version: m.version}
@@ -173,7 +174,10 @@ func generateCommand(random *rand.Rand, marks *topologypb.Watermarks, epoch uint
 	case choice == 0 && canChangeSettings:
 		return &certifierpb.SetMap{Map: &topologypb.ClusterMap{Epoch: epoch + random.Uint64N(3), Settings: generateSettings(random)}}
 	case choice == 1:
-		return &certifierpb.SetPin{Id: pinID, Version: random.Uint64N(marks.Version + 2), TtlMs: ttlMs}
+		return &certifierpb.SetPin{
+			Id: pinID, Owner: "user", Range: topology.EncodeRange(keyspace.NewPrefixRange(generateKey(random))),
+			Version: random.Uint64N(marks.Version + 2), TtlMs: ttlMs,
+		}
 	case choice == 2:
 		return &certifierpb.RemovePin{Id: pinID}
 	case choice == 3:

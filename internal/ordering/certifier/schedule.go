@@ -1,10 +1,12 @@
 package certifier
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/pintable"
 )
 
 const (
@@ -22,6 +24,7 @@ const (
 type candidate struct {
 	index, version uint64
 	encodedState   []byte
+	pins           iter.Seq2[string, *pintable.Pin]
 	// verdictOffset is where the verdicts of the entries above index begin.
 	verdictOffset int
 }
@@ -33,11 +36,16 @@ type checkpointSchedule struct {
 	lastCandidateTimeMs, lastCheckpointMs uint64
 }
 
-func newCheckpointSchedule(marks *topologypb.Watermarks, encodedState []byte) checkpointSchedule {
-	return checkpointSchedule{
-		candidates:          []candidate{{index: marks.LogIndex, version: marks.Version, encodedState: encodedState}},
-		lastCandidateTimeMs: marks.LogTimeMs,
-		lastCheckpointMs:    marks.LogTimeMs,
+func newCheckpointSchedule(first candidate, logTimeMs uint64) checkpointSchedule {
+	return checkpointSchedule{candidates: []candidate{first}, lastCandidateTimeMs: logTimeMs, lastCheckpointMs: logTimeMs}
+}
+
+// captureCandidate returns the candidate of the last applied entry.
+func (m *Machine) captureCandidate() candidate {
+	marks := m.state.Watermarks
+	return candidate{
+		index: marks.LogIndex, version: marks.Version, encodedState: marshalMessage(m.state.State),
+		pins: m.state.pins.CapturePins(), verdictOffset: m.verdicts.getEndOffset(),
 	}
 }
 
@@ -64,9 +72,7 @@ func (m *Machine) scheduleCheckpoint() {
 		return
 	}
 	schedule.lastCandidateTimeMs = marks.LogTimeMs
-	schedule.addCandidate(candidate{
-		index: marks.LogIndex, version: marks.Version, encodedState: marshalMessage(m.state.State), verdictOffset: m.verdicts.getEndOffset(),
-	})
+	schedule.addCandidate(m.captureCandidate())
 	if marks.LogIndex < m.recovered.index || m.checkpointer.isBusy() {
 		return
 	}
@@ -79,8 +85,8 @@ func (m *Machine) scheduleCheckpoint() {
 	}
 	schedule.candidates, schedule.lastCheckpointMs = slices.Delete(schedule.candidates, 0, position), marks.LogTimeMs
 	m.verdicts.discardBefore(chosen.verdictOffset)
-	m.checkpointer.start(chosen.index, m.outcomes.Freeze(), &certifierpb.Checkpoint{
+	m.checkpointer.start(chosen, m.outcomes.Freeze(), &certifierpb.Checkpoint{
 		State: chosen.encodedState, DecidedIndex: marks.LogIndex, DecidedVersion: marks.Version,
-		OutcomeFloor: marks.OutcomeFloor, Verdicts: m.verdicts.data,
+		OutcomeFloor: marks.OutcomeFloor, ChosenIdFloor: m.state.ChosenIdFloor, Verdicts: m.verdicts.data,
 	})
 }

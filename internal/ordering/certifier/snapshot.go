@@ -62,7 +62,7 @@ func (m *Machine) RestoreSnapshot(index uint64, reader io.Reader) error {
 		return fmt.Errorf("certifier snapshot is at index %d, expected %d", message.Watermarks.LogIndex, index)
 	}
 	hasStartedCommit := false
-	err = m.outcomes.Restore(reader, checkpoint.OutcomeRuns, checkpoint.OutcomeFloor, func(runs []*certifierpb.OutcomeRun) error {
+	err = m.outcomes.Restore(reader, checkpoint.OutcomeRuns, getOutcomeFloors(checkpoint), func(runs []*certifierpb.OutcomeRun) error {
 		hasStartedCommit = true
 		return m.checkpointer.commit(index, checkpoint, runs)
 	})
@@ -82,7 +82,7 @@ func readSnapshotCheckpoint(reader io.Reader) (*certifierpb.Checkpoint, *certifi
 	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
 		return nil, nil, fmt.Errorf("read header: %w", err)
 	}
-	if header.FormatVersion != checkpointFormatVersion {
+	if header.FormatVersion < oldestCheckpointFormatVersion || header.FormatVersion > checkpointFormatVersion {
 		return nil, nil, fmt.Errorf("snapshot has format version %d, expected %d", header.FormatVersion, checkpointFormatVersion)
 	}
 	payload, err := io.ReadAll(io.LimitReader(reader, int64(header.CheckpointBytes)))

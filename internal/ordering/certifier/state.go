@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/pintable"
 )
 
 const (
@@ -23,12 +24,17 @@ type state struct {
 	*certifierpb.State
 	// settings are those of Map, with the default in place of each zero.
 	settings *topologypb.Settings
+	pins     *pintable.Table
+
+	// These fields describe the entry that is being applied, and the watermarks before it.
+	isLegacyEntry                        bool
+	previousReadFloor, previousLogTimeMs uint64
 }
 
 func newInitialState(clusterMap *topologypb.ClusterMap) *certifierpb.State {
 	const version = keyspace.InitialVersion
 	return &certifierpb.State{
-		Map: clusterMap,
+		Map: clusterMap, ChosenIdFloor: version,
 		Watermarks: &topologypb.Watermarks{
 			LogIndex: initialLogIndex, Version: version, ConflictFloor: version, ReadFloor: version,
 			FeedFloor: version, BundleFloor: version, OutcomeFloor: version, JournalFloor: version,
@@ -41,27 +47,32 @@ func newInitialState(clusterMap *topologypb.ClusterMap) *certifierpb.State {
 	}
 }
 
-func newState(message *certifierpb.State) state {
-	given, defaults := message.Map.GetSettings(), topology.NewDefaultSettings()
-	return state{State: message, settings: &topologypb.Settings{
+func newState(message *certifierpb.State, pins []*topologypb.Pin) state {
+	return state{State: message, settings: resolveSettings(message.Map), pins: decodePins(pins)}
+}
+
+func resolveSettings(clusterMap *topologypb.ClusterMap) *topologypb.Settings {
+	given, defaults := clusterMap.GetSettings(), topology.NewDefaultSettings()
+	return &topologypb.Settings{
 		ConflictWindowMs:   cmp.Or(given.GetConflictWindowMs(), defaults.ConflictWindowMs),
 		ConflictKeyLimit:   cmp.Or(given.GetConflictKeyLimit(), defaults.ConflictKeyLimit),
 		ReadWindowMs:       cmp.Or(given.GetReadWindowMs(), defaults.ReadWindowMs),
 		OutcomeRetentionMs: cmp.Or(given.GetOutcomeRetentionMs(), defaults.OutcomeRetentionMs),
 		JournalRetentionMs: cmp.Or(given.GetJournalRetentionMs(), defaults.JournalRetentionMs),
 		UploadLeaseMs:      cmp.Or(given.GetUploadLeaseMs(), defaults.UploadLeaseMs),
-	}}
+	}
 }
 
 // beginEntry advances log time, so that the entry is decided under the floors of its own time.
-func (s *state) beginEntry(index, elapsedMs uint64) {
+func (s *state) beginEntry(index, elapsedMs uint64, isLegacyEntry bool) {
 	marks := s.Watermarks
+	s.isLegacyEntry, s.previousReadFloor, s.previousLogTimeMs = isLegacyEntry, marks.ReadFloor, marks.LogTimeMs
 	marks.LogIndex = index
 	if elapsedMs == 0 {
 		return
 	}
 	marks.LogTimeMs += elapsedMs
-	s.removePins(func(pin *topologypb.Pin) bool { return pin.ExpiresAtMs <= marks.LogTimeMs })
+	s.pins.RemoveExpiredPins(marks.LogTimeMs, maxExpiredPinCount)
 	s.LeaseHolds = slices.DeleteFunc(s.LeaseHolds, func(hold *certifierpb.LeaseHold) bool { return hold.ExpiresAtMs <= marks.LogTimeMs })
 	s.advanceFloors()
 }
@@ -77,6 +88,7 @@ func (s *state) finishEntry(previousVersion uint64) {
 	}
 	s.advanceFloors()
 	s.advanceBundleFloor()
+	s.publishPins(s.Watermarks.ReadFloor != s.previousReadFloor || s.Watermarks.LogTimeMs/pinSummaryIntervalMs != s.previousLogTimeMs/pinSummaryIntervalMs)
 }
 
 func (s *state) advanceFloors() {
@@ -86,6 +98,9 @@ func (s *state) advanceFloors() {
 		advanceWindow(s.KeyWindow, settings.ConflictKeyLimit, s.WrittenKeyCount))
 	marks.ReadFloor = min(advanceWindow(s.ReadWindow, settings.ReadWindowMs, now), marks.ConflictFloor)
 	marks.OutcomeFloor = min(advanceWindow(s.OutcomeWindow, settings.OutcomeRetentionMs, now), marks.ConflictFloor)
+	if s.isLegacyEntry {
+		s.ChosenIdFloor = marks.OutcomeFloor
+	}
 	marks.JournalFloor = advanceWindow(s.JournalWindow, settings.JournalRetentionMs, now)
 
 	leaseFloor := (now - min(now, settings.UploadLeaseMs)) / millisecondsPerLeaseEpoch

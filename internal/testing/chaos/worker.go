@@ -23,7 +23,7 @@ const (
 	// defaultSnapshotLifetime exceeds the default read window.
 	defaultSnapshotLifetime = 3 * time.Minute
 	// maxResendAge bounds resends, as does half of the outcome retention. Past the retention, a request
-	// without a snapshot may run again.
+	// with a generated id has no outcome.
 	maxResendAge = 30 * time.Second
 	// idempotencyKeyInterval is the period in which all workers use the same idempotency key.
 	idempotencyKeyInterval = 250 * time.Millisecond

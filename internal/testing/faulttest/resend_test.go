@@ -15,7 +15,7 @@ import (
 )
 
 // A commit whose reply is lost has one effect, one outcome and one version: after the leader dies,
-// after a restart of every node, and until it expires.
+// after a restart of every node, and past the retention, where only a generated id expires.
 func TestResendAfterLostReply(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -53,7 +53,22 @@ func TestResendAfterLostReply(t *testing.T) {
 				if err := f.Load.ResolveUndecided(t.Context()); err != nil {
 					t.Fatal(err)
 				}
-				f.resendUntilExpired(request, version)
+				if test.isGeneratedID {
+					f.resendUntilExpired(request, version)
+				} else {
+					// The expiry of a later generated id shows that the retention has passed.
+					later := &chaos.Request{Snapshot: f.CommitPut(client, scenario.FailoverTimeout, chaos.NewPut(f.GenerateID(), f.GenerateBody(16)))}
+					later.ID = keyspace.FormatGeneratedID(later.Snapshot, 3, 4)
+					laterVersion := f.resendConcurrently(later, survivors)
+					f.CommitPut(client, scenario.FailoverTimeout, chaos.NewPut(f.GenerateID(), f.GenerateBody(16)))
+					f.resendUntilExpired(later, laterVersion)
+					for _, snapshot := range []uint64{request.Snapshot, 0} {
+						resent := &chaos.Request{ID: request.ID, Snapshot: snapshot, Writes: request.Writes}
+						if resentVersion := f.resendConcurrently(resent, survivors); resentVersion != version {
+							t.Fatalf("past the retention the resend at snapshot %d has version %d, expected %d", snapshot, resentVersion, version)
+						}
+					}
+				}
 				f.RequireObject(client, scenario.FailoverTimeout, moved, version)
 			})
 		})

@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+const generatedID = "v2.0123456789abcdef01234567"
+
 func TestValidHistoryPasses(t *testing.T) {
 	s := newValidScript()
 	for range 2 {
@@ -99,7 +101,12 @@ func TestDoctoredHistoryFails(t *testing.T) {
 
 		{"a read expires early", RuleExpiry, "old read", func(_ *script, o operations) { o["old read"].Error = ErrorSnapshotTooOld }},
 		{"a commit expires early", RuleExpiry, "abort", func(_ *script, o operations) { o["abort"].Outcome.Reason = ReasonSnapshotTooOld }},
-		{"an outcome expires early", RuleExpiry, "resend", func(_ *script, o operations) { o["resend"].Outcome, o["resend"].Error = nil, ErrorOutcomeExpired }},
+		{"the outcome of a chosen id expires", RuleExpiry, "resend", func(_ *script, o operations) {
+			o["resend"].Outcome, o["resend"].Error, o["resend"].End = nil, ErrorOutcomeExpired, 2*time.Hour
+		}},
+		{"the outcome of a generated id expires early", RuleExpiry, "resend", func(_ *script, o operations) {
+			o["resend"].ID, o["resend"].Outcome, o["resend"].Error = generatedID, nil, ErrorOutcomeExpired
+		}},
 		{"a body fails its checksum", RuleErrorCode, "list", func(_ *script, o operations) { o["list"].Error = "checksum_mismatch" }},
 		{"a committed version is in the future", RuleErrorCode, "old read", func(_ *script, o operations) { o["old read"].Error = ErrorInvalidArgument }},
 
@@ -135,8 +142,13 @@ func TestLegalVariationPasses(t *testing.T) {
 			s.byName["resend"].Start, s.byName["resend"].Snapshot = s.byName["move"].Start-1, 1
 		},
 		"a snapshot and an outcome expire after their windows": func(s *script) {
+			for _, operation := range s.byName {
+				if operation.ID == "nested" {
+					operation.ID = generatedID
+				}
+			}
 			s.addOperation("expired read", Operation{Kind: KindRead, Snapshot: 2, Error: ErrorSnapshotTooOld})
-			s.addOperation("expired resend", newFailedCommit("nested", 2, ErrorOutcomeExpired, s.byName["nested"].Writes...))
+			s.addOperation("expired resend", newFailedCommit(generatedID, 2, ErrorOutcomeExpired, s.byName["nested"].Writes...))
 			s.byName["expired read"].End, s.byName["expired resend"].End = time.Minute, 2*time.Hour
 		},
 	} {

@@ -2,8 +2,11 @@ package history
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 )
+
+var generatedIDPattern = regexp.MustCompile(`^v[0-9]+\.[0-9a-f]{24}$`)
 
 // transaction holds all operations about one id.
 type transaction struct {
@@ -98,8 +101,9 @@ func (c *checker) checkUndecided(operation *Operation) {
 }
 
 // mayBeForgotten reports whether the id of operation can have been past retention when it ended.
+// Only generated ids expire.
 func (c *checker) mayBeForgotten(operation *Operation) bool {
-	return slices.ContainsFunc(c.transactionByID[operation.ID].operations, func(request *Operation) bool {
+	return generatedIDPattern.MatchString(operation.ID) && slices.ContainsFunc(c.transactionByID[operation.ID].operations, func(request *Operation) bool {
 		return c.mayHaveExpired(request, operation.End, c.header.OutcomeRetention)
 	})
 }

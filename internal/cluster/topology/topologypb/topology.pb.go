@@ -1063,13 +1063,15 @@ func (x *IndexPartition) GetPredecessors() []*IndexPartition {
 	return nil
 }
 
-// Pin keeps the versions from `version` onward readable in a key range.
+// Pin keeps the versions from `version` onward readable in a key range. The id, the expiry and the
+// owner are set only in the certifier's checkpoint.
 type Pin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Range         *KeyRange              `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
 	ExpiresAtMs   uint64                 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	Owner         string                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1132,6 +1134,13 @@ func (x *Pin) GetExpiresAtMs() uint64 {
 	return 0
 }
 
+func (x *Pin) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 // Watermarks is the part of the replicated state, besides the map, that every node follows.
 // All fields describe one log index, and each number only rises.
 type Watermarks struct {
@@ -1153,7 +1162,8 @@ type Watermarks struct {
 	// A transaction whose snapshot is below this version may have lost its outcome.
 	OutcomeFloor uint64 `protobuf:"varint,9,opt,name=outcome_floor,json=outcomeFloor,proto3" json:"outcome_floor,omitempty"`
 	// Change journals may drop the commits up to this version.
-	JournalFloor  uint64 `protobuf:"varint,10,opt,name=journal_floor,json=journalFloor,proto3" json:"journal_floor,omitempty"`
+	JournalFloor uint64 `protobuf:"varint,10,opt,name=journal_floor,json=journalFloor,proto3" json:"journal_floor,omitempty"`
+	// A summary of bounded size that covers every pin below read_floor, in key order.
 	Pins          []*Pin `protobuf:"bytes,11,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1873,12 +1883,13 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\abuilder\x18\x03 \x01(\x04R\abuilder\x12\x18\n" +
 	"\astandby\x18\x04 \x01(\x04R\astandby\x124\n" +
 	"\x16inherited_object_count\x18\x05 \x01(\x04R\x14inheritedObjectCount\x12K\n" +
-	"\fpredecessors\x18\x06 \x03(\v2'.quire.internal.topology.IndexPartitionR\fpredecessors\"\x8c\x01\n" +
+	"\fpredecessors\x18\x06 \x03(\v2'.quire.internal.topology.IndexPartitionR\fpredecessors\"\xa2\x01\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\"\n" +
-	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\"\x88\x03\n" +
+	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x88\x03\n" +
 	"\n" +
 	"Watermarks\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x18\n" +

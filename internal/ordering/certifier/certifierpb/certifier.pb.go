@@ -311,8 +311,10 @@ type SetPin struct {
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Unset means every key.
-	Range         *topologypb.KeyRange `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
-	TtlMs         uint64               `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Range *topologypb.KeyRange `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	TtlMs uint64               `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// The principal whose limit the pin counts toward. Empty for a pin of the system, which has no limit.
+	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *SetPin) GetTtlMs() uint64 {
 		return x.TtlMs
 	}
 	return 0
+}
+
+func (x *SetPin) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 type RemovePin struct {
@@ -472,10 +481,9 @@ func (x *HoldLease) GetTtlMs() uint64 {
 	return 0
 }
 
-// State is the replicated state at one log index, without the conflict history and the outcomes.
+// State is the replicated state at one log index, without the conflict history, outcomes and pins.
 type State struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Pins are sorted by id.
+	state      protoimpl.MessageState `protogen:"open.v1"`
 	Watermarks *topologypb.Watermarks `protobuf:"bytes,1,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	Map        *topologypb.ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	// Keys written by all commits so far.
@@ -491,8 +499,11 @@ type State struct {
 	JournalWindow  *Window `protobuf:"bytes,9,opt,name=journal_window,json=journalWindow,proto3" json:"journal_window,omitempty"`
 	// Ascending.
 	BundleFloorCandidates []*BundleFloorCandidate `protobuf:"bytes,10,rep,name=bundle_floor_candidates,json=bundleFloorCandidates,proto3" json:"bundle_floor_candidates,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The oldest version whose outcomes are visible for ids that callers chose. It follows the outcome
+	// floor only in entries of format 1, so that voters agree on what an earlier release has dropped.
+	ChosenIdFloor uint64 `protobuf:"varint,11,opt,name=chosen_id_floor,json=chosenIdFloor,proto3" json:"chosen_id_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -593,6 +604,13 @@ func (x *State) GetBundleFloorCandidates() []*BundleFloorCandidate {
 		return x.BundleFloorCandidates
 	}
 	return nil
+}
+
+func (x *State) GetChosenIdFloor() uint64 {
+	if x != nil {
+		return x.ChosenIdFloor
+	}
+	return 0
 }
 
 type LeaseHold struct {
@@ -830,7 +848,11 @@ type Checkpoint struct {
 	// The verdicts of the entries above the checkpoint index.
 	Verdicts []byte `protobuf:"bytes,5,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The files that hold the outcomes, oldest first.
-	OutcomeRuns   []*OutcomeRun `protobuf:"bytes,6,rep,name=outcome_runs,json=outcomeRuns,proto3" json:"outcome_runs,omitempty"`
+	OutcomeRuns []*OutcomeRun `protobuf:"bytes,6,rep,name=outcome_runs,json=outcomeRuns,proto3" json:"outcome_runs,omitempty"`
+	// State.chosen_id_floor at decided_index.
+	ChosenIdFloor uint64 `protobuf:"varint,7,opt,name=chosen_id_floor,json=chosenIdFloor,proto3" json:"chosen_id_floor,omitempty"`
+	// The pins at the checkpoint index, sorted by id.
+	Pins          []*topologypb.Pin `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,6 +925,20 @@ func (x *Checkpoint) GetVerdicts() []byte {
 func (x *Checkpoint) GetOutcomeRuns() []*OutcomeRun {
 	if x != nil {
 		return x.OutcomeRuns
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetChosenIdFloor() uint64 {
+	if x != nil {
+		return x.ChosenIdFloor
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetPins() []*topologypb.Pin {
+	if x != nil {
+		return x.Pins
 	}
 	return nil
 }
@@ -1058,17 +1094,18 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x127\n" +
 	"\x05edits\x18\x02 \x01(\v2!.quire.internal.topology.MapEditsR\x05edits\"(\n" +
 	"\fSetFeedFloor\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x82\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x98\x01\n" +
 	"\x06SetPin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x15\n" +
-	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\"\x1b\n" +
+	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x1b\n" +
 	"\tRemovePin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"8\n" +
 	"\tHoldLease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
-	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\"\xbe\x05\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\"\xe6\x05\n" +
 	"\x05State\x12C\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2#.quire.internal.topology.WatermarksR\n" +
@@ -1085,7 +1122,8 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\x0eoutcome_window\x18\b \x01(\v2 .quire.internal.certifier.WindowR\routcomeWindow\x12G\n" +
 	"\x0ejournal_window\x18\t \x01(\v2 .quire.internal.certifier.WindowR\rjournalWindow\x12f\n" +
 	"\x17bundle_floor_candidates\x18\n" +
-	" \x03(\v2..quire.internal.certifier.BundleFloorCandidateR\x15bundleFloorCandidates\"E\n" +
+	" \x03(\v2..quire.internal.certifier.BundleFloorCandidateR\x15bundleFloorCandidates\x12&\n" +
+	"\x0fchosen_id_floor\x18\v \x01(\x04R\rchosenIdFloor\"E\n" +
 	"\tLeaseHold\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x04R\vexpiresAtMs\"`\n" +
@@ -1100,7 +1138,7 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\aversion\x18\x03 \x01(\x04R\aversion\"W\n" +
 	"\x14BundleFloorCandidate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0econflict_floor\x18\x02 \x01(\x04R\rconflictFloor\"\xfa\x01\n" +
+	"\x0econflict_floor\x18\x02 \x01(\x04R\rconflictFloor\"\xd4\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12#\n" +
@@ -1108,7 +1146,9 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\x0fdecided_version\x18\x03 \x01(\x04R\x0edecidedVersion\x12#\n" +
 	"\routcome_floor\x18\x04 \x01(\x04R\foutcomeFloor\x12\x1a\n" +
 	"\bverdicts\x18\x05 \x01(\fR\bverdicts\x12G\n" +
-	"\foutcome_runs\x18\x06 \x03(\v2$.quire.internal.certifier.OutcomeRunR\voutcomeRuns\"\x85\x03\n" +
+	"\foutcome_runs\x18\x06 \x03(\v2$.quire.internal.certifier.OutcomeRunR\voutcomeRuns\x12&\n" +
+	"\x0fchosen_id_floor\x18\a \x01(\x04R\rchosenIdFloor\x120\n" +
+	"\x04pins\x18\b \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\"\x85\x03\n" +
 	"\n" +
 	"OutcomeRun\x12\x1f\n" +
 	"\vfile_number\x18\x01 \x01(\x04R\n" +
@@ -1160,6 +1200,7 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_goTypes = []any
 	(*topologypb.MapEdits)(nil),   // 15: quire.internal.topology.MapEdits
 	(*topologypb.KeyRange)(nil),   // 16: quire.internal.topology.KeyRange
 	(*topologypb.Watermarks)(nil), // 17: quire.internal.topology.Watermarks
+	(*topologypb.Pin)(nil),        // 18: quire.internal.topology.Pin
 }
 var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int32{
 	1,  // 0: quire.internal.certifier.Command.tick:type_name -> quire.internal.certifier.Tick
@@ -1182,11 +1223,12 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int
 	11, // 17: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
 	10, // 18: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
 	13, // 19: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 20: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_certifier_certifierpb_certifier_proto_init() }

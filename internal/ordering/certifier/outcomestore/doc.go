@@ -2,8 +2,8 @@
 // them in immutable sorted files, called runs.
 //
 // Invariants:
-//   - A decision is visible exactly while its version is at or above the floor. When it is
-//     physically dropped has no effect on any answer.
+//   - A decision is visible exactly while its version is at or above the floor of its kind of id.
+//     When it is physically dropped has no effect on any answer.
 //   - The store has no manifest. Its owner makes the list of runs durable, atomically with its own
 //     state, before the store switches to that list and deletes any file.
 //   - Every byte that is read from a run is verified against a checksum.

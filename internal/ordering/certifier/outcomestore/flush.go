@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 )
 
@@ -17,13 +17,25 @@ const (
 	maxMergeCount = 100_000_000
 )
 
-// Flush writes table, which may be nil, to a run, merges runs, and drops those that end below
-// floor. It then calls commit, which must make the given list of runs and floor durable, and
+// Flush writes table, which may be nil, to a run, merges runs, and drops the decisions below
+// floors. It then calls commit, which must make the given list of runs and floors durable, and
 // finally removes the files that the list no longer names. Tables are flushed in Freeze order.
-func (s *Store) Flush(ctx context.Context, table *Table, floor keyspace.Version, commit func([]*certifierpb.OutcomeRun) error) (err error) {
+func (s *Store) Flush(ctx context.Context, table *Table, floors Floors, commit func([]*certifierpb.OutcomeRun) error) (err error) {
 	openRuns := slices.Clone(s.runs)
 	defer func() { err = errors.Join(err, s.releaseRuns(openRuns)) }()
-	runs := slices.DeleteFunc(slices.Clone(s.runs), func(r *run) bool { return r.info.MaxVersion < floor })
+	merge := func(inputs []*run) (*run, error) {
+		merged, err := s.mergeRuns(ctx, inputs, floors)
+		if err == nil {
+			openRuns = append(openRuns, merged)
+		}
+		return merged, err
+	}
+	expiredCount := sort.Search(len(s.runs), func(index int) bool { return s.runs[index].info.MaxVersion >= floors.Generated })
+	archive, err := compactArchive(s.runs[:expiredCount], floors, merge)
+	if err != nil {
+		return err
+	}
+	runs := slices.Clone(s.runs[expiredCount:])
 	if table != nil {
 		flushed, err := s.writeTable(table)
 		if err != nil {
@@ -33,13 +45,13 @@ func (s *Store) Flush(ctx context.Context, table *Table, floor keyspace.Version,
 	}
 	for needsMerge(runs) {
 		start := len(runs) - mergeWidth
-		merged, err := s.mergeRuns(ctx, runs[start:], floor)
+		merged, err := merge(runs[start:])
 		if err != nil {
 			return err
 		}
-		runs, openRuns = append(runs[:start], merged), append(openRuns, merged)
+		runs = append(runs[:start], merged)
 	}
-	if err := s.commitRuns(runs, commit); err != nil {
+	if err := s.commitRuns(append(archive, runs...), commit); err != nil {
 		return err
 	}
 	if table != nil {
@@ -75,9 +87,9 @@ func needsMerge(runs []*run) bool {
 	return outcomeCount <= maxMergeCount
 }
 
-// mergeRuns writes the decisions of inputs that are at or above floor to one run. Of two decisions
+// mergeRuns writes the decisions of inputs that are visible at floors to one run. Of two decisions
 // for one key it keeps the newer: the older one was invisible when the newer one was made.
-func (s *Store) mergeRuns(ctx context.Context, inputs []*run, floor keyspace.Version) (*run, error) {
+func (s *Store) mergeRuns(ctx context.Context, inputs []*run, floors Floors) (*run, error) {
 	oldest, newest := inputs[0].info, inputs[len(inputs)-1].info
 	info := &certifierpb.OutcomeRun{Level: newest.Level + 1, MinVersion: oldest.MinVersion, MaxVersion: newest.MaxVersion}
 	var chosenIDCount uint64
@@ -95,7 +107,7 @@ func (s *Store) mergeRuns(ctx context.Context, inputs []*run, floor keyspace.Ver
 		for len(cursors) > 0 && ctx.Err() == nil {
 			index := findSmallestCursor(cursors)
 			cursor := cursors[index]
-			if cursor.item.value.Version >= floor && (info.OutcomeCount == 0 || cursor.item.key != previous) {
+			if floors.isVisible(cursor.item) && (info.OutcomeCount == 0 || cursor.item.key != previous) {
 				writer.add(cursor.item)
 				previous = cursor.item.key
 			}

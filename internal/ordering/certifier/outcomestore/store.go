@@ -29,8 +29,9 @@ var ErrClosed = errors.New("outcome store is closed")
 type Store struct {
 	fileSystem     vfs.FS
 	directory      string
-	floor          atomic.Uint64
 	lastFileNumber uint64
+
+	generatedFloor, chosenFloor atomic.Uint64
 
 	tableMutex sync.Mutex
 	// tables are in decision order. The last one takes new decisions.
@@ -57,7 +58,7 @@ func isRunFile(name string) bool { return strings.HasSuffix(name, runFileSuffix)
 
 // Open opens the given runs in directory and removes every other run file. The list must be durable.
 // The error wraps durable.ErrCorrupt if a run is missing or its metadata is damaged.
-func Open(fileSystem vfs.FS, directory string, infos []*certifierpb.OutcomeRun, floor keyspace.Version) (*Store, error) {
+func Open(fileSystem vfs.FS, directory string, infos []*certifierpb.OutcomeRun, floors Floors) (*Store, error) {
 	s := &Store{fileSystem: fileSystem, directory: directory}
 	for _, info := range infos {
 		r, err := openRun(fileSystem, s.getPath(info.FileNumber), info)
@@ -67,7 +68,7 @@ func Open(fileSystem vfs.FS, directory string, infos []*certifierpb.OutcomeRun, 
 		s.runs = append(s.runs, r)
 		s.lastFileNumber = max(s.lastFileNumber, info.FileNumber)
 	}
-	s.resetTables(s.runs, floor)
+	s.resetTables(s.runs, floors)
 	if err := s.removeUnusedFiles(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -100,14 +101,14 @@ func (s *Store) allocateFileNumber() uint64 {
 	return s.lastFileNumber
 }
 
-func (s *Store) resetTables(runs []*run, floor keyspace.Version) {
+func (s *Store) resetTables(runs []*run, floors Floors) {
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()
 	s.tables, s.memoryFloor = []*Table{newTable(0)}, keyspace.InitialVersion
 	for _, r := range runs {
 		s.memoryFloor = max(s.memoryFloor, r.info.MaxVersion+1)
 	}
-	s.floor.Store(floor)
+	s.setFloors(floors)
 }
 
 func (s *Store) removeUnusedFiles() error {
@@ -151,16 +152,13 @@ func subtractRuns(runs, excluded []*run) []*run {
 	return slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return slices.Contains(excluded, r) })
 }
 
-// GetFloor returns the oldest version whose decisions are visible.
-func (s *Store) GetFloor() keyspace.Version { return s.floor.Load() }
-
 // Get returns the visible decision for key. The error wraps durable.ErrCorrupt for a damaged block.
 func (s *Store) Get(key Key) (value Value, isFound bool, err error) {
 	value, isFound, isFinal := s.findInTables(key)
 	if !isFinal {
 		value, isFound, err = s.findInRuns(key)
 	}
-	if !isFound || value.Version < s.GetFloor() {
+	if !isFound || !s.GetFloors().isVisible(item{key: key, value: value}) {
 		return Value{}, false, err
 	}
 	return value, true, nil
@@ -239,12 +237,12 @@ func (s *Store) Freeze() *Table {
 	return active
 }
 
-// Advance raises the floor, and frees the flushed tables that end below cacheFloor. Generated ids
+// Advance raises the floors, and frees the flushed tables that end below cacheFloor. Generated ids
 // with a snapshot at or above cacheFloor thus need no disk read.
-func (s *Store) Advance(floor, cacheFloor keyspace.Version) {
+func (s *Store) Advance(floors Floors, cacheFloor keyspace.Version) {
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()
-	s.floor.Store(max(s.floor.Load(), floor))
+	s.raiseFloors(floors)
 	for s.tables[0].isFlushed && (s.tables[0].maxVersion < cacheFloor || len(s.tables) > maxCachedTableCount+1) {
 		s.memoryFloor = s.tables[0].maxVersion + 1
 		s.tables = slices.Delete(s.tables, 0, 1)

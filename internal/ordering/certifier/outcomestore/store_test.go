@@ -29,7 +29,7 @@ func newTestStore(t *testing.T) *testStore {
 			s.readCount++
 		}
 		return nil
-	})), 1)
+	})), Floors{Generated: 1, Chosen: 1})
 	t.Cleanup(func() { s.requireNoError(s.Close()) })
 	return s
 }
@@ -41,14 +41,14 @@ func (s *testStore) requireNoError(err error) {
 	}
 }
 
-func (s *testStore) open(fileSystem vfs.FS, floor uint64) {
+func (s *testStore) open(fileSystem vfs.FS, floors Floors) {
 	var err error
-	s.Store, err = Open(fileSystem, "/", s.infos, floor)
+	s.Store, err = Open(fileSystem, "/", s.infos, floors)
 	s.requireNoError(err)
 }
 
 func (s *testStore) flush() {
-	s.requireNoError(s.Flush(context.Background(), s.Freeze(), s.GetFloor(), func(infos []*certifierpb.OutcomeRun) error {
+	s.requireNoError(s.Flush(context.Background(), s.Freeze(), s.GetFloors(), func(infos []*certifierpb.OutcomeRun) error {
 		s.infos = infos
 		return nil
 	}))
@@ -88,25 +88,40 @@ func TestStoreMatchesMap(t *testing.T) {
 				keys = append(keys, s.generateKey(s.random.IntN(2) == 0))
 				for _, key := range []Key{keys[len(keys)-1], keys[len(keys)-1-s.random.IntN(min(len(keys), 1<<s.random.IntN(17)))]} {
 					value, isFound := s.get(key)
-					if isVisible := expected[key].Version >= s.GetFloor(); isFound != isVisible || isFound && value != expected[key] {
-						t.Fatalf("Get(%v) = %v, %t at floor %d, expected %v", key, value, isFound, s.GetFloor(), expected[key])
+					floor := s.GetFloors().Generated
+					if key.isChosen() {
+						floor = s.GetFloors().Chosen
+					}
+					if isVisible := expected[key].Version >= floor; isFound != isVisible || isFound && value != expected[key] {
+						t.Fatalf("Get(%v) = %v, %t at floor %d, expected %v", key, value, isFound, floor, expected[key])
 					}
 					if !isFound {
 						expected[key] = s.put(key)
 					}
 				}
 			}
-			s.Advance(s.version-min(s.version, retention), s.version-min(s.version, 200))
+			floors := Floors{Generated: s.version - min(s.version, retention)}
+			if flushIndex < 100 {
+				floors.Chosen = floors.Generated
+			}
+			s.Advance(floors, s.version-min(s.version, 200))
 			s.flush()
 			if flushIndex%37 == 0 {
 				s.requireNoError(s.Close())
-				s.open(s.fileSystem, s.GetFloor())
+				s.open(s.fileSystem, s.GetFloors())
 			}
 			if names, _ := s.fileSystem.List("/"); len(names) != len(s.infos) || len(names) > 3*mergeWidth {
 				t.Fatalf("the directory has %d files for %d runs", len(names), len(s.infos))
 			}
 		}
-		s.Advance(s.version+1, s.version+1)
+		s.Advance(Floors{Generated: s.version + 1}, s.version+1)
+		s.flush()
+		for _, info := range s.infos {
+			if info.OutcomeCount != info.ChosenIdCount || len(s.infos) > 12 {
+				t.Fatalf("one of %d archived runs is %v, expected few runs with only chosen ids", len(s.infos), info)
+			}
+		}
+		s.Advance(Floors{Generated: s.version + 1, Chosen: s.version + 1}, s.version+1)
 		if s.flush(); len(s.infos) != 0 {
 			t.Fatalf("%d runs remain below the floor, expected 0", len(s.infos))
 		}
@@ -124,7 +139,7 @@ func TestDiskCosts(t *testing.T) {
 			s.put(s.generateKey(testCase.isChosen))
 		}
 		s.flush()
-		s.Advance(1, s.version-500)
+		s.Advance(Floors{}, s.version-500)
 		s.readCount = 0
 		for range outcomeCount {
 			s.get(s.generateKey(testCase.isChosen))

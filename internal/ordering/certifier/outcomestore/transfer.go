@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 )
 
@@ -78,10 +77,10 @@ func (s *Store) OpenRuns(infos []*certifierpb.OutcomeRun) (io.ReadCloser, error)
 	return stream, nil
 }
 
-// Restore replaces the floor and all decisions with the runs in source, a stream from OpenRuns of
+// Restore replaces the floors and all decisions with the runs in source, a stream from OpenRuns of
 // another store. It calls commit like Flush, with local file numbers. If it fails before that,
 // the store is unchanged. It is not concurrent with Put, Freeze or Advance.
-func (s *Store) Restore(source io.Reader, infos []*certifierpb.OutcomeRun, floor keyspace.Version, commit func([]*certifierpb.OutcomeRun) error) (err error) {
+func (s *Store) Restore(source io.Reader, infos []*certifierpb.OutcomeRun, floors Floors, commit func([]*certifierpb.OutcomeRun) error) (err error) {
 	previousRuns := s.runs
 	var runs []*run
 	defer func() { err = errors.Join(err, s.releaseRuns(slices.Concat(previousRuns, runs))) }()
@@ -96,13 +95,13 @@ func (s *Store) Restore(source io.Reader, infos []*certifierpb.OutcomeRun, floor
 	if err := s.commitRuns(runs, func(infos []*certifierpb.OutcomeRun) error {
 		err := commit(infos)
 		if err == nil {
-			s.floor.Store(max(s.floor.Load(), floor))
+			s.raiseFloors(floors)
 		}
 		return err
 	}); err != nil {
 		return err
 	}
-	s.resetTables(runs, floor)
+	s.resetTables(runs, floors)
 	return s.removeUnusedFiles()
 }
 

@@ -1,0 +1,109 @@
+package certifier
+
+import (
+	"iter"
+	"unicode/utf8"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/pintable"
+)
+
+// Limits of pins. A pin without an owner belongs to the system, and no count limits it.
+const (
+	MaxPinIDBytes = 256
+	// MaxOwnerPinCount limits the pins of one principal.
+	MaxOwnerPinCount = 125_000
+	// sharedPinCount bounds a voter's memory. While the cluster has that many pins, each principal is
+	// limited to reservedPinCount.
+	sharedPinCount   = 4 * MaxOwnerPinCount
+	reservedPinCount = 1024
+	// legacyPinCount limits all pins together in an entry of legacyEntryFormatVersion.
+	legacyPinCount = 1024
+
+	// maxExpiredPinCount bounds the pins that one entry removes. A late expiry only delays reclamation.
+	maxExpiredPinCount = 2048
+	// pinSummaryIntervalMs is the log time by which the summary of a large table may lag.
+	pinSummaryIntervalMs = 1000
+)
+
+func (s *state) setPin(command *certifierpb.SetPin) error {
+	marks := s.Watermarks
+	pin := &pintable.Pin{
+		ID: command.GetId(), Owner: command.GetOwner(), Version: command.GetVersion(),
+		Range: keyspace.FullRange, ExpiresAtMs: s.getExpiry(command.GetTtlMs()),
+	}
+	if command.GetRange() != nil {
+		pin.Range = topology.DecodeRange(command.Range)
+	}
+	switch {
+	case pin.ID == "" || len(pin.ID) > MaxPinIDBytes || !utf8.ValidString(pin.ID):
+		return errcode.New(errcode.InvalidArgument, "pin id %.40q is not 1 to %d bytes of UTF-8", pin.ID, MaxPinIDBytes)
+	case max(len(pin.Range.Start), len(pin.Range.End)) > keyspace.MaxKeyBytes+1:
+		return errcode.New(errcode.InvalidArgument, "pin range has a bound longer than %d bytes", keyspace.MaxKeyBytes+1)
+	case pin.Version > marks.Version:
+		return errcode.New(errcode.InvalidArgument, "pin version %d is above the current version %d", pin.Version, marks.Version)
+	case pin.Version < marks.ReadFloor && !s.pins.IsCovered(pin):
+		err := errcode.New(errcode.SnapshotTooOld, "pin version %d is below the read floor %d", pin.Version, marks.ReadFloor)
+		err.OldestVersion = marks.ReadFloor
+		return err
+	case !s.pins.HasPin(pin.ID):
+		if err := s.checkPinLimit(pin.Owner); err != nil {
+			return err
+		}
+	}
+	s.pins.SetPin(pin)
+	return nil
+}
+
+// checkPinLimit returns an error if owner may not add a pin. Clients do not retry TooLarge.
+func (s *state) checkPinLimit(owner string) error {
+	ownerCount, totalCount := s.pins.GetOwnerCount(owner), s.pins.GetCount()
+	switch {
+	case s.isLegacyEntry && totalCount >= legacyPinCount:
+		return errcode.New(errcode.Overloaded, "the cluster has %d pins, which is the limit", totalCount)
+	case owner == "":
+		return nil
+	case ownerCount >= MaxOwnerPinCount:
+		return errcode.New(errcode.TooLarge, "principal %s has %d pins, which is its limit; close snapshots, scans and downloads", owner, ownerCount)
+	case ownerCount >= reservedPinCount && totalCount >= sharedPinCount:
+		return errcode.New(errcode.TooLarge, "principal %s has %d pins, and its limit is %d while the cluster has %d or more; close snapshots, scans and downloads",
+			owner, ownerCount, reservedPinCount, sharedPinCount)
+	}
+	return nil
+}
+
+// publishPins updates the summary in the watermarks. That of a large table is rebuilt only if isDue,
+// which must hold whenever the read floor has risen: until then, a new pin is either at or above the
+// floor or covered by an earlier one.
+func (s *state) publishPins(isDue bool) {
+	if !s.pins.IsSummaryStale() || !isDue && s.pins.GetCount() > pintable.MaxSummaryCount {
+		return
+	}
+	s.Watermarks.Pins = nil
+	for _, extent := range s.pins.BuildSummary() {
+		s.Watermarks.Pins = append(s.Watermarks.Pins, &topologypb.Pin{Version: extent.Version, Range: topology.EncodeRange(extent.Range)})
+	}
+}
+
+func encodePins(pins iter.Seq2[string, *pintable.Pin]) (messages []*topologypb.Pin) {
+	for id, pin := range pins {
+		messages = append(messages, &topologypb.Pin{
+			Id: id, Owner: pin.Owner, Version: pin.Version, Range: topology.EncodeRange(pin.Range), ExpiresAtMs: pin.ExpiresAtMs,
+		})
+	}
+	return messages
+}
+
+func decodePins(messages []*topologypb.Pin) *pintable.Table {
+	table := pintable.New()
+	for _, message := range messages {
+		table.SetPin(&pintable.Pin{
+			ID: message.Id, Owner: message.Owner, Version: message.Version, Range: topology.DecodeRange(message.Range), ExpiresAtMs: message.ExpiresAtMs,
+		})
+	}
+	return table
+}

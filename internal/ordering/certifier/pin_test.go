@@ -1,0 +1,87 @@
+package certifier
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/pintable"
+)
+
+// newPinCommand returns a pin of the initial version with its own prefix.
+func newPinCommand(owner string, index int) *certifierpb.SetPin {
+	id := fmt.Sprintf("%s/%06d", owner, index)
+	return &certifierpb.SetPin{Id: id, Owner: owner, Version: keyspace.InitialVersion, Range: topology.EncodeRange(keyspace.NewPrefixRange(id)), TtlMs: 100_000}
+}
+
+func TestPinLimitAffectsOnlyItsOwner(t *testing.T) {
+	source := newTestVoter(t, newShortSettings())
+	for index := range MaxOwnerPinCount {
+		requireNoError(t, source.applyCommand(newPinCommand("large", index)))
+	}
+	requireCode(t, source.applyCommand(newPinCommand("large", MaxOwnerPinCount)), errcode.TooLarge)
+	requireNoError(t, source.applyCommand(newPinCommand("small", 0)))
+	requireNoError(t, source.applyCommand(newPinCommand("", 0)))
+	source.commitAndCheckpoint()
+
+	voter := newTestVoter(t, nil)
+	transferSnapshot(t, source, voter)
+	voter.advanceSeconds(10)
+	state := topology.State{Watermarks: voter.GetWatermarks()}
+	requireEqual(t, "summary size", len(state.Watermarks.Pins), pintable.MaxSummaryCount)
+	requireEqual(t, "floor of a tenant without pins", state.GetReadFloor(keyspace.NewPrefixRange("medium/")), 2)
+	for _, pin := range []*certifierpb.SetPin{newPinCommand("large", 77_777), newPinCommand("small", 0), newPinCommand("", 0)} {
+		requireEqual(t, "floor of "+pin.Id, state.GetReadFloor(topology.DecodeRange(pin.Range)), keyspace.InitialVersion)
+		requireNoError(t, voter.applyCommand(pin))
+	}
+	extra := &certifierpb.SetPin{Id: "extra", Owner: "large", Version: 2, TtlMs: 1000}
+	requireCode(t, voter.applyCommand(extra), errcode.TooLarge)
+	requireNoError(t, voter.applyCommand(&certifierpb.RemovePin{Id: newPinCommand("large", 0).Id}))
+	requireNoError(t, voter.applyCommand(extra))
+	voter.advanceSeconds(101 + MaxOwnerPinCount/maxExpiredPinCount)
+	requireEqual(t, "summary size after expiry", len(voter.GetWatermarks().Pins), 0)
+}
+
+func TestFullPinTableReservesPinsForEachOwner(t *testing.T) {
+	s := newState(newInitialState(&topologypb.ClusterMap{}), nil)
+	setPin := func(owner string, index int) error {
+		return s.setPin(&certifierpb.SetPin{Id: fmt.Sprint(owner, "/", index), Owner: owner, Version: keyspace.InitialVersion})
+	}
+	for index := range sharedPinCount {
+		requireNoError(t, setPin(fmt.Sprint(index/MaxOwnerPinCount), index))
+	}
+	for index := range reservedPinCount {
+		requireNoError(t, setPin("late", index))
+		requireNoError(t, setPin("", index))
+	}
+	requireCode(t, setPin("late", reservedPinCount), errcode.TooLarge)
+	requireNoError(t, setPin("", reservedPinCount))
+}
+
+// BenchmarkPins measures the serial work of a table of 100,000 pins with distinct prefixes.
+func BenchmarkPins(b *testing.B) {
+	const pinCount = 100_000
+	voter := newTestVoter(b, nil)
+	entries := make([][]byte, pinCount)
+	for index := range entries {
+		pin := newPinCommand("tenant", index*7919%pinCount)
+		pin.TtlMs = math.MaxUint32
+		entries[index] = encodeCommand(0, pin)
+		voter.applyNext(entries[index])
+	}
+	b.Run("renewal", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			voter.applyNext(entries[index%pinCount])
+		}
+	})
+	b.Run("summary", func(b *testing.B) {
+		for b.Loop() {
+			voter.state.pins.BuildSummary()
+		}
+	})
+}

@@ -1,0 +1,8 @@
+// Package pintable holds the pins of the replicated state. A pin keeps the versions from its own
+// onward readable in a key range.
+//
+// Invariants:
+//   - Every result depends only on the set of pins, not on the order in which they were added.
+//   - Adding, renewing and removing a pin take logarithmic time.
+//   - The summary covers every pin, and has at most MaxSummaryCount entries.
+package pintable

@@ -1,0 +1,67 @@
+package certifier
+
+import (
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+func (v *testVoter) applyLegacyEntry(entry []byte) *Result {
+	entry[0] = legacyEntryFormatVersion
+	return v.applyNext(entry)
+}
+
+// An expired outcome may remain in the files of only some voters, so it must stay invisible on all.
+func TestChosenIDsBecomePermanentAtTheUpgrade(t *testing.T) {
+	voter := newTestVoter(t, newShortSettings())
+	newRecord := func(id string) Record {
+		return Record{ID: NewTransactionID("user", id), Snapshot: voter.GetVersion(), WriteKeys: []string{"a"}}
+	}
+	for _, id := range []string{"expired", "retained"} {
+		voter.applyLegacyEntry(encodeRecords(0, newRecord(id)))
+	}
+	for range 10 {
+		voter.applyLegacyEntry(encodeCommand(1000, &certifierpb.Tick{}))
+	}
+	voter.commitAndCheckpoint()
+	requireEqual(t, "id that was retained", voter.applyRecord(newRecord("retained")), Outcome{Status: StatusCommitted, Version: 3, IsDuplicate: true})
+	requireEqual(t, "id that had expired", voter.applyRecord(newRecord("expired")), Outcome{Status: StatusCommitted, Version: 5})
+}
+
+func TestLegacyEntriesKeepTheirLimits(t *testing.T) {
+	voter := newTestVoter(t, nil)
+	for index := range legacyPinCount {
+		requireNoError(t, voter.applyLegacyEntry(encodeCommand(0, newPinCommand("", index))).Err)
+	}
+	requireCode(t, voter.applyLegacyEntry(encodeCommand(0, newPinCommand("", legacyPinCount))).Err, errcode.Overloaded)
+	for epoch := range uint64(maxLeaseHoldCount) {
+		requireNoError(t, voter.applyLegacyEntry(encodeCommand(0, &certifierpb.HoldLease{Epoch: epoch, TtlMs: 1})).Err)
+	}
+	requireCode(t, voter.applyLegacyEntry(encodeCommand(0, &certifierpb.HoldLease{Epoch: maxLeaseHoldCount})).Err, errcode.Overloaded)
+}
+
+func TestOldestCheckpointFormatKeepsPinsAndOutcomes(t *testing.T) {
+	voter := newTestVoter(t, newShortSettings())
+	pin, record := newPinCommand("", 0), Record{ID: NewTransactionID("user", "chosen"), Snapshot: 1}
+	requireNoError(t, voter.applyCommand(pin))
+	voter.commitWrite("b")
+	voter.applyRecord(record)
+	requireNoError(t, voter.applyCommand(&certifierpb.SetFeedFloor{Version: 3}))
+	voter.advanceSeconds(80)
+	requireNoError(t, voter.Close())
+
+	checkpoint, message, err := loadCheckpoint(voter.config)
+	requireNoError(t, err)
+	message.Watermarks.Pins, message.ChosenIdFloor = checkpoint.Pins, 0
+	checkpoint.State, checkpoint.Pins, checkpoint.ChosenIdFloor = marshalMessage(message), nil, 0
+	requireNoError(t, durable.WriteFile(voter.config.FS, testDirectory+"/"+checkpointFileName, oldestCheckpointFormatVersion, marshalMessage(checkpoint)))
+
+	voter.open()
+	requireEqual(t, "read floor", voter.GetWatermarks().ReadFloor, 3)
+	requireEqual(t, "floor of chosen ids", voter.state.ChosenIdFloor, 3)
+	requireNoError(t, voter.applyCommand(pin))
+	voter.commitAndCheckpoint()
+	requireEqual(t, "resend", voter.applyRecord(record), Outcome{Status: StatusCommitted, Version: 3, IsDuplicate: true})
+}
