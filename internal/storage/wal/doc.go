@@ -12,7 +12,8 @@
 //   - Checksums are seeded with the segment number, a random salt and the record offset. Stale
 //     content of a recycled file never validates, even if a client chose that content.
 //   - Open starts a new segment, so a dropped tail is never overwritten in part and revived.
-//   - After a failed sync the log accepts nothing more.
+//   - After a failed sync the log accepts nothing more. The next Open may read the pages of that sync
+//     from the page cache, so it rewrites everything above the last proven sync.
 //
 // A device is assumed to write an aligned 512-byte sector atomically. No file I/O runs under a
 // sync.Mutex, so a stalled disk blocks goroutines durably in the sense of testing/synctest.

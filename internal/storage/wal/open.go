@@ -133,19 +133,36 @@ func loadSegment(file vfs.File, number uint64, isLast bool) (*segment, error) {
 	return &segment{header: header, seed: header.getChecksumSeed(), length: header.length, isTruncated: fileLength < header.length}, nil
 }
 
-// closeSegment makes the records of the last segment durable, and then its final length.
-func closeSegment(file vfs.File, header segmentHeader, fileLength uint32) (segmentHeader, error) {
-	err := file.SyncData()
-	if err != nil || header.state == stateClosed {
-		return header, err
+// closeSegment makes the records of the last segment durable, and then its final length. It writes the
+// header even if that is closed already, because the sync of that header may have failed.
+func closeSegment(file vfs.File, header segmentHeader, fileLength uint32) (_ segmentHeader, err error) {
+	if header.state != stateClosed {
+		if header.length, err = syncTail(file, header, fileLength); err != nil {
+			return header, err
+		}
+		header.state = stateClosed
 	}
-	scanner := &scanner{file: file, number: header.number, seed: header.getChecksumSeed(), end: fileLength}
-	if header.length, err = scanner.findLength(); err != nil {
-		return header, err
-	}
-	header.state = stateClosed
 	if _, err := file.WriteAt(header.encode(), 0); err != nil {
 		return header, err
 	}
 	return header, file.SyncData()
+}
+
+// syncTail rewrites and syncs the records above the last proven sync, and returns the segment's length.
+func syncTail(file vfs.File, header segmentHeader, fileLength uint32) (uint32, error) {
+	cached := &scanner{file: file, number: header.number, seed: header.getChecksumSeed(), end: fileLength}
+	length, syncedLength, err := cached.findLength(segmentHeaderBytes)
+	if err == nil {
+		err = durable.RewriteRange(file, int64(syncedLength), int64(length))
+	}
+	if err == nil {
+		err = file.SyncData()
+	}
+	if err != nil {
+		return 0, err
+	}
+	// A page that was evicted between the scan and the rewrite has its old content again.
+	rewritten := &scanner{file: file, number: header.number, seed: cached.seed, end: length}
+	length, _, err = rewritten.findLength(syncedLength)
+	return length, err
 }

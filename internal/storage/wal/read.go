@@ -93,21 +93,21 @@ func (s *scanner) readBytes(offset, length uint32) []byte {
 	return s.window[offset-s.windowOffset:][:length:length]
 }
 
-// readPayload returns the payload of the record at offset, if that record is intact.
-func (s *scanner) readPayload(offset uint32) (payload []byte, isIntact bool) {
+// readRecord returns the record at offset. The payload is nil unless the record is intact.
+func (s *scanner) readRecord(offset uint32) (header recordHeader, payload []byte) {
 	encoded := s.readBytes(offset, RecordOverheadBytes)
 	if encoded == nil {
-		return nil, false
+		return recordHeader{}, nil
 	}
 	header, isValid := decodeRecordHeader(encoded, s.seed, offset)
 	if !isValid {
-		return nil, false
+		return recordHeader{}, nil
 	}
 	record := s.readBytes(offset, RecordOverheadBytes+header.length)
 	if record == nil || codec.ComputeChecksum(record[RecordOverheadBytes:]) != header.payloadChecksum {
-		return nil, false
+		return header, nil
 	}
-	return record[RecordOverheadBytes:], true
+	return header, record[RecordOverheadBytes:]
 }
 
 // findHeader returns the first valid record header at or after offset.
@@ -126,8 +126,7 @@ func (s *scanner) findHeader(offset uint32) (foundOffset uint32, header recordHe
 // an error of the file or of visit as err.
 func (s *scanner) visitRecords(salvage bool, visit func(Position, []byte) error) (damage, err error) {
 	for offset := uint32(segmentHeaderBytes); offset < s.end; {
-		payload, isIntact := s.readPayload(offset)
-		if isIntact {
+		if _, payload := s.readRecord(offset); payload != nil {
 			if err := visit(Position{Segment: s.number, Offset: offset, Length: uint32(len(payload))}, payload); err != nil {
 				return nil, err
 			}
@@ -148,21 +147,20 @@ func (s *scanner) visitRecords(salvage bool, visit func(Position, []byte) error)
 	return damage, s.err
 }
 
-// findLength returns the length of a segment that was active at a crash: the offset of the first
-// invalid record that no later record proves to have been durable.
-func (s *scanner) findLength() (uint32, error) {
-	offset := uint32(segmentHeaderBytes)
-	for {
-		if payload, isIntact := s.readPayload(offset); isIntact {
-			offset += RecordOverheadBytes + uint32(len(payload))
+// findLength scans a segment that was active at a crash from start, which is known to be durable. length
+// is the offset of the first invalid record that no later record proves to have been durable, and
+// syncedLength is the highest offset below which a record proves that.
+func (s *scanner) findLength(start uint32) (length, syncedLength uint32, err error) {
+	for offset, syncedLength := start, start; ; {
+		if header, payload := s.readRecord(offset); payload != nil {
+			offset, syncedLength = offset+RecordOverheadBytes+header.length, max(syncedLength, header.syncedLength)
 			continue
 		}
-		syncedLength := offset
 		for next, header, isFound := s.findHeader(offset + 1); isFound; next, header, isFound = s.findHeader(next + RecordOverheadBytes) {
 			syncedLength = max(syncedLength, header.syncedLength)
 		}
-		if syncedLength == offset {
-			return offset, s.err
+		if syncedLength <= offset {
+			return offset, syncedLength, s.err
 		}
 		offset = syncedLength
 	}
