@@ -151,6 +151,17 @@ func TestUnreachableFormerHolderTruncatesNothing(t *testing.T) {
 	})
 }
 
+func TestFormerHolderBelowTheFeedFloorKeepsItsJournal(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1)}, func(_ *testing.T, c *testCluster) {
+		disk := c.stopFormerHolder()
+		c.fillAndTruncate(10)
+		c.startNode(1, disk)
+		time.Sleep(2 * maxBackfillDelay)
+		c.checkChanges(3, keyspace.InitialVersion)
+		c.waitUntilConverged()
+	})
+}
+
 func TestGapThatNoMemberCanFillIsTruncated(t *testing.T) {
 	runCluster(t, 3, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
 		c.stopFormerHolder()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -26,7 +27,9 @@ type reconciler struct {
 	assigned   keyspace.RangeSet
 	// handoverVersion is the applied version when clusterMap arrived. A range that the map no longer
 	// assigns is kept until another replica is durable through this version.
-	handoverVersion     keyspace.Version
+	handoverVersion keyspace.Version
+	// reseedVersion is the applied version when the replica came to need reseeding, or 0 if it needs none.
+	reseedVersion       keyspace.Version
 	isQuarantineRemoved bool
 }
 
@@ -129,7 +132,7 @@ func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 			return nil
 		}
 		return slices.DeleteFunc(topology.DecodeRangeSet(response.AssignedRanges), func(keyRange keyspace.Range) bool {
-			return response.JournalGapEnd > max(c.getJournalStarts().GetMax(keyRange), c.getJournalFloor())
+			return c.hasEntriesInGap(response, keyRange)
 		})
 	})
 	if len(confirmed) == 0 {
@@ -146,6 +149,11 @@ func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 		return err
 	}
 	return c.dropUnheldRanges(ctx)
+}
+
+// hasEntriesInGap reports whether the replica has retained journal entries of keyRange that the peer lacks.
+func (c *reconciler) hasEntriesInGap(peer *shardpb.ProbeResponse, keyRange keyspace.Range) bool {
+	return peer.JournalGapEnd > max(c.getJournalStarts().GetMax(keyRange), c.getJournalFloor())
 }
 
 // stopHolding ends the reads of ranges. The caller holds writeLock.
@@ -182,15 +190,21 @@ func (c *reconciler) stopTrackingUnheld() {
 
 // clearForReseeding empties a replica that is damaged or that the feed has left behind, and moves
 // it to a version from which the feed works. It does nothing until every held range has an intact
-// copy elsewhere that can still follow the feed.
+// copy elsewhere that can still follow the feed, is durable through reseedVersion, and has the journal
+// entries that this replica could supply.
 func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err error) {
 	held := c.ranges.Load().held
 	minVersion := max(c.feedFloor.Load(), c.env.View.GetState().Watermarks.FeedFloor)
+	c.reseedVersion = cmp.Or(c.reseedVersion, c.progress.getApplied())
 	copies := c.findCopies(ctx, held, true, func(response *shardpb.ProbeResponse) keyspace.RangeSet {
-		if response.AppliedVersion < minVersion {
+		// minVersion alone would accept an older disk image while the local watermarks are stale.
+		if response.DurableVersion < max(minVersion, c.reseedVersion) {
 			return nil
 		}
-		return topology.DecodeRangeSet(response.HeldRanges)
+		return slices.DeleteFunc(topology.DecodeRangeSet(response.HeldRanges), func(keyRange keyspace.Range) bool {
+			// A backfill must reach the end of the gap.
+			return c.hasEntriesInGap(response, keyRange) && response.JournalGapEnd <= c.progress.getApplied()
+		})
 	})
 	// The ranges of a replica at the initial version are empty, so it has nothing to keep.
 	isEmpty := c.progress.getApplied() == keyspace.InitialVersion && len(copies) > 0
@@ -198,6 +212,7 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 		return false, nil
 	}
 	c.env.Logger.Info("shard replica copies its ranges from other replicas", "applied_version", c.progress.getApplied(), "feed_floor", minVersion)
+	c.reseedVersion = 0
 	err = c.checkpointLock.run(ctx, func() error {
 		c.cancelCheckpoints(len(c.openCheckpoints))
 		return c.writeLock.run(ctx, func() error {
