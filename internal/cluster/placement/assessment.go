@@ -84,7 +84,7 @@ func (a *Assessment) addProblem(format string, arguments ...any) {
 func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 	counts := make([]Assignment, len(p.members)+1)
 	for _, set := range slices.Concat(p.shards, p.groups) {
-		for _, m := range slices.Concat(set.members, set.joining) {
+		for _, m := range slices.Concat(set.members, set.joining, subtractItems(set.pendingHandoffs, set.members...)) {
 			counts[m.index].ShardCount += convertBool(set.shard != nil)
 			counts[m.index].GroupCount += convertBool(set.group != nil)
 		}
@@ -107,17 +107,30 @@ func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 func (p *planner) assessNodes(a *Assessment) {
 	repairDelay := time.Duration(getSettings(p.Map).RepairDelayMs) * time.Millisecond
 	var problems, notices []string
+	handoffCounts := map[*member]int{}
+	for _, set := range p.groups {
+		for _, m := range set.pendingHandoffs {
+			handoffCounts[m]++
+		}
+	}
 	for _, m := range p.members {
 		name, silence := fmt.Sprintf("node %d at %s", m.Id, m.Address), m.Silence.Round(time.Second)
 		switch isEmpty := a.Assignments[m.Id].IsEmpty; {
 		case isEmpty && (m.isFailed || m.IsDraining):
 			notices = append(notices, fmt.Sprintf("%s is down or drained, and holds nothing; `quire cluster remove %d` ends its membership", name, m.Id))
+		case handoffCounts[m] > 0 && m.IsUp:
+			problems = append(problems, fmt.Sprintf("%s is handing off the data of %d blob groups", name, handoffCounts[m]))
+		case handoffCounts[m] > 0:
+			problems = append(problems, fmt.Sprintf("%s has not reported for %v, and may have the only copy of data in %d blob groups, which were repaired from restarted nodes; "+
+				"start it, or run `quire cluster remove --force %d` if its disk is gone", name, silence, handoffCounts[m], m.Id))
 		case m.isFailed:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v; its roles and data move to other nodes, as far as there are any", name, silence))
 		case !m.IsUp:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v; repair starts in %v", name, silence, repairDelay-silence))
 		case len(m.Report.IncompleteGroups) > 0:
 			problems = append(problems, fmt.Sprintf("%s is checking or copying the data of %d blob groups", name, len(m.Report.IncompleteGroups)))
+		case len(m.Report.UnverifiedGroups) > 0:
+			problems = append(problems, fmt.Sprintf("%s has yet to compare %d blob groups with members that do not answer", name, len(m.Report.UnverifiedGroups)))
 		}
 		if m.IsUp && m.isFull {
 			notices = append(notices, fmt.Sprintf("%s has only %d bytes of free disk space, and receives no further shards or blob groups", name, m.Report.DiskFreeBytes))

@@ -11,10 +11,12 @@
 // Invariants:
 //   - Copy first, delete last. A move names its joining and leaving nodes, and the leaving ones stay
 //     members until the joining ones have reported their copies.
-//   - Each acknowledged write of a blob group is on write_quorum of its members.
+//   - Each acknowledged write of a blob group is on write_quorum of its members. If the end of a move
+//     does not prove that, the leaving members count as holders until they have handed off their items.
 //   - The map's fault tolerance rises only after every shard, blob group and voter provides it.
 //   - No move starts on the last writable blob group.
-//   - A blob group leaves the map only if it is sealed, and all members report it empty at its epoch.
+//   - A blob group leaves the map only if it is sealed, has no pending handoff, and all members report it
+//     empty at its epoch.
 //   - A node that is down for less than the repair delay loses no data and no vote.
 //   - The planner changes nothing unless a majority of all members is up, and never removes a member.
 package placement

@@ -87,8 +87,12 @@ func (m *model) checkGroups(before *topology.Map) {
 			m.t.Fatalf("group %v changed to %v within one epoch", old, group)
 		}
 		for _, item := range m.items[group.Id] {
-			copyCount := countIf(group.Members, func(id topology.NodeID) bool { return m.nodes[id].items[group.Id][item] })
+			hasItem := func(id topology.NodeID) bool { return m.nodes[id].items[group.Id][item] }
+			copyCount := countIf(group.Members, hasItem)
 			destroyedCount := countIf(group.Members, func(id topology.NodeID) bool { return m.nodes[id].isDestroyed })
+			if m.revertedItems[item] && copyCount+countIf(group.PendingHandoffs, hasItem) > 0 {
+				continue
+			}
 			if copyCount == 0 || copyCount+destroyedCount < int(group.WriteQuorum) {
 				m.t.Fatalf("item %d has %d copies in group %v, of which %d members are destroyed", item, copyCount, group, destroyedCount)
 			}

@@ -111,11 +111,9 @@ func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.Clu
 	}
 	p := newObserver(input)
 	removed := p.getMember(id)
-	isLost := func(set *replicaSet) bool {
-		return slices.Contains(set.members, removed) && set.getMargin(subtractItems(set.members, removed)) < 0
-	}
+	isLost := func(set *replicaSet) bool { return set.mayHaveOnlyCopy(removed) }
 	if shardCount, groupCount := countIf(p.shards, isLost), countIf(p.groups, isLost); shardCount+groupCount > 0 {
-		return nil, errcode.New(errcode.InvalidArgument, "cannot %s: data would be lost, because the other nodes that are up lack data of %d shards and %d blob groups; "+
+		return nil, errcode.New(errcode.InvalidArgument, "cannot %s: data would be lost, because the other nodes that are up may lack data of %d shards and %d blob groups; "+
 			"start the nodes that are down and drain this one, or pass --force if its disk is gone", action, shardCount, groupCount)
 	}
 	if err := validateCapacity(next); err != nil && validateCapacity(input.Map) == nil {

@@ -25,6 +25,8 @@ type modelNode struct {
 	// items has the written items by group id, and comparedEpochs the epoch of the last comparison.
 	items          map[uint64]map[int]bool
 	comparedEpochs map[uint64]uint64
+	// isVerified is keyed by group id.
+	isVerified map[uint64]bool
 }
 
 // modelFolder is a unit of data and of load that cannot be split.
@@ -45,6 +47,8 @@ type model struct {
 	items                map[uint64][]int
 	itemCount, diskCount int
 	zoneCount            int
+	// revertedItems have lost a copy to an older disk image.
+	revertedItems map[int]bool
 	// progressPercent is the chance that a node finishes one copy in one step.
 	progressPercent int
 }
@@ -52,7 +56,7 @@ type model struct {
 func newModel(t rapid.TB, seed uint64, nodeCount, zoneCount int, faultTolerance *uint32) *model {
 	m := &model{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), nodes: map[topology.NodeID]*modelNode{}, items: map[uint64][]int{},
-		zoneCount: zoneCount, progressPercent: 60,
+		revertedItems: map[int]bool{}, zoneCount: zoneCount, progressPercent: 60,
 	}
 	var nodes []*topologypb.Node
 	for range nodeCount {
@@ -87,7 +91,7 @@ func (m *model) setMap(next *topologypb.ClusterMap, err error) {
 	m.input.Map, m.input.Health = next, Health{}
 	for _, node := range next.Nodes {
 		if m.nodes[node.Id] == nil {
-			m.nodes[node.Id] = &modelNode{isRunning: true, items: map[uint64]map[int]bool{}, comparedEpochs: map[uint64]uint64{}}
+			m.nodes[node.Id] = &modelNode{isRunning: true, items: map[uint64]map[int]bool{}, comparedEpochs: map[uint64]uint64{}, isVerified: map[uint64]bool{}}
 		}
 		m.input.Health[node.Id] = m.nodes[node.Id].health
 	}
@@ -164,6 +168,12 @@ func (m *model) collectItems() {
 	}
 }
 
+func (n *modelNode) restartProcess() {
+	n.isRunning = !n.isDestroyed
+	clear(n.comparedEpochs)
+	clear(n.isVerified)
+}
+
 func (n *modelNode) getItems(groupID uint64) map[int]bool {
 	if n.items[groupID] == nil {
 		n.items[groupID] = map[int]bool{}
@@ -208,15 +218,30 @@ func (m *model) advanceNode(clusterMap *topology.Map, id topology.NodeID) {
 
 func (m *model) advanceGroup(id topology.NodeID, group *topologypb.BlobGroup, report *topologypb.NodeReport) {
 	node, isMember := m.nodes[id], slices.Contains(group.Members, id)
-	if !isMember && !slices.Contains(group.Joining, id) {
-		delete(node.items, group.Id)
+	isAssigned, isPending := isMember || slices.Contains(group.Joining, id), slices.Contains(group.PendingHandoffs, id)
+	isHandedOff := (!isAssigned || isPending) && m.handOffGroup(node, group)
+	if isHandedOff && isPending {
+		report.HandedOffGroups = append(report.HandedOffGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
+	}
+	if !isAssigned {
+		if isHandedOff {
+			delete(node.items, group.Id)
+		}
 		return
 	}
-	if sources := m.filterRunning(group.Members); node.comparedEpochs[group.Id] != group.Epoch && len(sources) > len(group.Members)-int(group.WriteQuorum) && m.drawProgress() {
+	sources, requiredCount := m.filterRunning(group.Members), len(group.Members)-int(group.WriteQuorum)+1
+	if (node.comparedEpochs[group.Id] != group.Epoch || !node.isVerified[group.Id]) && len(sources) >= requiredCount && m.drawProgress() {
 		for _, source := range sources {
 			maps.Copy(node.getItems(group.Id), m.nodes[source].items[group.Id])
 		}
 		node.comparedEpochs[group.Id] = group.Epoch
+		node.isVerified[group.Id] = countIf(sources, func(source topology.NodeID) bool { return m.nodes[source].isVerified[group.Id] }) >= requiredCount ||
+			isEvery(m.input.Map.Nodes, func(other *topologypb.Node) bool {
+				return m.nodes[other.Id].isRunning || !slices.Contains(group.Members, other.Id)
+			})
+	}
+	if !node.isVerified[group.Id] {
+		report.UnverifiedGroups = append(report.UnverifiedGroups, group.Id)
 	}
 	if isComplete := node.comparedEpochs[group.Id] == group.Epoch; isMember && !isComplete {
 		report.IncompleteGroups = append(report.IncompleteGroups, group.Id)
@@ -225,6 +250,18 @@ func (m *model) advanceGroup(id topology.NodeID, group *topologypb.BlobGroup, re
 	} else if isComplete && group.IsSealed && len(node.items[group.Id]) == 0 {
 		report.EmptyGroups = append(report.EmptyGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
 	}
+}
+
+// handOffGroup reports whether a write quorum of the group has every item of node.
+func (m *model) handOffGroup(node *modelNode, group *topologypb.BlobGroup) (isConfirmed bool) {
+	if len(node.items[group.Id]) == 0 || group.MoveEpoch != 0 {
+		return len(node.items[group.Id]) == 0
+	}
+	targets := m.filterRunning(group.Members)
+	for _, target := range targets {
+		maps.Copy(m.nodes[target].getItems(group.Id), node.items[group.Id])
+	}
+	return len(targets) >= int(group.WriteQuorum)
 }
 
 // sumFolders returns the total weight of the folders in keyRange, and the key that divides it best.

@@ -61,6 +61,9 @@ func (p *planner) finishMoves() {
 
 func (p *planner) finishMove(set *replicaSet) {
 	if writeQuorum, isComplete := p.checkCopies(set); isComplete {
+		if set.group != nil {
+			set.addPendingHandoffs()
+		}
 		set.endMove(set.getFinalMembers(), writeQuorum)
 		return
 	}

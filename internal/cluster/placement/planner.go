@@ -78,6 +78,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	p.assignRoles()
 	p.createPools()
 	p.finishMoves()
+	p.finishHandoffs()
 	limits := p.resizeShards()
 	p.collectSets(limits)
 	p.addWritableGroups()

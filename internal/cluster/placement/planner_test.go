@@ -32,8 +32,10 @@ func (m *model) applyRandomEvent(t *rapid.T) {
 	// An operator's command needs a leader, and sees the failures that the leader sees.
 	hasLeader := 2*len(m.filterRunning(m.input.RaftVoters)) > len(m.input.RaftVoters)
 	switch event := rapid.SampledFrom([]string{"stop", "start", "destroy", "data", "collect", "replace", "add", "drain", "remove", "configure"}).Draw(t, "event"); {
-	case event == "stop" || event == "start":
-		node.isRunning = event == "start" && !node.isDestroyed
+	case event == "stop":
+		node.isRunning = false
+	case event == "start":
+		node.restartProcess()
 	case event == "destroy" && m.canDestroyNode():
 		m.destroyNode(member.Id)
 	case event == "data":

@@ -19,7 +19,9 @@ type replicaSet struct {
 	id                        uint64
 	pool                      *pool
 	members, joining, leaving []*member
-	weight                    float64
+	// pendingHandoffs are former members of a group that may have items which the members lack.
+	pendingHandoffs []*member
+	weight          float64
 	// A member in avoidedZone has the cost avoidedZoneCost.
 	avoidedZone, avoidedZoneCost int
 	// isReserved excludes the set from balancing in this pass.
@@ -37,6 +39,7 @@ func (p *planner) newGroupSet(group *topologypb.BlobGroup) *replicaSet {
 	set := &replicaSet{
 		group: group, id: group.Id, pool: p.getGroupPool(group), weight: 1,
 		members: p.getMembers(group.Members), joining: p.getMembers(group.Joining), leaving: p.getMembers(group.Leaving),
+		pendingHandoffs: p.getMembers(group.PendingHandoffs),
 	}
 	if group.AvoidedZone != "" {
 		// The avoided zone is better than a whole write quorum in one zone, and worse than anything else.

@@ -22,7 +22,7 @@ func (p *planner) retireGroups() {
 		}
 	}
 	p.groups = slices.DeleteFunc(p.groups, func(set *replicaSet) bool {
-		if !set.group.IsSealed || set.isMoving() || !isEvery(set.members, set.isEmptyOn) {
+		if !set.group.IsSealed || set.isMoving() || len(set.pendingHandoffs) > 0 || !isEvery(set.members, set.isEmptyOn) {
 			return false
 		}
 		p.accountSet(set, -1)

@@ -27,21 +27,6 @@ const (
 	targetFetchBytes = 512 << 10
 )
 
-// countRequiredSources returns how many other members' inventories make this node's copy complete.
-// Every acknowledged item is on write_quorum members, so any len(members)-write_quorum+1 of them have
-// it. An undamaged member counts as one of those.
-func countRequiredSources(group *topologypb.BlobGroup, isMember, isDamaged bool) int {
-	count := len(group.Members) - int(group.WriteQuorum) + 1
-	switch {
-	case !isMember:
-		return count
-	case isDamaged:
-		return min(count, len(group.Members)-1)
-	default:
-		return count - 1
-	}
-}
-
 // compareGroup copies what the node lacks from every reachable member, and not only from the required
 // number, since a member may have lost copies itself. It returns the members that it could not reach,
 // and the errors of copying from the others.
@@ -51,32 +36,42 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	h.mutex.Lock()
 	state.cancelComparison = cancel
 	damageCount := state.damageCount
-	requiredCount := countRequiredSources(group, slices.Contains(group.Members, h.env.NodeID), damageCount != state.repairedCount)
+	var sources comparisonSources
+	if slices.Contains(group.Members, h.env.NodeID) {
+		sources.addMember(state.verificationID != 0)
+	}
 	h.mutex.Unlock()
 
 	var errs []error
-	sourceCount := 0
 	for _, index := range rand.Perm(len(group.Members)) {
 		member := group.Members[index]
 		if member == h.env.NodeID {
 			continue
 		}
-		if !h.env.Peers.IsHealthy(member) {
+		if h.isRemoved(member) {
+			sources.removedCount++
+		} else if !h.env.Peers.IsHealthy(member) {
 			unreachable = append(unreachable, member)
-		} else if err := h.copyFromMember(ctx, group, member, state); err == nil {
-			sourceCount++
+		} else if isVerified, err := h.copyFromMember(ctx, group, member, state); err == nil {
+			sources.addMember(isVerified)
 		} else if h.env.Peers.IsHealthy(member) {
 			errs = append(errs, fmt.Errorf("copy from node %d: %w", member, err))
 		} else {
 			unreachable = append(unreachable, member)
 		}
 	}
-	if sourceCount >= requiredCount && len(errs) == 0 {
+	if sources.isSufficient(group) && len(errs) == 0 {
 		h.mutex.Lock()
 		state.isCompared, state.comparedEpoch, state.isCopying, state.repairedCount = true, group.Epoch, false, damageCount
+		state.setVerified(sources.isProof(group) && state.damageCount == damageCount)
 		h.mutex.Unlock()
 	}
 	return unreachable, errors.Join(errs...)
+}
+
+// isRemoved reports whether the node with the given id has left the cluster.
+func (h *Holder) isRemoved(id topology.NodeID) bool {
+	return h.env.View.GetState().Map.FindNode(id) == nil
 }
 
 // inventoryCopier copies the items of one group and kind that the local node lacks from one member.
@@ -88,14 +83,21 @@ type inventoryCopier struct {
 	source *transport.Peer
 }
 
-func (h *Holder) copyFromMember(ctx context.Context, group *topologypb.BlobGroup, member topology.NodeID, state *groupState) error {
+// copyFromMember reports whether the inventory of member was verified throughout the copy.
+func (h *Holder) copyFromMember(ctx context.Context, group *topologypb.BlobGroup, member topology.NodeID, state *groupState) (isVerified bool, err error) {
+	source, request := h.env.Peers.GetPeer(member), &blobpb.GetVerificationRequest{GroupId: group.Id}
+	before, err := callWithTimeout(ctx, getVerificationMethod.Call, source, request)
+	if err != nil {
+		return false, err
+	}
 	for _, kind := range itemKinds {
-		copier := inventoryCopier{holder: h, group: group, state: state, kind: kind, source: h.env.Peers.GetPeer(member)}
+		copier := inventoryCopier{holder: h, group: group, state: state, kind: kind, source: source}
 		if err := copier.copyInventory(ctx); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	after, err := callWithTimeout(ctx, getVerificationMethod.Call, source, request)
+	return before.VerificationId != 0 && before.VerificationId == after.GetVerificationId(), err
 }
 
 func callWithTimeout[Request, Response any](ctx context.Context, call func(context.Context, *transport.Peer, *Request) (*Response, error), peer *transport.Peer, request *Request) (*Response, error) {
@@ -104,17 +106,22 @@ func callWithTimeout[Request, Response any](ctx context.Context, call func(conte
 	return call(ctx, peer, request)
 }
 
-func (c inventoryCopier) copyInventory(ctx context.Context) error {
-	remote, err := callWithTimeout(ctx, getDigestsMethod.Call, c.source, &blobpb.GetDigestsRequest{GroupId: c.group.Id, GroupEpoch: c.group.Epoch, Kind: c.kind})
+// exchangeDigests returns the digests of this node and of member, which has the epoch of group.
+func (h *Holder) exchangeDigests(ctx context.Context, group *topologypb.BlobGroup, kind blobpb.Kind, member *transport.Peer) (local, remote []*blobpb.Digest, err error) {
+	response, err := callWithTimeout(ctx, getDigestsMethod.Call, member, &blobpb.GetDigestsRequest{GroupId: group.Id, GroupEpoch: group.Epoch, Kind: kind})
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	var buckets []uint64
-	err = c.holder.useInventory(c.kind, func(store inventory) error {
-		local, err := store.getDigests(c.group.Id)
-		buckets = findDifferingBuckets(local, remote.Digests)
+	err = h.useInventory(kind, func(store inventory) (err error) {
+		local, err = store.getDigests(group.Id)
 		return err
 	})
+	return local, response.Digests, err
+}
+
+func (c inventoryCopier) copyInventory(ctx context.Context) error {
+	local, remote, err := c.holder.exchangeDigests(ctx, c.group, c.kind, c.source)
+	buckets := findDifferingBuckets(local, remote)
 	for index := 0; index < len(buckets) && err == nil; index++ {
 		err = c.copyBucket(ctx, buckets[index])
 	}

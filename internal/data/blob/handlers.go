@@ -33,6 +33,8 @@ func (h *Holder) registerHandlers() {
 	fetchMethod.Handle(server, h.handleFetch)
 	getDigestsMethod.Handle(server, h.handleGetDigests)
 	listMethod.Handle(server, h.handleList)
+	getVerificationMethod.Handle(server, h.handleGetVerification)
+	handOffMethod.Handle(server, h.handleHandOff)
 	compareMethod.Handle(server, func(_ context.Context, request *blobpb.CompareRequest) (*blobpb.Empty, error) {
 		h.requestComparison(request.GroupId, false)
 		return &blobpb.Empty{}, nil
@@ -175,10 +177,15 @@ func (h *Holder) handleFetch(ctx context.Context, request *blobpb.FetchRequest) 
 		return nil, err
 	}
 	defer limits.reads.Release(ticket)
+	return h.readItems(request.GroupId, request.Kind, ids, maxBulkResponseBytes)
+}
+
+// readItems reads the items of a prefix of ids, which ends with the item that reaches maxBytes.
+func (h *Holder) readItems(groupID uint64, kind blobpb.Kind, ids []itemID, maxBytes int) (*blobpb.FetchResponse, error) {
 	response := &blobpb.FetchResponse{}
-	err = h.useInventory(request.Kind, func(store inventory) error {
-		for byteCount := 0; int(response.ExaminedCount) < len(ids) && byteCount < maxBulkResponseBytes; response.ExaminedCount++ {
-			item, err := store.readItem(request.GroupId, ids[response.ExaminedCount])
+	err := h.useInventory(kind, func(store inventory) error {
+		for byteCount := 0; int(response.ExaminedCount) < len(ids) && byteCount < maxBytes; response.ExaminedCount++ {
+			item, err := store.readItem(groupID, ids[response.ExaminedCount])
 			if err != nil {
 				return err
 			}

@@ -153,6 +153,10 @@ func (h *Holder) maintainChunks(ctx context.Context) {
 			if err := h.closeChunks(); err != nil {
 				h.env.Logger.Warn("closing the damaged chunk index failed", "error", err)
 			}
+			// The rebuild omits the chunks in damaged packs without naming their groups.
+			for _, group := range h.env.View.GetState().Map.BlobGroups {
+				h.requestComparison(group.Id, true)
+			}
 			if err := h.openChunks(true); err != nil {
 				h.env.OnFatal(fmt.Errorf("rebuild chunk index: %w", err))
 				return

@@ -66,15 +66,15 @@ func sortDigests(digests []*blobpb.Digest) []*blobpb.Digest {
 	return digests
 }
 
-// findDifferingBuckets returns the buckets in which remote may have items that local lacks.
-func findDifferingBuckets(local, remote []*blobpb.Digest) []uint64 {
+// findDifferingBuckets returns the buckets in which source may have items that target lacks.
+func findDifferingBuckets(target, source []*blobpb.Digest) []uint64 {
 	var buckets []uint64
-	for _, theirs := range remote {
-		for len(local) > 0 && local[0].Bucket < theirs.Bucket {
-			local = local[1:]
+	for _, expected := range source {
+		for len(target) > 0 && target[0].Bucket < expected.Bucket {
+			target = target[1:]
 		}
-		if len(local) == 0 || local[0].Bucket != theirs.Bucket || local[0].ItemCount != theirs.ItemCount || local[0].Hash != theirs.Hash {
-			buckets = append(buckets, theirs.Bucket)
+		if len(target) == 0 || target[0].Bucket != expected.Bucket || target[0].ItemCount != expected.ItemCount || target[0].Hash != expected.Hash {
+			buckets = append(buckets, expected.Bucket)
 		}
 	}
 	return buckets

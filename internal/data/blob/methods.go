@@ -25,6 +25,8 @@ var (
 	fetchMethod           = transport.NewMethod[blobpb.FetchRequest, blobpb.FetchResponse]("blob.Fetch", transport.LaneBulk)
 	getDigestsMethod      = transport.NewMethod[blobpb.GetDigestsRequest, blobpb.GetDigestsResponse]("blob.GetDigests", transport.LaneBulk)
 	listMethod            = transport.NewMethod[blobpb.ListRequest, blobpb.ListResponse]("blob.List", transport.LaneBulk)
+	getVerificationMethod = transport.NewMethod[blobpb.GetVerificationRequest, blobpb.GetVerificationResponse]("blob.GetVerification", transport.LaneBulk)
+	handOffMethod         = transport.NewMethod[blobpb.HandOffRequest, blobpb.HandOffResponse]("blob.HandOff", transport.LaneBulk)
 	compareMethod         = transport.NewMethod[blobpb.CompareRequest, blobpb.Empty]("blob.Compare", transport.LaneBulk)
 	sweepMethod           = transport.NewMethod[blobpb.SweepRequest, blobpb.Empty]("blob.Sweep", transport.LaneBulk)
 )

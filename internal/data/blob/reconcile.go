@@ -43,15 +43,19 @@ type groupState struct {
 	isCopying bool
 	// A dropped copy raises damageCount; a successful comparison raises repairedCount to match.
 	damageCount, repairedCount uint64
+	// verificationID is 0 while the node's inventory is unverified.
+	verificationID uint64
+	// handoffEpoch is the last epoch at which write_quorum members had every local item, or 0.
+	handoffEpoch uint64
 }
 
-// FillReport sets the copied, empty and incomplete groups. A member's group counts as incomplete from
+// FillReport sets the fields that list groups. A member's group counts as incomplete from
 // the holder's start, and from a change of the group's epoch, until a comparison has succeeded.
 func (h *Holder) FillReport(report *topologypb.NodeReport) {
 	clusterMap := h.env.View.GetState().Map
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	report.CopiedGroups, report.EmptyGroups, report.IncompleteGroups = nil, nil, nil
+	report.CopiedGroups, report.EmptyGroups, report.IncompleteGroups, report.UnverifiedGroups, report.HandedOffGroups = nil, nil, nil, nil, nil
 	for _, group := range clusterMap.BlobGroups {
 		state := h.groups[group.Id]
 		isComplete := state != nil && state.isCompared && state.comparedEpoch == group.Epoch && !state.isCopying && state.damageCount == state.repairedCount
@@ -64,6 +68,12 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 		if !isComplete && slices.Contains(group.Members, h.env.NodeID) {
 			report.IncompleteGroups = append(report.IncompleteGroups, group.Id)
 		}
+		if (state == nil || state.verificationID == 0) && h.isAssigned(group) {
+			report.UnverifiedGroups = append(report.UnverifiedGroups, group.Id)
+		}
+		if (state == nil || state.handoffEpoch == group.Epoch) && slices.Contains(group.PendingHandoffs, h.env.NodeID) {
+			report.HandedOffGroups = append(report.HandedOffGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
+		}
 	}
 }
 
@@ -74,6 +84,7 @@ func (h *Holder) requestComparison(groupID uint64, isDamaged bool) {
 	if state := h.groups[groupID]; state != nil {
 		if isDamaged {
 			state.damageCount++
+			state.setVerified(false)
 		}
 		state.wake.Send()
 	}
@@ -146,7 +157,8 @@ func (h *Holder) startGroups(clusterMap *topology.Map) {
 	}
 }
 
-// maintainGroup keeps the group's data complete while the node is assigned to it, and then deletes it.
+// maintainGroup keeps the group's data complete while the node is assigned to it, and then hands it
+// off and deletes it.
 func (h *Holder) maintainGroup(ctx context.Context, groupID uint64, state *groupState) {
 	retryDelay := minComparisonDelay
 	for {
@@ -159,8 +171,11 @@ func (h *Holder) maintainGroup(ctx context.Context, groupID uint64, state *group
 			if unreachable, err = h.compareGroup(ctx, group, state); err == nil && group.IsSealed {
 				err = h.checkSealedGroup(group, state)
 			}
+			if err == nil && slices.Contains(group.PendingHandoffs, h.env.NodeID) {
+				err = h.handOffGroup(ctx, group, state)
+			}
 		} else if group != nil || groupID < clusterMap.NextBlobGroupId { // A higher id is newer than the map.
-			if err = h.dropGroup(groupID); err == nil && h.forgetGroup(groupID) {
+			if err = h.releaseGroup(ctx, groupID, group, state); err == nil && h.forgetGroup(groupID) {
 				return
 			}
 		}
@@ -198,8 +213,8 @@ func (h *Holder) checkSealedGroup(group *topologypb.BlobGroup, state *groupState
 	return nil
 }
 
-// waitForNextComparison returns after delay, on request, or when an unreachable member has returned.
-// It returns false if ctx has ended.
+// waitForNextComparison returns after delay, on request, or when an unreachable member has returned or
+// has been removed. It returns false if ctx has ended.
 func (h *Holder) waitForNextComparison(ctx context.Context, state *groupState, delay time.Duration, unreachable []topology.NodeID) bool {
 	step := delay
 	if len(unreachable) > 0 {
@@ -213,14 +228,21 @@ func (h *Holder) waitForNextComparison(ctx context.Context, state *groupState, d
 		case <-ctx.Done():
 			return false
 		}
-		if slices.ContainsFunc(unreachable, h.env.Peers.IsHealthy) {
+		if slices.ContainsFunc(unreachable, h.env.Peers.IsHealthy) || slices.ContainsFunc(unreachable, h.isRemoved) {
 			break
 		}
 	}
 	return true
 }
 
-func (h *Holder) dropGroup(groupID uint64) error {
+// releaseGroup deletes the local items of a group once its members have them. group is nil if it has left
+// the map, which it does only without any live item.
+func (h *Holder) releaseGroup(ctx context.Context, groupID uint64, group *topologypb.BlobGroup, state *groupState) error {
+	if group != nil {
+		if err := h.handOffGroup(ctx, group, state); err != nil {
+			return err
+		}
+	}
 	defer h.compactionRequested.Send()
 	var errs []error
 	for _, kind := range itemKinds {

@@ -48,6 +48,8 @@ type scenarioOptions struct {
 	prefix string
 	// seedlessIndexes are the nodes that run without seeds.
 	seedlessIndexes []int
+	// roles has the declared role of each node, unless it is nil.
+	roles []string
 }
 
 // fixture is a simulated cluster under recorded load.
@@ -83,6 +85,9 @@ func runScenario(t *testing.T, options scenarioOptions, scenario func(*testing.T
 				config.Zone = fmt.Sprint("zone", index%max(1, options.zoneCount))
 				if slices.Contains(options.seedlessIndexes, index) {
 					config.Seeds = nil
+				}
+				if options.roles != nil {
+					config.Role = options.roles[index]
 				}
 			},
 		})

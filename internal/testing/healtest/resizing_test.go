@@ -104,15 +104,26 @@ func TestDrainAndRemove(t *testing.T) {
 	})
 }
 
+func (f *fixture) requireRemovalRefused(index int) {
+	f.t.Helper()
+	if err := f.removeNode(index); !errors.Is(err, quire.ErrInvalidArgument) || !strings.Contains(err.Error(), "data would be lost") {
+		f.t.Fatalf("the removal of node %d returned error %v, expected a refusal", index, err)
+	}
+}
+
 func TestRemoveRefusesToLoseData(t *testing.T) {
-	runScenario(t, scenarioOptions{nodeCount: 6, init: quire.InitOptions{FaultTolerance: new(1), RepairDelay: time.Hour}}, func(t *testing.T, f *fixture) {
+	runScenario(t, scenarioOptions{nodeCount: 6, init: quire.InitOptions{FaultTolerance: new(1), RepairDelay: time.Hour}}, func(_ *testing.T, f *fixture) {
 		// Nodes 0 to 2 are the voters.
 		f.CutPower(3, 4, 5)
 		f.WaitForStatus(failoverTimeout, func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 3 })
-		if err := f.removeNode(3); !errors.Is(err, quire.ErrInvalidArgument) || !strings.Contains(err.Error(), "data would be lost") {
-			t.Fatalf("the removal returned %v", err)
-		}
+		f.requireRemovalRefused(3)
 		f.restartNodes(4, 5)
+		f.WaitForStatus(failoverTimeout, func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 1 })
+		// The restarted nodes may run on older images, until they have compared with node 3.
+		f.requireRemovalRefused(3)
+		f.Restart(3)
+		f.WaitUntilHealthy(repairTimeout)
+		f.CutPower(3)
 		f.WaitForStatus(failoverTimeout, func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 1 })
 		f.requireNoError(f.removeNode(3))
 		f.waitForRedundancy("removing a dead node", func(status *quire.ClusterStatus) bool { return len(status.Nodes) == 5 })

@@ -39,6 +39,26 @@ var defects = []defect{
 		"testing/faulttest", "TestDeferredSyncsAcknowledgeNothingEarly", `before a second disk could sync it`,
 	},
 	{
+		"trust_cached_log_tail",
+		"storage/wal/open.go", "int64(syncedLength), int64(length))", "int64(length), int64(length))",
+		"testing/disktest", "TestRestartAfterFailedSyncSurvivesPowerLoss/^nodes=3$", `the node reported damage`,
+	},
+	{
+		"trust_cached_segment_header",
+		"storage/wal/open.go", "if header.state != stateClosed {", "if header.state == stateClosed {\nreturn header, file.SyncData()\n} else {",
+		"storage/wal", "TestRestartAfterFailedSyncMakesCachedRecordsDurable", `has a successor but no final length`,
+	},
+	{
+		"delete_group_without_handoff",
+		"data/blob/reconcile.go", "if err := h.handOffGroup(ctx, group, state); err != nil {", "if err := ctx.Err(); err != nil {",
+		"testing/healtest", "TestRepairFromOldImageKeepsTheOnlyCopy", `no successful read`,
+	},
+	{
+		"trust_restarted_repair_source",
+		"data/blob/verification.go", "return s.verifiedCount >", "return s.comparedCount >",
+		"testing/healtest", "TestNodeWithTheOnlyCopyIsNotRemoved", `expected a refusal`,
+	},
+	{
 		"propose_before_destination_check",
 		"gateway/submit.go", "if state.CompareAndSwap(isChecking, isDropped) {", "if state.CompareAndSwap(isChecking, hasPassed) && false {",
 		"gateway", "TestMovesAreResolvedFromTheListing", `expected already_exists`,

@@ -850,7 +850,7 @@ func (x *Shard) GetInheritedLoad() uint64 {
 type BlobGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Rises with each change of members, joining or is_sealed. Holders refuse writes at an older epoch.
+	// Rises with each change of members, joining, is_sealed or pending_handoffs. Holders refuse writes at an older epoch.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// May name nodes that have left the cluster.
 	Members []uint64 `protobuf:"varint,3,rep,packed,name=members,proto3" json:"members,omitempty"`
@@ -869,9 +869,11 @@ type BlobGroup struct {
 	// when no other group is healthy.
 	AvoidedZone string `protobuf:"bytes,9,opt,name=avoided_zone,json=avoidedZone,proto3" json:"avoided_zone,omitempty"`
 	// The cluster does not need the group. It accepts no writes, and leaves the map once it is empty.
-	IsSealed      bool `protobuf:"varint,10,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSealed bool `protobuf:"varint,10,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// Former members that may have items which the members lack.
+	PendingHandoffs []uint64 `protobuf:"varint,11,rep,packed,name=pending_handoffs,json=pendingHandoffs,proto3" json:"pending_handoffs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BlobGroup) Reset() {
@@ -972,6 +974,13 @@ func (x *BlobGroup) GetIsSealed() bool {
 		return x.IsSealed
 	}
 	return false
+}
+
+func (x *BlobGroup) GetPendingHandoffs() []uint64 {
+	if x != nil {
+		return x.PendingHandoffs
+	}
+	return nil
 }
 
 type IndexPartition struct {
@@ -1363,6 +1372,10 @@ type NodeReport struct {
 	IncompleteGroups []uint64 `protobuf:"varint,7,rep,packed,name=incomplete_groups,json=incompleteGroups,proto3" json:"incomplete_groups,omitempty"`
 	// Sealed groups in which the node is a member and has no chunk or batch, with the group's epoch.
 	EmptyGroups []*GroupEpoch `protobuf:"bytes,15,rep,name=empty_groups,json=emptyGroups,proto3" json:"empty_groups,omitempty"`
+	// Groups in which the node is a member or joining, and has no proof that it has every item that it should.
+	UnverifiedGroups []uint64 `protobuf:"varint,30,rep,packed,name=unverified_groups,json=unverifiedGroups,proto3" json:"unverified_groups,omitempty"`
+	// Groups with a pending handoff of the node in which write_quorum members have all its items.
+	HandedOffGroups []*GroupEpoch `protobuf:"bytes,31,rep,name=handed_off_groups,json=handedOffGroups,proto3" json:"handed_off_groups,omitempty"`
 	// Counters since the process started.
 	CpuSeconds     float64 `protobuf:"fixed64,8,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	DiskWriteBytes uint64  `protobuf:"varint,9,opt,name=disk_write_bytes,json=diskWriteBytes,proto3" json:"disk_write_bytes,omitempty"`
@@ -1460,6 +1473,20 @@ func (x *NodeReport) GetIncompleteGroups() []uint64 {
 func (x *NodeReport) GetEmptyGroups() []*GroupEpoch {
 	if x != nil {
 		return x.EmptyGroups
+	}
+	return nil
+}
+
+func (x *NodeReport) GetUnverifiedGroups() []uint64 {
+	if x != nil {
+		return x.UnverifiedGroups
+	}
+	return nil
+}
+
+func (x *NodeReport) GetHandedOffGroups() []*GroupEpoch {
+	if x != nil {
+		return x.HandedOffGroups
 	}
 	return nil
 }
@@ -1863,7 +1890,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rcreated_at_ms\x18\b \x01(\x04R\vcreatedAtMs\x12'\n" +
 	"\x0finherited_bytes\x18\t \x01(\x04R\x0einheritedBytes\x12%\n" +
 	"\x0einherited_load\x18\n" +
-	" \x01(\x04R\rinheritedLoad\"\xa7\x02\n" +
+	" \x01(\x04R\rinheritedLoad\"\xd2\x02\n" +
 	"\tBlobGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1876,7 +1903,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0eis_for_bundles\x18\b \x01(\bR\fisForBundles\x12!\n" +
 	"\favoided_zone\x18\t \x01(\tR\vavoidedZone\x12\x1b\n" +
 	"\tis_sealed\x18\n" +
-	" \x01(\bR\bisSealed\"\x90\x02\n" +
+	" \x01(\bR\bisSealed\x12)\n" +
+	"\x10pending_handoffs\x18\v \x03(\x04R\x0fpendingHandoffs\"\x90\x02\n" +
 	"\x0eIndexPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
@@ -1911,7 +1939,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x91\x06\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x8f\a\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -1922,7 +1950,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"heldRanges\x12H\n" +
 	"\rcopied_groups\x18\x06 \x03(\v2#.quire.internal.topology.GroupEpochR\fcopiedGroups\x12+\n" +
 	"\x11incomplete_groups\x18\a \x03(\x04R\x10incompleteGroups\x12F\n" +
-	"\fempty_groups\x18\x0f \x03(\v2#.quire.internal.topology.GroupEpochR\vemptyGroups\x12\x1f\n" +
+	"\fempty_groups\x18\x0f \x03(\v2#.quire.internal.topology.GroupEpochR\vemptyGroups\x12+\n" +
+	"\x11unverified_groups\x18\x1e \x03(\x04R\x10unverifiedGroups\x12O\n" +
+	"\x11handed_off_groups\x18\x1f \x03(\v2#.quire.internal.topology.GroupEpochR\x0fhandedOffGroups\x12\x1f\n" +
 	"\vcpu_seconds\x18\b \x01(\x01R\n" +
 	"cpuSeconds\x12(\n" +
 	"\x10disk_write_bytes\x18\t \x01(\x04R\x0ediskWriteBytes\x12\x1b\n" +
@@ -2003,14 +2033,15 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	0,  // 12: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
 	15, // 13: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
 	15, // 14: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	16, // 15: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	14, // 16: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	17, // 17: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 15: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	16, // 16: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	14, // 17: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	17, // 18: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }

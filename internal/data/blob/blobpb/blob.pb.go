@@ -918,6 +918,218 @@ func (x *ListResponse) GetIds() []byte {
 	return nil
 }
 
+type GetVerificationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVerificationRequest) Reset() {
+	*x = GetVerificationRequest{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVerificationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVerificationRequest) ProtoMessage() {}
+
+func (x *GetVerificationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVerificationRequest.ProtoReflect.Descriptor instead.
+func (*GetVerificationRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetVerificationRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+type GetVerificationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the inventory is unverified. Two equal other values prove that it stayed verified between them.
+	VerificationId uint64 `protobuf:"fixed64,1,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GetVerificationResponse) Reset() {
+	*x = GetVerificationResponse{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVerificationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVerificationResponse) ProtoMessage() {}
+
+func (x *GetVerificationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVerificationResponse.ProtoReflect.Descriptor instead.
+func (*GetVerificationResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetVerificationResponse) GetVerificationId() uint64 {
+	if x != nil {
+		return x.VerificationId
+	}
+	return 0
+}
+
+// HandOffRequest stores items, also in a sealed group, and then looks up offered_ids.
+type HandOffRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	GroupId    uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	GroupEpoch uint64                 `protobuf:"varint,2,opt,name=group_epoch,json=groupEpoch,proto3" json:"group_epoch,omitempty"`
+	Kind       Kind                   `protobuf:"varint,3,opt,name=kind,proto3,enum=quire.internal.blob.Kind" json:"kind,omitempty"`
+	// Encoded item ids in ascending order.
+	OfferedIds    []byte  `protobuf:"bytes,4,opt,name=offered_ids,json=offeredIds,proto3" json:"offered_ids,omitempty"`
+	Items         []*Item `protobuf:"bytes,5,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOffRequest) Reset() {
+	*x = HandOffRequest{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOffRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOffRequest) ProtoMessage() {}
+
+func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOffRequest.ProtoReflect.Descriptor instead.
+func (*HandOffRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *HandOffRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *HandOffRequest) GetGroupEpoch() uint64 {
+	if x != nil {
+		return x.GroupEpoch
+	}
+	return 0
+}
+
+func (x *HandOffRequest) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_KIND_CHUNK
+}
+
+func (x *HandOffRequest) GetOfferedIds() []byte {
+	if x != nil {
+		return x.OfferedIds
+	}
+	return nil
+}
+
+func (x *HandOffRequest) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+type HandOffResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of offered_ids that are neither durable on the member nor known to be garbage.
+	MissingIds    []byte `protobuf:"bytes,1,opt,name=missing_ids,json=missingIds,proto3" json:"missing_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOffResponse) Reset() {
+	*x = HandOffResponse{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOffResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOffResponse) ProtoMessage() {}
+
+func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOffResponse.ProtoReflect.Descriptor instead.
+func (*HandOffResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *HandOffResponse) GetMissingIds() []byte {
+	if x != nil {
+		return x.MissingIds
+	}
+	return nil
+}
+
 type CompareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -927,7 +1139,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1151,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1164,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{15}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CompareRequest) GetGroupId() uint64 {
@@ -977,7 +1189,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1201,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1214,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{16}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SweepRequest) GetGroupId() uint64 {
@@ -1041,7 +1253,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1265,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1278,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{17}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{21}
 }
 
 var File_internal_data_blob_blobpb_blob_proto protoreflect.FileDescriptor
@@ -1133,7 +1345,22 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"startEpoch\x12%\n" +
 	"\x0estart_sequence\x18\x05 \x01(\x06R\rstartSequence\" \n" +
 	"\fListResponse\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03ids\"+\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
+	"\x16GetVerificationRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"B\n" +
+	"\x17GetVerificationResponse\x12'\n" +
+	"\x0fverification_id\x18\x01 \x01(\x06R\x0everificationId\"\xcd\x01\n" +
+	"\x0eHandOffRequest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
+	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +
+	"groupEpoch\x12-\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x19.quire.internal.blob.KindR\x04kind\x12\x1f\n" +
+	"\voffered_ids\x18\x04 \x01(\fR\n" +
+	"offeredIds\x12/\n" +
+	"\x05items\x18\x05 \x03(\v2\x19.quire.internal.blob.ItemR\x05items\"2\n" +
+	"\x0fHandOffResponse\x12\x1f\n" +
+	"\vmissing_ids\x18\x01 \x01(\fR\n" +
+	"missingIds\"+\n" +
 	"\x0eCompareRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"}\n" +
 	"\fSweepRequest\x12\x19\n" +
@@ -1162,27 +1389,31 @@ func file_internal_data_blob_blobpb_blob_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_data_blob_blobpb_blob_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_data_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_data_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_data_blob_blobpb_blob_proto_goTypes = []any{
-	(Kind)(0),                  // 0: quire.internal.blob.Kind
-	(*Item)(nil),               // 1: quire.internal.blob.Item
-	(*PutRequest)(nil),         // 2: quire.internal.blob.PutRequest
-	(*PutResponse)(nil),        // 3: quire.internal.blob.PutResponse
-	(*PushRequest)(nil),        // 4: quire.internal.blob.PushRequest
-	(*NodeList)(nil),           // 5: quire.internal.blob.NodeList
-	(*FetchRequest)(nil),       // 6: quire.internal.blob.FetchRequest
-	(*FetchResponse)(nil),      // 7: quire.internal.blob.FetchResponse
-	(*BundleLocation)(nil),     // 8: quire.internal.blob.BundleLocation
-	(*GetBundlesRequest)(nil),  // 9: quire.internal.blob.GetBundlesRequest
-	(*GetBundlesResponse)(nil), // 10: quire.internal.blob.GetBundlesResponse
-	(*Digest)(nil),             // 11: quire.internal.blob.Digest
-	(*GetDigestsRequest)(nil),  // 12: quire.internal.blob.GetDigestsRequest
-	(*GetDigestsResponse)(nil), // 13: quire.internal.blob.GetDigestsResponse
-	(*ListRequest)(nil),        // 14: quire.internal.blob.ListRequest
-	(*ListResponse)(nil),       // 15: quire.internal.blob.ListResponse
-	(*CompareRequest)(nil),     // 16: quire.internal.blob.CompareRequest
-	(*SweepRequest)(nil),       // 17: quire.internal.blob.SweepRequest
-	(*Empty)(nil),              // 18: quire.internal.blob.Empty
+	(Kind)(0),                       // 0: quire.internal.blob.Kind
+	(*Item)(nil),                    // 1: quire.internal.blob.Item
+	(*PutRequest)(nil),              // 2: quire.internal.blob.PutRequest
+	(*PutResponse)(nil),             // 3: quire.internal.blob.PutResponse
+	(*PushRequest)(nil),             // 4: quire.internal.blob.PushRequest
+	(*NodeList)(nil),                // 5: quire.internal.blob.NodeList
+	(*FetchRequest)(nil),            // 6: quire.internal.blob.FetchRequest
+	(*FetchResponse)(nil),           // 7: quire.internal.blob.FetchResponse
+	(*BundleLocation)(nil),          // 8: quire.internal.blob.BundleLocation
+	(*GetBundlesRequest)(nil),       // 9: quire.internal.blob.GetBundlesRequest
+	(*GetBundlesResponse)(nil),      // 10: quire.internal.blob.GetBundlesResponse
+	(*Digest)(nil),                  // 11: quire.internal.blob.Digest
+	(*GetDigestsRequest)(nil),       // 12: quire.internal.blob.GetDigestsRequest
+	(*GetDigestsResponse)(nil),      // 13: quire.internal.blob.GetDigestsResponse
+	(*ListRequest)(nil),             // 14: quire.internal.blob.ListRequest
+	(*ListResponse)(nil),            // 15: quire.internal.blob.ListResponse
+	(*GetVerificationRequest)(nil),  // 16: quire.internal.blob.GetVerificationRequest
+	(*GetVerificationResponse)(nil), // 17: quire.internal.blob.GetVerificationResponse
+	(*HandOffRequest)(nil),          // 18: quire.internal.blob.HandOffRequest
+	(*HandOffResponse)(nil),         // 19: quire.internal.blob.HandOffResponse
+	(*CompareRequest)(nil),          // 20: quire.internal.blob.CompareRequest
+	(*SweepRequest)(nil),            // 21: quire.internal.blob.SweepRequest
+	(*Empty)(nil),                   // 22: quire.internal.blob.Empty
 }
 var file_internal_data_blob_blobpb_blob_proto_depIdxs = []int32{
 	0,  // 0: quire.internal.blob.PutRequest.kind:type_name -> quire.internal.blob.Kind
@@ -1194,11 +1425,13 @@ var file_internal_data_blob_blobpb_blob_proto_depIdxs = []int32{
 	0,  // 6: quire.internal.blob.GetDigestsRequest.kind:type_name -> quire.internal.blob.Kind
 	11, // 7: quire.internal.blob.GetDigestsResponse.digests:type_name -> quire.internal.blob.Digest
 	0,  // 8: quire.internal.blob.ListRequest.kind:type_name -> quire.internal.blob.Kind
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	0,  // 9: quire.internal.blob.HandOffRequest.kind:type_name -> quire.internal.blob.Kind
+	1,  // 10: quire.internal.blob.HandOffRequest.items:type_name -> quire.internal.blob.Item
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_blob_blobpb_blob_proto_init() }
@@ -1212,7 +1445,7 @@ func file_internal_data_blob_blobpb_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_blob_blobpb_blob_proto_rawDesc), len(file_internal_data_blob_blobpb_blob_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

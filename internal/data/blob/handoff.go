@@ -1,0 +1,135 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// handOffGroup sends the members of group the local items that they lack. It returns nil only if
+// write_quorum members have confirmed each item as durable or as garbage.
+func (h *Holder) handOffGroup(ctx context.Context, group *topologypb.BlobGroup, state *groupState) error {
+	// A joining node may already have taken the members' inventories.
+	if group.MoveEpoch != 0 {
+		return fmt.Errorf("blob group %d is in a move", group.Id)
+	}
+	var errs []error
+	confirmedCount := 0
+	for _, member := range group.Members {
+		if !h.env.Peers.IsHealthy(member) {
+			errs = append(errs, fmt.Errorf("node %d is unreachable", member))
+		} else if err := h.sendToMember(ctx, group, member); err != nil {
+			errs = append(errs, fmt.Errorf("send to node %d: %w", member, err))
+		} else {
+			confirmedCount++
+		}
+	}
+	if confirmedCount < int(group.WriteQuorum) {
+		return fmt.Errorf("%d members confirmed the handoff, expected %d: %w", confirmedCount, group.WriteQuorum, errors.Join(errs...))
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	state.handoffEpoch = group.Epoch
+	return nil
+}
+
+// inventorySender sends one member the local items of one group and kind that it lacks.
+type inventorySender struct {
+	holder *Holder
+	group  *topologypb.BlobGroup
+	kind   blobpb.Kind
+	target *transport.Peer
+}
+
+func (h *Holder) sendToMember(ctx context.Context, group *topologypb.BlobGroup, member topology.NodeID) error {
+	for _, kind := range itemKinds {
+		sender := inventorySender{holder: h, group: group, kind: kind, target: h.env.Peers.GetPeer(member)}
+		if err := sender.sendInventory(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s inventorySender) sendInventory(ctx context.Context) error {
+	local, remote, err := s.holder.exchangeDigests(ctx, s.group, s.kind, s.target)
+	buckets := findDifferingBuckets(remote, local)
+	for index := 0; index < len(buckets) && err == nil; index++ {
+		err = s.sendBucket(ctx, buckets[index])
+	}
+	return err
+}
+
+func (s inventorySender) sendBucket(ctx context.Context, bucket uint64) error {
+	for start, _ := getBucketBounds(bucket); start.getBucket() == bucket; {
+		var ids []itemID
+		err := s.holder.useInventory(s.kind, func(store inventory) (err error) {
+			ids, err = store.listItems(s.group.Id, start)
+			return err
+		})
+		if err == nil && len(ids) > 0 {
+			err = s.sendMissingItems(ctx, ids)
+		}
+		if err != nil || len(ids) < listPageItems {
+			return err
+		}
+		start = ids[len(ids)-1].getSuccessor()
+	}
+	return nil
+}
+
+// sendMissingItems skips items that the local node has dropped since it listed them.
+func (s inventorySender) sendMissingItems(ctx context.Context, ids []itemID) error {
+	missing, err := s.callHandOff(ctx, ids, nil)
+	for len(missing) > 0 && err == nil {
+		var batch *blobpb.FetchResponse
+		if batch, err = s.holder.readItems(s.group.Id, s.kind, missing, targetFetchBytes); err == nil {
+			missing = missing[batch.ExaminedCount:]
+			_, err = s.callHandOff(ctx, nil, batch.Items)
+		}
+	}
+	return err
+}
+
+// callHandOff stores items on the target, and returns those of offeredIDs that it lacks.
+func (s inventorySender) callHandOff(ctx context.Context, offeredIDs []itemID, items []*blobpb.Item) ([]itemID, error) {
+	request := &blobpb.HandOffRequest{GroupId: s.group.Id, GroupEpoch: s.group.Epoch, Kind: s.kind, OfferedIds: appendItemIDs(nil, offeredIDs...), Items: items}
+	if err := s.holder.env.Background.WaitForBytes(ctx, request.SizeVT()); err != nil {
+		return nil, err
+	}
+	response, err := callWithTimeout(ctx, handOffMethod.Call, s.target, request)
+	if err != nil {
+		return nil, err
+	}
+	return decodeItemIDs(response.MissingIds)
+}
+
+func (h *Holder) handleHandOff(ctx context.Context, request *blobpb.HandOffRequest) (*blobpb.HandOffResponse, error) {
+	offeredIDs, err := decodeItemIDs(request.OfferedIds)
+	if err = errors.Join(err, verifyItems(request.Items)); err != nil {
+		return nil, err
+	}
+	limits, chargedBytes := h.getAdmission(request.Kind), getChargedBytes(len(request.Items), request.SizeVT())
+	ticket, err := limits.admitWrite(chargedBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer limits.writes.Release(ticket)
+	response := &blobpb.HandOffResponse{}
+	return response, h.useInventoryAt(ctx, request.GroupId, request.GroupEpoch, request.Kind, func(store inventory) error {
+		if len(request.Items) > 0 {
+			if err := store.storeItems(request.GroupId, request.Items); err != nil {
+				return err
+			}
+			h.metrics.copiedItems.Add(float64(len(request.Items)))
+		}
+		missing, err := store.findMissing(request.GroupId, offeredIDs)
+		response.MissingIds = appendItemIDs(nil, missing...)
+		return err
+	})
+}

@@ -1,0 +1,55 @@
+package blob
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+)
+
+// A node cannot tell an older image of its disk from the current one. Its inventory of a group is therefore
+// unverified from its start, and from any damage, until a comparison proves it complete.
+
+// comparisonSources counts the members whose inventories a comparison covered, the local node included.
+type comparisonSources struct {
+	comparedCount, verifiedCount int
+	// removedCount is the number of members that have left the cluster, whose data no comparison can cover.
+	removedCount int
+}
+
+func (s *comparisonSources) addMember(isVerified bool) {
+	if s.comparedCount++; isVerified {
+		s.verifiedCount++
+	}
+}
+
+// isSufficient reports whether the sources have every acknowledged item unless one of them has lost data.
+// Each item is on write_quorum members, so any len(members)-write_quorum+1 of them have it.
+func (s comparisonSources) isSufficient(group *topologypb.BlobGroup) bool {
+	return s.comparedCount > len(group.Members)-int(group.WriteQuorum)
+}
+
+// isProof reports whether no other member can have an acknowledged item that the sources lack.
+func (s comparisonSources) isProof(group *topologypb.BlobGroup) bool {
+	return s.verifiedCount > len(group.Members)-int(group.WriteQuorum) || s.comparedCount+s.removedCount == len(group.Members)
+}
+
+// setVerified keeps the verification id while the inventory stays verified. The caller holds Holder.mutex.
+func (s *groupState) setVerified(isVerified bool) {
+	if !isVerified {
+		s.verificationID = 0
+	} else if s.verificationID == 0 {
+		s.verificationID = rand.Uint64() | 1
+	}
+}
+
+func (h *Holder) handleGetVerification(_ context.Context, request *blobpb.GetVerificationRequest) (*blobpb.GetVerificationResponse, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	response := &blobpb.GetVerificationResponse{}
+	if state := h.groups[request.GroupId]; state != nil {
+		response.VerificationId = state.verificationID
+	}
+	return response, nil
+}
