@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -35,6 +36,14 @@ func noteGarbage(hints GarbageHints, writes []write, version keyspace.Version) {
 	}
 }
 
+// isFolderEmptied reports whether the sorted keys are an empty object at "FOLDER/" and deletes under
+// that prefix. The S3 gateway deletes the last object of a bucket in this way.
+func isFolderEmptied(written []keyState) bool {
+	marker := written[0]
+	isMarker := marker.body != nil && marker.body.descriptor.Size == 0 && len(marker.body.descriptor.Metadata) == 0 && strings.HasSuffix(marker.key, "/")
+	return isMarker && len(written) > 1 && strings.HasPrefix(written[1].key, marker.key) && !slices.ContainsFunc(written[1:], keyState.exists)
+}
+
 // checkSpace returns NoSpace if most voters, or most replicas of a written shard, have no room for
 // the transaction. A minority of full disks falls behind instead. Deletes may use the reserve.
 func checkSpace(state *topology.State, written []keyState) error {
@@ -42,7 +51,7 @@ func checkSpace(state *topology.State, written []keyState) error {
 		return nil
 	}
 	refusingLevel, advice := disk.SpaceExhausted, "add space or nodes"
-	if slices.ContainsFunc(written, keyState.exists) {
+	if slices.ContainsFunc(written, keyState.exists) && !isFolderEmptied(written) {
 		refusingLevel, advice = disk.SpaceReserved, "delete objects, or add space or nodes"
 	}
 	checkNodes := func(role string, ids []topology.NodeID) error {
