@@ -33,14 +33,11 @@ var allowedWallClockUses = map[string]string{
 	"internal/gateway/writes.go":                "sets the write time, and keeps the node's clock out of the digest",
 	"internal/base/object/descriptor.go":        "encodes the write time",
 	"internal/tools/s3gateway/buckets.go":       "reports a constant creation date",
-	"internal/tools/s3gateway/conditions.go":    "compares the write time with a date that the request states",
-	"internal/tools/s3gateway/delete.go":        "compares the write time with a date that the request states",
+	"internal/tools/s3gateway/lastmodified.go":  "compares the change time with a date that the request states",
 	"internal/tools/s3gateway/documents.go":     "formats dates",
-	"internal/tools/s3gateway/listresponse.go":  "reports the write time",
 	"internal/tools/s3gateway/multipart.go":     "orders the ids of one key's uploads for their listing",
 	"internal/tools/s3gateway/multipartlist.go": "reports the write time",
-	"internal/tools/s3gateway/read.go":          "reports the write time, and compares it with If-Range",
-	"internal/tools/s3gateway/write.go":         "reports the write time",
+	"internal/tools/s3gateway/read.go":          "reports the change time",
 	"internal/cluster/statistics/history.go":    "labels samples for display",
 }
 

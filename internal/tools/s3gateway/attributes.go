@@ -12,6 +12,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/palisade-docs/quire"
@@ -26,6 +27,8 @@ const (
 
 // digestBindingBytes is the length of the SHA-256 prefix that ties digests to their body.
 const digestBindingBytes = 8
+
+const maxUserMetadataBytes = 2 << 10
 
 // contentHeaders are stored as metadata, and a query parameter overrides each in a response.
 var contentHeaders = []struct{ header, metadataName, parameter string }{
@@ -43,14 +46,9 @@ type attributes struct {
 }
 
 func (r *request) parseAttributes() (attributes, error) {
-	metadata, err := utils.GetUserMetaData(&r.exchange.Request().Header)
+	metadata, err := r.parseUserMetadata()
 	if err != nil {
 		return attributes{}, err
-	}
-	for name := range metadata {
-		if !httpguts.ValidHeaderFieldName(name) {
-			return attributes{}, newInvalidArgumentError("The metadata name %q is not a valid header name.", name)
-		}
 	}
 	for _, content := range contentHeaders {
 		value := r.getHeader(content.header)
@@ -62,6 +60,30 @@ func (r *request) parseAttributes() (attributes, error) {
 		}
 	}
 	return attributes{contentType: r.getHeader("Content-Type"), metadata: metadata}, nil
+}
+
+// parseUserMetadata joins the values of a repeated name with commas, as S3 does. Unlike versitygw's
+// parser, it sees the headers that came from the query.
+func (r *request) parseUserMetadata() (map[string]string, error) {
+	metadata, metadataBytes := map[string]string{}, 0
+	for header, value := range r.exchange.Request().Header.All() {
+		name, isMetadata := strings.CutPrefix(string(header), metadataHeaderPrefix)
+		if !isMetadata {
+			continue
+		}
+		if name = strings.ToLower(name); !httpguts.ValidHeaderFieldName(name) {
+			return nil, newInvalidArgumentError("The metadata name %q is not a valid header name.", name)
+		}
+		if previous, isRepeated := metadata[name]; isRepeated {
+			metadata[name], metadataBytes = previous+","+string(value), metadataBytes+len(",")+len(value)
+		} else {
+			metadata[name], metadataBytes = string(value), metadataBytes+len(name)+len(value)
+		}
+	}
+	if metadataBytes > maxUserMetadataBytes {
+		return nil, s3err.GetMetadataTooLargeErr(metadataBytes, maxUserMetadataBytes)
+	}
+	return metadata, nil
 }
 
 // removeChunkedEncoding removes aws-chunked, which describes the request and not the object.

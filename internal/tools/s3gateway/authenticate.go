@@ -42,9 +42,7 @@ func (r *request) authenticateCaller() (err error) {
 	switch authorization := r.getHeader("Authorization"); {
 	case utils.IsPresignedURLAuth(r.exchange):
 		r.region = parseRegion(r.getQuery("X-Amz-Credential"))
-		if err = middlewares.VerifyPresignedV4Signature(root, accounts, r.region, hasBody)(r.exchange); err == nil {
-			r.copyQueryToHeaders()
-		}
+		err = middlewares.VerifyPresignedV4Signature(root, accounts, r.region, hasBody)(r.exchange)
 	case authorization != "":
 		r.region = parseRegion(authorization)
 		r.framing.wire = &r.wire
@@ -71,17 +69,4 @@ func parseRegion(scope string) string {
 		return cmp.Or(fields[2], defaultRegion)
 	}
 	return defaultRegion
-}
-
-// copyQueryToHeaders restores the headers that an SDK moved into a presigned URL.
-func (r *request) copyQueryToHeaders() {
-	for name, value := range r.exchange.Request().URI().QueryArgs().All() {
-		switch header := strings.ToLower(string(name)); {
-		case !strings.HasPrefix(header, "x-amz-"), header == "x-amz-sdk-checksum-algorithm":
-		case header == "x-amz-checksum-crc32" && string(value) == emptyCRC32:
-			// An SDK that presigns a put without its body adds the checksum of an empty one.
-		default:
-			r.exchange.Request().Header.SetBytesV(header, value)
-		}
-	}
 }

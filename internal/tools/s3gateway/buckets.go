@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
 	"net/http"
 	"strings"
@@ -31,31 +32,40 @@ const (
 
 var errWitnessDeleted = errors.New("the key that keeps the bucket is deleted")
 
-// bucketCache holds the buckets that recently had keys and no marker, which spares a put one read.
+// bucketCache holds a key of each bucket that recently had keys and no marker, which spares a put one read.
 type bucketCache struct {
 	mutex     sync.Mutex
-	readTimes map[string]time.Time
+	witnesses map[string]bucketWitness
 }
 
-func (c *bucketCache) containsBucket(bucket string) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return time.Since(c.readTimes[bucket]) < bucketCacheDuration
+type bucketWitness struct {
+	key      string
+	readTime time.Time
 }
 
-func (c *bucketCache) addBucket(bucket string, readTime time.Time) {
+// getWitnessKey returns "" for a bucket without a recent entry.
+func (c *bucketCache) getWitnessKey(bucket string) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.readTimes == nil || len(c.readTimes) >= maxCachedBucketCount {
-		c.readTimes = map[string]time.Time{}
+	if witness := c.witnesses[bucket]; time.Since(witness.readTime) < bucketCacheDuration {
+		return witness.key
 	}
-	c.readTimes[strings.Clone(bucket)] = readTime
+	return ""
+}
+
+func (c *bucketCache) addBucket(bucket, witnessKey string, readTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.witnesses == nil || len(c.witnesses) >= maxCachedBucketCount {
+		c.witnesses = map[string]bucketWitness{}
+	}
+	c.witnesses[strings.Clone(bucket)] = bucketWitness{key: strings.Clone(witnessKey), readTime: readTime}
 }
 
 func (c *bucketCache) removeBucket(bucket string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.readTimes, bucket)
+	delete(c.witnesses, bucket)
 }
 
 // isInsideBucket reports whether the token's prefix is a part of the bucket. Such a token cannot
@@ -89,20 +99,20 @@ func isNoSuchBucket(err error) bool {
 	return isConverted && failure.BaseError().Code == "NoSuchBucket"
 }
 
-// findBucket returns NoSuchBucket, or whether the bucket has a marker.
-func (r *request) findBucket() (hasMarker bool, err error) {
+// findBucket returns NoSuchBucket, or the first key of the bucket if the token may read it.
+func (r *request) findBucket() (witnessKey string, err error) {
 	if r.isInsideBucket() {
-		return false, nil
+		return "", nil
 	}
 	readTime := time.Now()
 	entries, err := r.listFirstKeys(r.ctx, r.client, 1)
 	if err != nil {
-		return false, err
+		return "", err
 	}
-	if hasMarker = r.isMarker(&entries[0]); !hasMarker {
-		r.server.occupiedBuckets.addBucket(r.bucket, readTime)
+	if !r.isMarker(&entries[0]) {
+		r.server.occupiedBuckets.addBucket(r.bucket, entries[0].Key, readTime)
 	}
-	return hasMarker && entries[0].ContentType == markerContentType, nil
+	return entries[0].Key, nil
 }
 
 func (r *request) requireBucket() error {
@@ -111,20 +121,20 @@ func (r *request) requireBucket() error {
 }
 
 // findTargetBucket is findBucket for a write of r.key, with an answer that may be a second old.
-func (r *request) findTargetBucket() (hasMarker bool, err error) {
+func (r *request) findTargetBucket() (witnessKey string, err error) {
 	if !strings.HasPrefix(r.getObjectKey(), r.tokenPrefix) {
 		// The cluster would refuse only the commit, after the whole upload.
-		return false, s3err.GetAPIError(s3err.ErrAccessDenied)
+		return "", s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
-	if r.server.occupiedBuckets.containsBucket(r.bucket) {
-		return false, nil
+	if witnessKey = r.server.occupiedBuckets.getWitnessKey(r.bucket); witnessKey != "" && !r.isInsideBucket() {
+		return witnessKey, nil
 	}
 	return r.findBucket()
 }
 
 // explainAbsence turns the absence of an object into NoSuchBucket if that is the cause.
 func (r *request) explainAbsence(err error) error {
-	if errors.Is(err, quire.ErrNotFound) && !r.server.occupiedBuckets.containsBucket(r.bucket) {
+	if errors.Is(err, quire.ErrNotFound) && r.server.occupiedBuckets.getWitnessKey(r.bucket) == "" {
 		if bucketErr := r.requireBucket(); bucketErr != nil {
 			return bucketErr
 		}
@@ -175,7 +185,27 @@ func (r *request) putMarkerIfEmpty(ctx context.Context, tx *quire.Tx) (isEmpty b
 	return true, nil
 }
 
+// validateBucketConfiguration accepts only a LocationConstraint, since the cluster serves every region.
+func (r *request) validateBucketConfiguration() error {
+	source, err := r.openChecksummedPayload("")
+	if err != nil || source.size == 0 {
+		return err
+	}
+	var document struct {
+		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+		LocationConstraint string
+		UnknownElements    []element `xml:",any"`
+	}
+	if err = r.readDocument(source, &document); err == nil && len(document.UnknownElements) > 0 {
+		return newNotImplementedError("the element %s of a bucket configuration", document.UnknownElements[0].XMLName.Local)
+	}
+	return err
+}
+
 func (r *request) createBucket() error {
+	if err := r.validateBucketConfiguration(); err != nil {
+		return err
+	}
 	errExists := s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, r.bucket)
 	if r.isInsideBucket() {
 		return errExists
@@ -213,6 +243,8 @@ func (r *request) deleteBucket() error {
 		if !isFound {
 			return r.newNoSuchBucketError()
 		}
+		// Writes in flight depend on the marker's key, also if it is absent.
+		tx.Delete(r.getBucketPrefix())
 		tx.DeletePrefix(r.getBucketPrefix())
 		tx.DeletePrefix(keyspace.HiddenPrefix + r.getBucketPrefix())
 		return nil
@@ -248,10 +280,13 @@ func (r *request) listBuckets() error {
 	if err != nil {
 		return err
 	}
-	result := s3response.ListAllMyBucketsResult{Prefix: r.getQuery("prefix")}
+	result := s3response.ListAllMyBucketsResult{Prefix: r.getQuery("prefix"), Owner: s3response.CanonicalUser{ID: ownerID}}
+	if region := r.getQuery("bucket-region"); region != "" && region != r.region {
+		return r.sendXML(result)
+	}
 	buckets := &result.Buckets.Bucket
 	addBucket := func(name string) {
-		if name != "" && strings.HasPrefix(name, result.Prefix) {
+		if omitUnlessXMLText(name) != "" && strings.HasPrefix(name, result.Prefix) {
 			// A bucket is only a prefix, which has no creation time.
 			*buckets = append(*buckets, s3response.ListAllMyBucketsEntry{Name: name, BucketRegion: r.region, CreationDate: time.Unix(0, 0)})
 		}

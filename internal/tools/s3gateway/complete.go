@@ -3,6 +3,7 @@ package s3gateway
 import (
 	"context"
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -70,14 +71,25 @@ func (r *request) completeUpload() error {
 		written, err := c.assembleObject()
 		if _, isGone := errors.AsType[s3err.NoSuchUploadError](err); isGone {
 			// This may be a resend of a completion whose response was lost.
-			if info, statErr := r.client.Stat(r.ctx, c.target.key); statErr == nil && c.upload.id != "" && info.Metadata[uploadIDName] == c.upload.id {
+			if info, statErr := r.client.Stat(r.ctx, c.target.key); statErr == nil && info.Metadata[uploadIDName] == c.computeIdentity() {
 				written, err = getDigests(&info), nil
 			}
 		}
 		result := newWriteResult("CompleteMultipartUploadResult", written)
-		result.Location, result.Bucket, result.Key, result.ChecksumType = location, r.bucket, r.key, written.getChecksumType()
+		result.Location, result.Bucket, result.Key, result.ChecksumType = location, omitUnlessXMLText(r.bucket), omitUnlessXMLText(r.key), written.getChecksumType()
 		return result, err
 	})
+}
+
+// computeIdentity returns the upload's id with a hash of what the request states about the object.
+// Only a resend has the same value.
+func (c *completion) computeIdentity() string {
+	encoded := fmt.Appendf(nil, "%q %q %q", c.expectedSize, c.expectedType, c.expectedChecksums)
+	for _, part := range c.parts {
+		encoded = fmt.Appendf(encoded, "%d %q %q", part.PartNumber, strings.Trim(part.ETag, `"`), part.Checksums)
+	}
+	digest := sha256.Sum256(encoded)
+	return fmt.Sprintf("%s %x", c.upload.id, digest[:16])
 }
 
 // assembleObject streams the parts into one upload, because the SHA-256 of an object cannot be
@@ -99,7 +111,7 @@ func (c *completion) assembleObject() (digests, error) {
 	if err != nil {
 		return digests{}, err
 	}
-	if err := c.target.conditions.evaluateWrite(c.ctx, c.client, c.target.key); err != nil {
+	if err := c.target.precheckConditions(); err != nil {
 		return digests{}, err
 	}
 
@@ -112,13 +124,13 @@ func (c *completion) assembleObject() (digests, error) {
 	defer upload.Release()
 	stored := attributes{contentType: c.upload.metadata[recordContentTypeName], metadata: maps.Clone(c.upload.metadata)}
 	maps.DeleteFunc(stored.metadata, func(name, _ string) bool { return strings.HasPrefix(name, recordNamePrefix) })
-	stored.metadata[uploadIDName] = c.upload.id
+	stored.metadata[uploadIDName] = c.computeIdentity()
 	body := receivedBody{upload: upload, digests: written, sha256: upload.SHA256}
 	return written, c.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
 		if err := c.upload.deleteState(ctx, tx); err != nil {
 			return err
 		}
-		if err := c.target.prepareWrite(ctx, tx); err != nil {
+		if err := c.target.prepareWrite(ctx, tx, stored.metadata); err != nil {
 			return err
 		}
 		body.addPut(tx, c.target.key, stored)
@@ -182,6 +194,8 @@ func (c *completion) combineDigests(parts []quire.ObjectInfo) (combined digests,
 		if combined.checksum, err = combineChecksums(combined.algorithm, checksumType, parts); err != nil {
 			return digests{}, err
 		}
+	} else if c.expectedType != "" && c.expectedType != types.ChecksumTypeFullObject {
+		return digests{}, s3err.GetChecksumTypeMismatchOnMpErr(types.ChecksumTypeFullObject)
 	}
 	withoutCount, _, _ := strings.Cut(combined.checksum, "-")
 	for algorithm, expected := range c.expectedChecksums {

@@ -1,7 +1,7 @@
 package s3gateway
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"net/http"
 	"strings"
@@ -20,7 +20,7 @@ type conditions struct {
 	ifModifiedSince, ifUnmodifiedSince time.Time
 }
 
-// parseConditions reads the headers whose names have prefix. It ignores a malformed date.
+// parseConditions reads the headers whose names have prefix. validateHeader has checked their dates.
 func (r *request) parseConditions(prefix string) conditions {
 	return conditions{
 		ifMatch:           r.getHeader(prefix + "If-Match"),
@@ -51,40 +51,39 @@ func matchesETag(list string, info *quire.ObjectInfo, allowsWeak bool) bool {
 	return false
 }
 
-// evaluateRead returns nil, errNotModified or PreconditionFailed.
-func (c conditions) evaluateRead(info *quire.ObjectInfo) error {
-	switch modificationTime := truncateTime(info.ChangeTime); {
-	case c.ifMatch != "" && !matchesETag(c.ifMatch, info, false):
+// evaluateConditions returns nil, errNotModified, PreconditionFailed or the error of a read.
+func (r *request) evaluateConditions(c conditions, info *quire.ObjectInfo) error {
+	if c.ifMatch != "" && !matchesETag(c.ifMatch, info, false) {
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
-	case c.ifMatch == "" && !c.ifUnmodifiedSince.IsZero() && modificationTime.After(c.ifUnmodifiedSince):
-		return s3err.GetPreconditionFailedErr(s3err.ConditionIfUnmodifiedSince)
-	case c.ifNoneMatch != "" && matchesETag(c.ifNoneMatch, info, true),
-		c.ifNoneMatch == "" && !c.ifModifiedSince.IsZero() && !modificationTime.After(c.ifModifiedSince):
+	}
+	if c.ifMatch == "" && !c.ifUnmodifiedSince.IsZero() {
+		if isModified, err := r.isModifiedSince(info, c.ifUnmodifiedSince); err != nil || isModified {
+			return cmp.Or[error](err, s3err.GetPreconditionFailedErr(s3err.ConditionIfUnmodifiedSince))
+		}
+	}
+	if c.ifNoneMatch != "" && matchesETag(c.ifNoneMatch, info, true) {
 		return errNotModified
+	}
+	if c.ifNoneMatch == "" && !c.ifModifiedSince.IsZero() {
+		if isModified, err := r.isModifiedSince(info, c.ifModifiedSince); err != nil || !isModified {
+			return cmp.Or(err, errNotModified)
+		}
 	}
 	return nil
 }
 
-// evaluateCopySource is evaluateRead for a request that cannot answer Not Modified.
-func (c conditions) evaluateCopySource(info *quire.ObjectInfo) error {
-	err := c.evaluateRead(info)
+// requireConditions is evaluateConditions for a request that cannot answer Not Modified. It takes
+// nil for an absent object.
+func (r *request) requireConditions(c conditions, info *quire.ObjectInfo) error {
+	switch {
+	case info == nil && c.ifMatch != "":
+		return s3err.GetAPIError(s3err.ErrNoSuchKey)
+	case info == nil:
+		return nil
+	}
+	err := r.evaluateConditions(c, info)
 	if errors.Is(err, errNotModified) {
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
 	}
 	return err
-}
-
-// evaluateWrite reads key only if there is a condition, so that other puts never conflict.
-func (c conditions) evaluateWrite(ctx context.Context, reader quire.Reader, key string) error {
-	if c.ifModifiedSince = (time.Time{}); c == (conditions{}) {
-		return nil
-	}
-	info, err := reader.Stat(ctx, key)
-	switch {
-	case errors.Is(err, quire.ErrNotFound) && c.ifMatch == "":
-		return nil
-	case err != nil:
-		return err
-	}
-	return c.evaluateCopySource(&info)
 }

@@ -1,6 +1,7 @@
 package s3gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -14,10 +15,8 @@ import (
 const maxDeleteCount = 1000
 
 func (r *request) deleteObject() error {
-	object := deletedObject{
-		Key: r.key, ETag: r.getHeader("If-Match"),
-		Size: r.getHeader("X-Amz-If-Match-Size"), LastModifiedTime: r.getHeader("X-Amz-If-Match-Last-Modified-Time"),
-	}
+	object := deletedObject{Key: r.key, Size: r.getHeader("X-Amz-If-Match-Size"), LastModifiedTime: r.getHeader("X-Amz-If-Match-Last-Modified-Time")}
+	object.conditions = r.parseConditions("")
 	failures, err := r.deleteBatch([]deletedObject{object})
 	if err != nil {
 		return err
@@ -40,6 +39,13 @@ func (r *request) deleteObjects() error {
 	}
 	if len(document.Objects) == 0 || len(document.Objects) > maxDeleteCount {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
+	for index := range document.Objects {
+		object := &document.Objects[index]
+		if len(object.UnknownElements) > 0 {
+			return newError(http.StatusBadRequest, "MalformedXML", "An Object has the unknown element %s.", object.UnknownElements[0].XMLName.Local)
+		}
+		object.conditions.ifMatch = object.ETag
 	}
 	failures, err := r.deleteBatch(document.Objects)
 	if err != nil {
@@ -79,7 +85,7 @@ func (r *request) deleteBatch(objects []deletedObject) (failures []error, err er
 		}
 		for index, object := range objects {
 			if failures[index] == nil && object.hasCondition() {
-				failures[index], infos = object.evaluateConditions(infos[0]), infos[1:]
+				failures[index], infos = r.requireDeleteConditions(object, infos[0]), infos[1:]
 			}
 			if failures[index] == nil {
 				tx.Delete(r.getBucketPrefix() + object.Key)
@@ -101,20 +107,21 @@ func (r *request) validateDeletedObject(object deletedObject) error {
 }
 
 func (o deletedObject) hasCondition() bool {
-	return o.ETag != "" || o.Size != "" || o.LastModifiedTime != ""
+	return o.conditions != conditions{} || o.Size != "" || o.LastModifiedTime != ""
 }
 
-// evaluateConditions takes nil for an absent object.
-func (o deletedObject) evaluateConditions(info *quire.ObjectInfo) error {
+// requireDeleteConditions takes nil for an absent object.
+func (r *request) requireDeleteConditions(object deletedObject, info *quire.ObjectInfo) error {
 	switch {
+	case object.Size == "" && object.LastModifiedTime == "":
 	case info == nil:
 		return s3err.GetAPIError(s3err.ErrNoSuchKey)
-	case o.ETag != "" && !matchesETag(o.ETag, info, false):
-		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
-	case o.Size != "" && o.Size != strconv.FormatInt(info.Size, 10):
+	case object.Size != "" && object.Size != strconv.FormatInt(info.Size, 10):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatchSize)
-	case o.LastModifiedTime != "" && !parseHTTPTime(o.LastModifiedTime).Equal(truncateTime(info.ChangeTime)):
-		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatchLastModTime)
+	case object.LastModifiedTime != "":
+		if isCurrent, err := r.matchesDate(info, parseHTTPTime(object.LastModifiedTime)); err != nil || !isCurrent {
+			return cmp.Or[error](err, s3err.GetPreconditionFailedErr(s3err.ConditionIfMatchLastModTime))
+		}
 	}
-	return nil
+	return r.requireConditions(object.conditions, info)
 }

@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"encoding/xml"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -38,6 +39,12 @@ type writeResult struct {
 	ChecksumType types.ChecksumType `xml:",omitempty"`
 }
 
+type createUploadResult struct {
+	XMLName     xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ InitiateMultipartUploadResult"`
+	Bucket, Key string   `xml:",omitempty"`
+	UploadID    string   `xml:"UploadId"`
+}
+
 type listedPart struct {
 	PartNumber   int
 	LastModified string
@@ -47,8 +54,8 @@ type listedPart struct {
 
 type listPartsResult struct {
 	XMLName              xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListPartsResult"`
-	Bucket, Key          string
-	UploadID             string `xml:"UploadId"`
+	Bucket, Key          string   `xml:",omitempty"`
+	UploadID             string   `xml:"UploadId"`
 	StorageClass         string
 	ChecksumAlgorithm    types.ChecksumAlgorithm `xml:",omitempty"`
 	ChecksumType         types.ChecksumType      `xml:",omitempty"`
@@ -71,9 +78,12 @@ type deletedObject struct {
 	Key       string
 	VersionID string `xml:"VersionId,omitempty"`
 	// ETag, Size and LastModifiedTime are the conditions of a request.
-	ETag             string `xml:",omitempty"`
-	Size             string `xml:",omitempty"`
-	LastModifiedTime string `xml:",omitempty"`
+	ETag             string    `xml:",omitempty"`
+	Size             string    `xml:",omitempty"`
+	LastModifiedTime string    `xml:",omitempty"`
+	UnknownElements  []element `xml:",any"`
+	// conditions holds ETag, or the headers of a single delete.
+	conditions conditions
 	// Code and Message describe an error.
 	Code    string `xml:",omitempty"`
 	Message string `xml:",omitempty"`
@@ -95,6 +105,17 @@ func (d digests) buildElements() digestElements {
 
 func newWriteResult(name string, d digests) *writeResult {
 	return &writeResult{XMLName: xml.Name{Space: xmlNamespace, Local: name}, digestElements: d.buildElements()}
+}
+
+// omitUnlessXMLText returns "" for a name with a character that XML 1.0 lacks. encoding/xml would
+// replace that character, and so state another name.
+func omitUnlessXMLText(name string) string {
+	if strings.ContainsFunc(name, func(character rune) bool {
+		return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == 0xFFFE || character == 0xFFFF
+	}) {
+		return ""
+	}
+	return name
 }
 
 // truncateTime returns a time at the precision of the Last-Modified header. Listings use it too, so

@@ -33,11 +33,12 @@ const bucket = "acme"
 // fixture is a node and a gateway on loopback, with the empty bucket "acme".
 type fixture struct {
 	*testing.T
-	ctx    context.Context
-	config s3gateway.Config
-	native *quire.Client
-	token  quire.Token
-	client *s3.Client
+	ctx        context.Context
+	config     s3gateway.Config
+	fileSystem *fillableFS
+	native     *quire.Client
+	token      quire.Token
+	client     *s3.Client
 	// certificateSource supplies the certificate, and is nil for plain HTTP.
 	certificateSource *httptest.Server
 	httpClient        *http.Client
@@ -55,17 +56,22 @@ func withTLS(f *fixture) {
 }
 
 func startFixture(t *testing.T, options ...fixtureOption) *fixture {
+	return startFixtureWithSettings(t, quire.InitOptions{}, options...)
+}
+
+func startFixtureWithSettings(t *testing.T, settings quire.InitOptions, options ...fixtureOption) *fixture {
 	t.Parallel()
 	f := &fixture{T: t, ctx: t.Context(), httpClient: &http.Client{Transport: &http.Transport{DisableCompression: true}}}
+	f.fileSystem = &fillableFS{FS: vfs.NewMem()}
 	key, err := auth.GenerateClusterKey()
 	f.requireNoError(err)
 	listener := f.listenOnLoopback()
-	started, err := node.Start(node.Config{DataDirectory: "/data", FS: vfs.NewMem(), Listener: listener, ClusterKey: key})
+	started, err := node.Start(node.Config{DataDirectory: "/data", FS: f.fileSystem, Listener: listener, ClusterKey: key})
 	f.requireNoError(err)
 	t.Cleanup(func() { _ = started.Close() })
 	f.config.Cluster = quire.Config{Endpoints: []string{listener.Addr().String()}, Token: key.GetRootToken(), CACertificate: key.GetCertificatePEM()}
 	f.config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
-	_, err = quire.InitCluster(f.ctx, f.config.Cluster, quire.InitOptions{})
+	_, err = quire.InitCluster(f.ctx, f.config.Cluster, settings)
 	f.requireNoError(err)
 	f.native, err = quire.Connect(f.ctx, f.config.Cluster)
 	f.requireNoError(err)

@@ -1,13 +1,13 @@
 package s3gateway
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/xml"
 	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/versity/versitygw/s3api/utils"
 
@@ -16,6 +16,8 @@ import (
 
 // listedObjectBytes is the usual size of an object's element, without its key.
 const listedObjectBytes = 240
+
+const ownerElement = "<Owner><ID>" + ownerID + "</ID></Owner>"
 
 func (r *request) listObjectsV1() error {
 	query, err := r.parseListQuery(utils.LimiterTypeMaxKeys, "marker")
@@ -35,6 +37,15 @@ func (r *request) listObjectsV2() error {
 	if err != nil {
 		return err
 	}
+	if listType := r.getQuery("list-type"); listType != "2" {
+		return newInvalidArgumentError("The list-type is %q; the only one is 2.", listType)
+	}
+	objectSuffix := ""
+	if includesOwner, err := strconv.ParseBool(cmp.Or(r.getQuery("fetch-owner"), "false")); err != nil {
+		return newInvalidArgumentError("The fetch-owner is %q; expected true or false.", r.getQuery("fetch-owner"))
+	} else if includesOwner {
+		objectSuffix = ownerElement
+	}
 	startAfter, token := query.marker, r.getQuery("continuation-token")
 	if token != "" {
 		marker, err := base64.RawURLEncoding.DecodeString(token)
@@ -43,7 +54,7 @@ func (r *request) listObjectsV2() error {
 		}
 		query.marker = string(marker)
 	}
-	return r.sendListing(query, "ListBucketResult", "Contents", "", func(writer *listWriter, result *listResult) {
+	return r.sendListing(query, "ListBucketResult", "Contents", objectSuffix, func(writer *listWriter, result *listResult) {
 		writer.writeText("KeyCount", strconv.Itoa(result.countItems()))
 		if startAfter != "" {
 			writer.writeKey("StartAfter", startAfter)
@@ -61,6 +72,9 @@ func (r *request) listObjectVersions() error {
 	query, err := r.parseListQuery(utils.LimiterTypeMaxKeys, "key-marker")
 	if err != nil {
 		return err
+	}
+	if marker := r.getQuery("version-id-marker"); marker != "" && marker != nullVersionID {
+		return newInvalidArgumentError("The version-id-marker is %q; the only version is %s.", marker, nullVersionID)
 	}
 	const versionElements = "<VersionId>" + nullVersionID + "</VersionId><IsLatest>true</IsLatest>"
 	return r.sendListing(query, "ListVersionsResult", "Version", versionElements, func(writer *listWriter, result *listResult) {
@@ -82,30 +96,25 @@ func (r *request) sendListing(query listQuery, rootName, objectName, objectSuffi
 	}
 	writer := &listWriter{isURLEncoded: query.isURLEncoded}
 	writer.buffer = make([]byte, 0, (result.countItems()+2)*(listedObjectBytes+len(objectSuffix)+len(result.lastKey)))
-	writer.writeMarkup(xml.Header, "<", rootName, ` xmlns="`+xmlNamespace+`">`)
+	writer.writeStart(rootName, &query, result.isTruncated)
 	writer.writeText("Name", r.bucket)
-	writer.writeKey("Prefix", query.prefix)
-	if query.delimiter != "" {
-		writer.writeKey("Delimiter", query.delimiter)
-	}
-	if query.isURLEncoded {
-		writer.writeText("EncodingType", "url")
-	}
 	writer.writeText("MaxKeys", strconv.Itoa(query.limit))
-	writer.writeText("IsTruncated", strconv.FormatBool(result.isTruncated))
 	writePaging(writer, result)
 	for _, info := range result.objects {
 		writer.writeObject(objectName, info, objectSuffix)
 	}
 	for _, prefix := range result.commonPrefixes {
-		writer.writeMarkup("<CommonPrefixes>")
-		writer.writeKey("Prefix", prefix)
-		writer.writeMarkup("</CommonPrefixes>")
+		writer.writeCommonPrefix(prefix)
 	}
+	r.sendListWriter(writer, rootName)
+	return nil
+}
+
+// sendListWriter ends the rootName element, and answers with the document.
+func (r *request) sendListWriter(writer *listWriter, rootName string) {
 	writer.writeMarkup("</", rootName, ">")
 	r.exchange.Response().Header.SetContentType(xmlContentType)
 	r.exchange.Response().SetBodyRaw(writer.buffer)
-	return nil
 }
 
 // listWriter encodes a listing. encoding/xml would replace the control characters of a key, and its
@@ -140,14 +149,31 @@ func (w *listWriter) writeKey(name, key string) {
 	w.writeText(name, key)
 }
 
+// writeStart opens the rootName element, and writes the elements that every listing has.
+func (w *listWriter) writeStart(rootName string, query *listQuery, isTruncated bool) {
+	w.writeMarkup(xml.Header, "<", rootName, ` xmlns="`+xmlNamespace+`">`)
+	w.writeKey("Prefix", query.prefix)
+	if query.delimiter != "" {
+		w.writeKey("Delimiter", query.delimiter)
+	}
+	if query.isURLEncoded {
+		w.writeText("EncodingType", "url")
+	}
+	w.writeText("IsTruncated", strconv.FormatBool(isTruncated))
+}
+
+func (w *listWriter) writeCommonPrefix(prefix string) {
+	w.writeMarkup("<CommonPrefixes>")
+	w.writeKey("Prefix", prefix)
+	w.writeMarkup("</CommonPrefixes>")
+}
+
 func (w *listWriter) writeObject(name string, info *quire.ObjectInfo, suffix string) {
 	w.writeMarkup("<", name, ">")
 	w.writeKey("Key", info.Key)
 	w.writeMarkup("<LastModified>")
-	// This layout has a fast path, and gives xmlTimeLayout without its milliseconds.
-	w.buffer = info.ChangeTime.AppendFormat(w.buffer, time.RFC3339)
-	w.buffer = w.buffer[:len(w.buffer)-len("Z")]
-	w.writeMarkup(`.000Z</LastModified><ETag>"`, getDigests(info).etag, `"</ETag><Size>`)
+	w.buffer = appendListedTime(w.buffer, info)
+	w.writeMarkup(`</LastModified><ETag>"`, getDigests(info).etag, `"</ETag><Size>`)
 	w.buffer = strconv.AppendInt(w.buffer, info.Size, 10)
 	w.writeMarkup("</Size><StorageClass>"+storageClass+"</StorageClass>", suffix, "</", name, ">")
 }

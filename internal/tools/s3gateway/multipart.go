@@ -14,7 +14,6 @@ import (
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
-	"github.com/versity/versitygw/s3response"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -151,19 +150,25 @@ func (r *request) createUpload() error {
 	if err != nil {
 		return err
 	}
-	if _, err := r.findTargetBucket(); err != nil {
+	target, err := r.findTarget()
+	if err != nil {
 		return err
 	}
 	stored.metadata[recordKeyName], stored.metadata[recordContentTypeName] = r.key, stored.contentType
 	stored.metadata[recordAlgorithmName], stored.metadata[recordChecksumTypeName] = string(algorithm), string(checksumType)
 	// The uploads of one key are listed in order of id, which must be the order of creation.
 	upload := r.locateUpload(fmt.Sprintf("%016x%s%s", time.Now().UnixNano(), rand.Text(), hiddenIDSuffix))
-	if _, err := r.client.Put(r.ctx, upload.recordKey, nil, quire.WithContentType(uploadContentType), quire.WithMetadata(stored.metadata)); err != nil {
+	err = r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
+		_, _, err := target.readState(ctx, tx)
+		tx.Put(upload.recordKey, nil, quire.WithContentType(uploadContentType), quire.WithMetadata(stored.metadata))
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	r.setHeader("x-amz-checksum-algorithm", string(algorithm))
 	r.setHeader("x-amz-checksum-type", string(checksumType))
-	return r.sendXML(s3response.InitiateMultipartUploadResult{Bucket: r.bucket, Key: r.key, UploadId: upload.id})
+	return r.sendXML(createUploadResult{Bucket: omitUnlessXMLText(r.bucket), Key: omitUnlessXMLText(r.key), UploadID: upload.id})
 }
 
 func (r *request) abortUpload() error {
@@ -183,17 +188,18 @@ func newPartAttributes() attributes {
 	return attributes{contentType: uploadContentType, metadata: map[string]string{}}
 }
 
+// findPart returns the upload and the part number that the request names.
+func (r *request) findPart() (upload *multipartUpload, partNumber int, err error) {
+	if partNumber, err = r.parsePartNumber(); err == nil {
+		upload, err = r.findUpload()
+	}
+	return upload, partNumber, err
+}
+
 func (r *request) uploadPart() error {
-	partNumber, err := r.parsePartNumber()
+	upload, partNumber, err := r.findPart()
 	if err != nil {
 		return err
-	}
-	upload, err := r.findUpload()
-	if err != nil {
-		return err
-	}
-	if r.getHeader(copySourceHeader) != "" {
-		return r.copyPart(upload, partNumber)
 	}
 	source, err := r.openChecksummedPayload(upload.getAlgorithm())
 	if err != nil {
@@ -203,8 +209,12 @@ func (r *request) uploadPart() error {
 }
 
 // copyPart streams a range of an object into a part.
-func (r *request) copyPart(upload *multipartUpload, partNumber int) error {
-	sourceKey, err := r.parseCopySource()
+func (r *request) copyPart() error {
+	upload, partNumber, err := r.findPart()
+	if err != nil {
+		return err
+	}
+	sourceKey, err := parseCopySource(r.getHeader(copySourceHeader))
 	if err != nil {
 		return err
 	}
@@ -219,7 +229,7 @@ func (r *request) copyPart(upload *multipartUpload, partNumber int) error {
 		if err != nil {
 			return nil, err
 		}
-		if err := sourceConditions.evaluateCopySource(&info); err != nil {
+		if err := r.requireConditions(sourceConditions, &info); err != nil {
 			return nil, err
 		}
 		offset, length, err := backend.ParseCopySourceRange(info.Size, rangeHeader)

@@ -35,7 +35,7 @@ func (r *request) listParts() error {
 		return err
 	}
 	result := listPartsResult{
-		Bucket: r.bucket, Key: r.key, UploadID: upload.id, StorageClass: storageClass,
+		Bucket: omitUnlessXMLText(r.bucket), Key: omitUnlessXMLText(r.key), UploadID: upload.id, StorageClass: storageClass,
 		ChecksumAlgorithm: upload.getAlgorithm(), ChecksumType: upload.getChecksumType(),
 		PartNumberMarker: marker, MaxParts: int(limit), IsTruncated: limit > 0 && len(listing.Entries) > int(limit),
 	}
@@ -62,24 +62,44 @@ func (r *request) listUploads() error {
 	if err != nil {
 		return err
 	}
-	encodeKey := func(key string) string { return key }
-	if query.isURLEncoded {
-		encodeKey = escapeURLText
+	isTruncated := query.limit > 0 && len(items) > query.limit
+	items = items[:min(len(items), query.limit)]
+	const rootName = "ListMultipartUploadsResult"
+	writer := &listWriter{isURLEncoded: query.isURLEncoded}
+	writer.writeStart(rootName, &query, isTruncated)
+	writer.writeText("Bucket", r.bucket)
+	writer.writeText("MaxUploads", strconv.Itoa(query.limit))
+	writer.writeKey("KeyMarker", query.marker)
+	writer.writeText("UploadIdMarker", idMarker)
+	if len(items) > 0 {
+		writer.writeKey("NextKeyMarker", items[len(items)-1].Key)
+		writer.writeText("NextUploadIdMarker", items[len(items)-1].UploadID)
 	}
-	result := s3response.ListMultipartUploadsResult{
-		Bucket: r.bucket, Prefix: encodeKey(query.prefix), Delimiter: encodeKey(query.delimiter), KeyMarker: encodeKey(query.marker),
-		UploadIDMarker: idMarker, EncodingType: r.getQuery("encoding-type"), MaxUploads: query.limit,
-		IsTruncated: query.limit > 0 && len(items) > query.limit,
-	}
-	for _, item := range items[:min(len(items), query.limit)] {
-		if item.Key = encodeKey(item.Key); item.UploadID == "" {
-			result.CommonPrefixes = append(result.CommonPrefixes, s3response.CommonPrefix{Prefix: item.Key})
-		} else {
-			result.Uploads = append(result.Uploads, item)
+	for _, item := range items {
+		if item.UploadID != "" {
+			writer.writeUpload(&item)
 		}
-		result.NextKeyMarker, result.NextUploadIDMarker = item.Key, item.UploadID
 	}
-	return r.sendXML(result)
+	for _, item := range items {
+		if item.UploadID == "" {
+			writer.writeCommonPrefix(item.Key)
+		}
+	}
+	r.sendListWriter(writer, rootName)
+	return nil
+}
+
+func (w *listWriter) writeUpload(upload *s3response.Upload) {
+	w.writeMarkup("<Upload>")
+	w.writeKey("Key", upload.Key)
+	w.writeText("UploadId", upload.UploadID)
+	w.writeText("Initiated", formatXMLTime(upload.Initiated))
+	w.writeText("StorageClass", storageClass)
+	if upload.ChecksumAlgorithm != "" {
+		w.writeText("ChecksumAlgorithm", string(upload.ChecksumAlgorithm))
+		w.writeText("ChecksumType", string(upload.ChecksumType))
+	}
+	w.writeMarkup("<Initiator><ID>"+ownerID+"</ID></Initiator>", ownerElement, "</Upload>")
 }
 
 // scanRecords yields the records of release 0.1.0, and then the hidden ones.
@@ -103,7 +123,7 @@ func (r *request) selectUploads(query *listQuery, idMarker string) ([]s3response
 			return nil, err
 		}
 		item := s3response.Upload{
-			Key: record.Metadata[recordKeyName], UploadID: path.Base(record.Key), Initiated: record.WriteTime, StorageClass: storageClass,
+			Key: record.Metadata[recordKeyName], UploadID: path.Base(record.Key), Initiated: record.WriteTime,
 			ChecksumAlgorithm: types.ChecksumAlgorithm(record.Metadata[recordAlgorithmName]),
 			ChecksumType:      types.ChecksumType(record.Metadata[recordChecksumTypeName]),
 		}

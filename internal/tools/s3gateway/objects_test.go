@@ -208,6 +208,19 @@ func TestConditionalWritesLoseNoUpdate(t *testing.T) {
 	f.requireCode(err, "PreconditionFailed")
 }
 
+func TestConcurrentPutsOfOneKeyAllSucceed(t *testing.T) {
+	f := startFixture(t)
+	var writers errgroup.Group
+	writers.SetLimit(64)
+	for index := range 256 {
+		// "a" is also the key whose existence proves that of the bucket to the other puts.
+		key := []string{"a", "b" + strconv.Itoa(index)}[index%2]
+		writers.Go(func() error { return discardResult(f.client.PutObject(f.ctx, newPutInput(key, []byte("body")))) })
+	}
+	f.requireNoError(writers.Wait())
+	f.requireEqual("key count", len(f.listNativeKeys("acme/")), 129)
+}
+
 func TestBatchDeleteIsOneTransaction(t *testing.T) {
 	f := startFixture(t)
 	etag := f.putObject("a", nil)

@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
@@ -68,7 +69,7 @@ func (r *request) openPayload() (*payload, error) {
 			return nil, err
 		}
 		body.source = &decodedReader{decoder: r.decoder, framing: &r.framing}
-	case strings.HasPrefix(payloadHash, "STREAMING-") || r.getHeader("X-Amz-Trailer") != "" || r.getHeader("X-Amz-Decoded-Content-Length") != "":
+	case strings.HasPrefix(payloadHash, "STREAMING-") || r.getHeader("X-Amz-Trailer") != "" || r.getHeader(decodedLengthHeader) != "":
 		// Without this check the chunk framing would be stored as data.
 		return nil, newNotImplementedError("a chunked payload with this signature and %s %q", payloadHashHeader, payloadHash)
 	case !utils.IsSpecialPayload(payloadHash):
@@ -77,7 +78,8 @@ func (r *request) openPayload() (*payload, error) {
 	if body.size < 0 {
 		return nil, s3err.GetAPIError(s3err.ErrMissingContentLength)
 	}
-	if body.expectedMD5 = r.getHeader("Content-Md5"); body.expectedMD5 != "" && !utils.IsValidChecksum(body.expectedMD5, types.ChecksumAlgorithmMd5) {
+	hasMD5 := len(r.exchange.Request().Header.PeekAll("Content-Md5")) > 0
+	if body.expectedMD5 = r.getHeader("Content-Md5"); hasMD5 && !utils.IsValidChecksum(body.expectedMD5, types.ChecksumAlgorithmMd5) {
 		return nil, s3err.GetInvalidDigestErr(body.expectedMD5)
 	}
 	return body, nil
@@ -89,6 +91,14 @@ func (r *request) openChecksummedPayload(required types.ChecksumAlgorithm) (*pay
 	body, err := r.openPayload()
 	if err != nil {
 		return nil, err
+	}
+	if requested := types.ChecksumAlgorithm(strings.ToUpper(r.getHeader("X-Amz-Checksum-Algorithm"))); requested != "" {
+		if err := utils.IsChecksumAlgorithmValid(requested); err != nil {
+			return nil, err
+		}
+		if required = cmp.Or(required, requested); required != requested {
+			return nil, s3err.GetChecksumTypeMismatchErr(required, requested)
+		}
 	}
 	algorithm, values, err := utils.ParseChecksumHeadersAndSdkAlgo(r.exchange)
 	switch {

@@ -23,8 +23,8 @@ type byteRange struct {
 func (r *request) selectRange(info *quire.ObjectInfo) (selected byteRange, err error) {
 	etag := getDigests(info).quoteETag()
 	r.setHeader("ETag", etag)
-	r.setHeader("Last-Modified", info.ChangeTime.Format(http.TimeFormat))
-	if err := r.parseConditions("").evaluateRead(info); err != nil {
+	r.setHeader("Last-Modified", getLastModified(info).Format(http.TimeFormat))
+	if err := r.evaluateConditions(r.parseConditions(""), info); err != nil {
 		return byteRange{}, err
 	}
 	header := r.getHeader("Range")
@@ -40,8 +40,12 @@ func (r *request) selectRange(info *quire.ObjectInfo) (selected byteRange, err e
 		}
 		return byteRange{length: info.Size, isPartial: info.Size > 0}, nil
 	}
-	if validator := r.getHeader("If-Range"); validator != "" && validator != etag && !parseHTTPTime(validator).Equal(truncateTime(info.ChangeTime)) {
-		header = ""
+	if validator := r.getHeader("If-Range"); validator != "" && validator != etag {
+		if isCurrent, err := r.matchesDate(info, parseHTTPTime(validator)); err != nil {
+			return byteRange{}, err
+		} else if !isCurrent {
+			header = ""
+		}
 	}
 	if selected.offset, selected.length, selected.isPartial, err = backend.ParseObjectRange(info.Size, header); err != nil {
 		r.setHeader("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
@@ -56,7 +60,7 @@ func (r *request) setObjectHeaders(info *quire.ObjectInfo, selected byteRange) {
 		r.exchange.Status(http.StatusPartialContent)
 		r.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, info.Size))
 	}
-	if selected.length == info.Size && r.getHeader("X-Amz-Checksum-Mode") == "ENABLED" {
+	if selected.length == info.Size && r.getHeader("X-Amz-Checksum-Mode") != "" {
 		r.setChecksumHeaders(getDigestsWithChecksum(info))
 	}
 }

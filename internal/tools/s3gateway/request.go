@@ -101,10 +101,16 @@ func (r *request) sendXML(document any) error {
 
 // runTransaction commits function, which may run several times.
 func (r *request) runTransaction(function func(ctx context.Context, tx *quire.Tx) error) error {
+	_, err := r.commitTransaction(function)
+	return err
+}
+
+// commitTransaction is runTransaction with the version of the commit.
+func (r *request) commitTransaction(function func(ctx context.Context, tx *quire.Tx) error) (quire.Version, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, transactionTimeout)
 	defer cancel()
-	_, err := r.client.Transact(ctx, func(tx *quire.Tx) error { return function(ctx, tx) })
-	return err
+	result, err := r.client.Transact(ctx, func(tx *quire.Tx) error { return function(ctx, tx) })
+	return result.Version, err
 }
 
 // getBufferBytes returns the memory that a transfer of size bytes must reserve. The connection limit

@@ -1,6 +1,7 @@
 package s3gateway
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"slices"
@@ -12,11 +13,8 @@ import (
 	"github.com/palisade-docs/quire"
 )
 
-const (
-	copySourceHeader = "X-Amz-Copy-Source"
-	// nullVersionID is the one version of an object in an unversioned bucket.
-	nullVersionID = "null"
-)
+// nullVersionID is the one version of an object in an unversioned bucket.
+const nullVersionID = "null"
 
 // route is one operation.
 type route struct {
@@ -26,7 +24,9 @@ type route struct {
 	// parameters are the others that it accepts. Any further one may select an operation that is not
 	// implemented, such as DELETE ?tagging, so the route does not match.
 	parameters []string
-	handle     func(*request) error
+	// headers are the significant headers that it honors. One with copySourceHeader requires that header.
+	headers headerSet
+	handle  func(*request) error
 }
 
 var (
@@ -35,50 +35,35 @@ var (
 		"response-content-language", "response-content-type", "response-expires",
 	}
 	serviceRoutes = []route{
-		{http.MethodGet, "", []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, (*request).listBuckets},
+		{http.MethodGet, "", []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil, (*request).listBuckets},
 	}
 	bucketRoutes = []route{
-		{http.MethodGet, "list-type", []string{"prefix", "delimiter", "max-keys", "encoding-type", "continuation-token", "start-after", "fetch-owner"}, (*request).listObjectsV2},
-		{http.MethodGet, "", []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}, (*request).listObjectsV1},
-		{http.MethodGet, "versions", []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}, (*request).listObjectVersions},
-		{http.MethodGet, "uploads", []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, (*request).listUploads},
-		{http.MethodGet, "location", nil, (*request).getBucketLocation},
-		{http.MethodGet, "versioning", nil, (*request).getBucketVersioning},
-		{http.MethodHead, "", nil, (*request).headBucket},
-		{http.MethodPut, "", nil, (*request).createBucket},
-		{http.MethodDelete, "", nil, (*request).deleteBucket},
-		{http.MethodPost, "delete", nil, (*request).deleteObjects},
+		{http.MethodGet, "list-type", []string{"prefix", "delimiter", "max-keys", "encoding-type", "continuation-token", "start-after", "fetch-owner"}, listHeaders, (*request).listObjectsV2},
+		{http.MethodGet, "", []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}, listHeaders, (*request).listObjectsV1},
+		{http.MethodGet, "versions", []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}, listHeaders, (*request).listObjectVersions},
+		{http.MethodGet, "uploads", []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, nil, (*request).listUploads},
+		{http.MethodGet, "location", nil, nil, (*request).getBucketLocation},
+		{http.MethodGet, "versioning", nil, nil, (*request).getBucketVersioning},
+		{http.MethodHead, "", nil, nil, (*request).headBucket},
+		{http.MethodPut, "", nil, createBucketHeaders, (*request).createBucket},
+		{http.MethodDelete, "", nil, nil, (*request).deleteBucket},
+		{http.MethodPost, "delete", nil, batchDeleteHeaders, (*request).deleteObjects},
 	}
 	objectRoutes = []route{
-		{http.MethodGet, "", readParameters, (*request).getObject},
-		{http.MethodHead, "", readParameters, (*request).headObject},
-		{http.MethodPut, "", nil, (*request).putObject},
-		{http.MethodDelete, "", []string{"versionId"}, (*request).deleteObject},
-		{http.MethodGet, "tagging", []string{"versionId"}, (*request).getObjectTagging},
-		{http.MethodPost, "uploads", nil, (*request).createUpload},
-		{http.MethodPut, "uploadId", []string{"partNumber"}, (*request).uploadPart},
-		{http.MethodGet, "uploadId", []string{"max-parts", "part-number-marker"}, (*request).listParts},
-		{http.MethodPost, "uploadId", nil, (*request).completeUpload},
-		{http.MethodDelete, "uploadId", nil, (*request).abortUpload},
+		{http.MethodGet, "", readParameters, readHeaders, (*request).getObject},
+		{http.MethodHead, "", readParameters, readHeaders, (*request).headObject},
+		{http.MethodPut, "", nil, copyHeaders, (*request).copyObject},
+		{http.MethodPut, "", nil, putHeaders, (*request).putObject},
+		{http.MethodDelete, "", []string{"versionId"}, deleteHeaders, (*request).deleteObject},
+		{http.MethodGet, "tagging", []string{"versionId"}, nil, (*request).getObjectTagging},
+		{http.MethodPost, "uploads", nil, createUploadHeaders, (*request).createUpload},
+		{http.MethodPut, "uploadId", []string{"partNumber"}, copyPartHeaders, (*request).copyPart},
+		{http.MethodPut, "uploadId", []string{"partNumber"}, payloadHeaders, (*request).uploadPart},
+		{http.MethodGet, "uploadId", []string{"max-parts", "part-number-marker"}, nil, (*request).listParts},
+		{http.MethodPost, "uploadId", nil, completionHeaders, (*request).completeUpload},
+		{http.MethodDelete, "uploadId", nil, nil, (*request).abortUpload},
 	}
 )
-
-// unsupportedHeaders ask for a behavior that must not be ignored. Each is a prefix of header names.
-var unsupportedHeaders = []struct {
-	prefix        string
-	allowedValues []string
-}{
-	{"X-Amz-Acl", []string{"private", "bucket-owner-full-control"}},
-	{"X-Amz-Bucket-Object-Lock-Enabled", []string{"false", "False"}},
-	{"X-Amz-Copy-Source-Server-Side-Encryption", nil},
-	{"X-Amz-Grant-", nil},
-	{"X-Amz-Object-Lock-", nil},
-	{"X-Amz-Server-Side-Encryption", nil},
-	{"X-Amz-Storage-Class", []string{"STANDARD"}},
-	{"X-Amz-Tagging", []string{"COPY", "REPLACE"}}, // the values are those of X-Amz-Tagging-Directive
-	{"X-Amz-Website-Redirect-Location", nil},
-	{"X-Amz-Write-Offset-Bytes", nil},
-}
 
 func (r *request) runOperation() error {
 	uri := r.exchange.Request().URI()
@@ -102,14 +87,14 @@ func (r *request) runOperation() error {
 	if err != nil {
 		return err
 	}
-	if err := r.validateHeaders(); err != nil {
-		return err
-	}
-	if err := validateVersionID(r.key, r.getQuery("versionId")); err != nil {
+	if err := r.copyQueryToHeaders(); err != nil {
 		return err
 	}
 	for index := range routes {
 		if r.matchesRoute(&routes[index]) {
+			if err := r.validateInput(&routes[index]); err != nil {
+				return err
+			}
 			return routes[index].handle(r)
 		}
 	}
@@ -118,6 +103,9 @@ func (r *request) runOperation() error {
 
 func (r *request) matchesRoute(candidate *route) bool {
 	if r.exchange.Method() != candidate.method || candidate.selector != "" && !r.hasQuery(candidate.selector) {
+		return false
+	}
+	if slices.Contains(candidate.headers, copySourceHeader) && r.getHeader(copySourceHeader) == "" {
 		return false
 	}
 	for name := range r.exchange.Request().URI().QueryArgs().All() {
@@ -129,16 +117,31 @@ func (r *request) matchesRoute(candidate *route) bool {
 	return true
 }
 
-func (r *request) validateHeaders() error {
-	for name, value := range r.exchange.Request().Header.All() {
-		for _, header := range unsupportedHeaders {
-			hasPrefix := len(name) >= len(header.prefix) && string(name[:len(header.prefix)]) == header.prefix
-			if hasPrefix && len(value) > 0 && !slices.Contains(header.allowedValues, string(value)) {
-				return newNotImplementedError("the header %s", name)
-			}
+// validateInput refuses the input that the operation of selected would ignore.
+func (r *request) validateInput(selected *route) error {
+	var names []string
+	for name := range r.exchange.Request().URI().QueryArgs().All() {
+		names = append(names, string(name))
+	}
+	slices.Sort(names)
+	for index := 1; index < len(names); index++ {
+		if names[index] == names[index-1] {
+			return newInvalidArgumentError("The query parameter %q is repeated.", names[index])
 		}
 	}
-	return nil
+	switch {
+	case r.hasQuery("versionId") && r.getQuery("versionId") == "":
+		return newInvalidArgumentError("The versionId is empty.")
+	case !selected.headers.containsHeader(decodedLengthHeader) && r.hasPayload():
+		return newInvalidArgumentError("The request has a body, and this operation takes none.")
+	}
+	return cmp.Or(r.validateHeaders(selected.headers), validateVersionID(r.key, r.getQuery("versionId")))
+}
+
+// hasPayload consumes a byte of the body, because a chunked one may be empty.
+func (r *request) hasPayload() bool {
+	count, _ := r.wire.Read(make([]byte, 1))
+	return count > 0
 }
 
 // validateObjectName checks that bucket and key form a Quire key that S3 callers may use.

@@ -1,6 +1,8 @@
 package s3gateway_test
 
 import (
+	"errors"
+	"net/http"
 	"testing"
 	"time"
 
@@ -70,4 +72,55 @@ func TestLastModifiedAdvancesWithEveryReplacement(t *testing.T) {
 			f.requireCode(discardResult(f.client.GetObject(f.ctx, input)), "NotModified")
 		})
 	}
+}
+
+func TestDateConditionsDetectTwoChangesInOneSecond(t *testing.T) {
+	for name, replaceObject := range replacements {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			// A busy machine may separate the changes by a second, and the conditions hold then too.
+			var date *time.Time
+			for attempt := 0; attempt == 0 || attempt < 10 && !f.headObject("live/key").LastModified.Equal(*date); attempt++ {
+				f.putObject("archive/key", []byte("older"))
+				f.putObject("live/key", []byte("newer"))
+				date = f.headObject("live/key").LastModified
+				f.requireNoError(replaceObject(f))
+			}
+			f.requireModifiedSince(date)
+			_, content := f.sendSigned("GET /acme/live/key", "", "Range: bytes=2-", "If-Range: "+date.Format(http.TimeFormat))
+			f.requireEqual("body after If-Range", content, "older")
+		})
+	}
+}
+
+func TestTwoPutsInOneSecondAreDetectedAfterTheReadWindow(t *testing.T) {
+	f := startFixtureWithSettings(t, quire.InitOptions{ReadWindow: 5 * time.Second, ConflictWindow: 5 * time.Second})
+	waitForNextSecond()
+	f.putObject("unchanged", nil)
+	f.putObject("live/key", []byte("newer"))
+	replaced, err := f.native.Stat(f.ctx, "acme/live/key")
+	f.requireNoError(err)
+	f.putObject("live/key", []byte("older"))
+	for !errors.Is(err, quire.ErrSnapshotTooOld) {
+		f.requireNoError(err)
+		time.Sleep(100 * time.Millisecond)
+		f.putNativeObjects("other/key")
+		tx := f.native.Begin(quire.AtSnapshot(replaced.Version))
+		_, err = tx.Stat(f.ctx, replaced.Key)
+		tx.Rollback()
+	}
+	input := newGetInput("live/key")
+	input.IfModifiedSince = &replaced.ChangeTime
+	f.requireBody(input, []byte("older"))
+	input.Key, input.IfModifiedSince = new("unchanged"), f.headObject("unchanged").LastModified
+	f.requireCode(discardResult(f.client.GetObject(f.ctx, input)), "NotModified")
+}
+
+func TestCopyReportsTheTimeOfTheCopy(t *testing.T) {
+	f := startFixture(t)
+	f.putObject("source", nil)
+	waitForNextSecond()
+	copied, err := f.copyObject("acme/source", "copy")
+	f.requireNoError(err)
+	f.requireEqual("LastModified", copied.CopyObjectResult.LastModified.Unix(), f.headObject("copy").LastModified.Unix())
 }

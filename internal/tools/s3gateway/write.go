@@ -1,44 +1,79 @@
 package s3gateway
 
 import (
+	"cmp"
 	"context"
-	"strings"
-
-	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3err"
+	"slices"
 
 	"github.com/palisade-docs/quire"
 )
 
 // writeTarget is the object that a put, a copy or a completion writes.
 type writeTarget struct {
+	request    *request
 	key        string
 	conditions conditions
-	// markerKey is set if the bucket has a marker, which the object makes redundant.
-	markerKey string
+	// witnessKey is a key that the bucket recently had, or empty for a token inside the bucket.
+	witnessKey string
 }
 
 func (r *request) findTarget() (writeTarget, error) {
-	target := writeTarget{key: r.getObjectKey(), conditions: r.parseConditions("")}
-	hasMarker, err := r.findTargetBucket()
-	if hasMarker {
-		target.markerKey = r.getBucketPrefix()
-	}
-	return target, err
+	witnessKey, err := r.findTargetBucket()
+	return writeTarget{request: r, key: r.getObjectKey(), conditions: r.parseConditions(""), witnessKey: witnessKey}, err
 }
 
-// prepareWrite makes the conditions part of tx.
-func (t *writeTarget) prepareWrite(ctx context.Context, tx *quire.Tx) error {
-	err := t.conditions.evaluateWrite(ctx, tx, t.key)
-	if t.markerKey != "" {
-		tx.Delete(t.markerKey)
+// readState returns the target and the bucket's marker, each nil if absent, or NoSuchBucket. It
+// makes tx depend on the marker's key, which every DeleteBucket writes.
+func (t *writeTarget) readState(ctx context.Context, tx *quire.Tx) (current, marker *quire.ObjectInfo, err error) {
+	r, keys := t.request, []string{t.key}
+	if !r.isInsideBucket() {
+		keys = append(keys, r.getBucketPrefix())
 	}
-	return err
+	if t.witnessKey != "" && !slices.Contains(keys, t.witnessKey) {
+		// A retry does without the witness, whose writes may have caused the conflict.
+		keys, t.witnessKey = append(keys, t.witnessKey), ""
+	}
+	results, err := tx.Read(ctx, quire.Reads{Stats: keys})
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case r.isInsideBucket():
+		return results.Stats[0], nil, nil
+	case cmp.Or(results.Stats...) == nil:
+		// This read is outside tx, so that the writes of other keys cause no conflict.
+		err = r.requireBucket()
+	}
+	return results.Stats[0], results.Stats[1], err
+}
+
+// prepareWrite makes the bucket and the conditions part of tx, and completes the new object's metadata.
+func (t *writeTarget) prepareWrite(ctx context.Context, tx *quire.Tx, metadata map[string]string) error {
+	current, marker, err := t.readState(ctx, tx)
+	if err != nil {
+		return err
+	}
+	if marker != nil && t.request.isMarker(marker) && marker.ContentType == markerContentType {
+		tx.Delete(marker.Key)
+	}
+	recordReplacedTime(metadata, current)
+	return t.request.requireConditions(t.conditions, current)
+}
+
+// precheckConditions spares an upload if a condition already fails.
+func (t *writeTarget) precheckConditions() error {
+	if t.conditions == (conditions{}) {
+		return nil
+	}
+	results, err := t.request.client.Read(t.request.ctx, quire.Reads{Stats: []string{t.key}})
+	if err != nil {
+		return err
+	}
+	return t.request.requireConditions(t.conditions, results.Stats[0])
 }
 
 func (r *request) putObject() error {
-	if r.getHeader(copySourceHeader) != "" {
-		return r.copyObject()
+	if checksumType := r.getHeader("X-Amz-Checksum-Type"); checksumType != "" && checksumType != "FULL_OBJECT" {
+		return newNotImplementedError("the checksum type %q for a single put", checksumType)
 	}
 	stored, err := r.parseAttributes()
 	if err != nil {
@@ -53,12 +88,13 @@ func (r *request) putObject() error {
 		return err
 	}
 	if source.size > maxSmallBodyBytes {
-		// A condition that already fails spares the upload.
-		if err := target.conditions.evaluateWrite(r.ctx, r.client, target.key); err != nil {
+		if err := target.precheckConditions(); err != nil {
 			return err
 		}
 	}
-	return r.commitPayload(source, target.key, stored, target.prepareWrite)
+	return r.commitPayload(source, target.key, stored, func(ctx context.Context, tx *quire.Tx) error {
+		return target.prepareWrite(ctx, tx, stored.metadata)
+	})
 }
 
 // commitPayload puts the request's body at key, in a transaction that starts with prepare.
@@ -88,77 +124,4 @@ func (r *request) storeBody(source *payload, key string, stored attributes, prep
 		body.addPut(tx, key, stored)
 		return nil
 	})
-}
-
-// parseCopySource returns the Quire key of the source of a copy.
-func (r *request) parseCopySource() (string, error) {
-	bucket, key, versionID, err := backend.ParseCopySource(r.getHeader(copySourceHeader))
-	if err == nil {
-		err = validateObjectName(bucket, key)
-	}
-	if err == nil {
-		err = validateVersionID(key, versionID)
-	}
-	return bucket + "/" + key, err
-}
-
-// copyObject copies by reference, so it takes the same time for any size.
-func (r *request) copyObject() error {
-	sourceKey, err := r.parseCopySource()
-	if err != nil {
-		return err
-	}
-	var replacement attributes
-	switch directive := r.getHeader("X-Amz-Metadata-Directive"); {
-	case directive == "REPLACE":
-		replacement, err = r.parseAttributes()
-	case directive != "" && directive != "COPY":
-		err = s3err.GetInvalidArgumentErr(s3err.InvalidArgMetadataDirective, directive)
-	case sourceKey == r.getObjectKey():
-		err = s3err.GetAPIError(s3err.ErrInvalidCopyDest)
-	}
-	if err != nil {
-		return err
-	}
-	target, err := r.findTarget()
-	if err != nil {
-		return err
-	}
-	var source quire.ObjectInfo
-	err = r.runTransaction(func(ctx context.Context, tx *quire.Tx) (err error) {
-		if source, err = tx.Stat(ctx, sourceKey); err != nil {
-			return err
-		}
-		if err := r.validateCopy(&source); err != nil {
-			return err
-		}
-		if err := target.prepareWrite(ctx, tx); err != nil {
-			return err
-		}
-		options := []quire.TransferOption{quire.Overwrite()}
-		if replacement.metadata != nil {
-			delete(replacement.metadata, digestsName)
-			if value, hasDigests := source.Metadata[digestsName]; hasDigests {
-				replacement.metadata[digestsName] = value
-			}
-			options = append(options, quire.ReplaceAttributes(replacement.contentType, replacement.metadata))
-		}
-		tx.Copy(sourceKey, target.key, options...)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	copied := getDigestsWithChecksum(&source)
-	result := newWriteResult("CopyObjectResult", copied)
-	result.LastModified, result.ChecksumType = formatXMLTime(source.WriteTime), copied.getChecksumType()
-	return r.sendXML(result)
-}
-
-func (r *request) validateCopy(source *quire.ObjectInfo) error {
-	stored := getDigestsWithChecksum(source).algorithm
-	if requested := r.getHeader("X-Amz-Checksum-Algorithm"); requested != "" && !strings.EqualFold(requested, string(stored)) {
-		return newNotImplementedError("a copy that changes the checksum algorithm from %s to %s", stored, requested)
-	}
-	return r.parseConditions(copySourceHeader + "-").evaluateCopySource(source)
 }

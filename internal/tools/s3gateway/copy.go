@@ -1,0 +1,103 @@
+package s3gateway
+
+import (
+	"context"
+	"maps"
+	"net/url"
+	"strings"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/palisade-docs/quire"
+)
+
+// parseCopySource returns the Quire key that an X-Amz-Copy-Source header names. It removes the
+// version before it decodes the rest, so that an escaped "?" stays part of the key.
+func parseCopySource(header string) (string, error) {
+	encodedPath, query, hasQuery := strings.Cut(header, "?")
+	path, err := url.QueryUnescape(encodedPath)
+	if err != nil {
+		return "", s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
+	}
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err := validateObjectName(bucket, key); err != nil {
+		return "", err
+	}
+	versionID, hasVersion := strings.CutPrefix(query, "versionId=")
+	if hasQuery && (!hasVersion || versionID == "") {
+		return "", newInvalidArgumentError(`The copy source has the query %q; expected versionId=ID. Write a "?" in a key as %%3F.`, query)
+	}
+	return bucket + "/" + key, validateVersionID(key, versionID)
+}
+
+// copyObject copies by reference, so it takes the same time for any size.
+func (r *request) copyObject() error {
+	sourceKey, err := parseCopySource(r.getHeader(copySourceHeader))
+	if err != nil {
+		return err
+	}
+	var replacement attributes
+	switch directive := r.getHeader("X-Amz-Metadata-Directive"); {
+	case directive == "REPLACE":
+		replacement, err = r.parseAttributes()
+	case directive != "" && directive != "COPY":
+		err = s3err.GetInvalidArgumentErr(s3err.InvalidArgMetadataDirective, directive)
+	case sourceKey == r.getObjectKey():
+		err = s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+	}
+	if err != nil {
+		return err
+	}
+	target, err := r.findTarget()
+	if err != nil {
+		return err
+	}
+	var source quire.ObjectInfo
+	version, err := r.commitTransaction(func(ctx context.Context, tx *quire.Tx) (err error) {
+		if source, err = tx.Stat(ctx, sourceKey); err != nil {
+			return err
+		}
+		if err := r.validateCopy(&source); err != nil {
+			return err
+		}
+		metadata := buildCopyMetadata(&source, replacement)
+		if err := target.prepareWrite(ctx, tx, metadata); err != nil {
+			return err
+		}
+		tx.Copy(sourceKey, target.key, quire.Overwrite(), quire.ReplaceAttributes(replacement.contentType, metadata))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	copied := getDigestsWithChecksum(&source)
+	result := newWriteResult("CopyObjectResult", copied)
+	result.ChecksumType = copied.getChecksumType()
+	tx := r.client.Begin(quire.AtSnapshot(version))
+	defer tx.Rollback()
+	// The copy is committed, so a failure of this read only omits the optional element.
+	if info, err := tx.Stat(r.ctx, target.key); err == nil {
+		result.LastModified = formatXMLTime(getLastModified(&info))
+	}
+	return r.sendXML(result)
+}
+
+// buildCopyMetadata takes a zero replacement for the directive COPY.
+func buildCopyMetadata(source *quire.ObjectInfo, replacement attributes) map[string]string {
+	metadata := map[string]string{}
+	if replacement.metadata == nil {
+		maps.Copy(metadata, source.Metadata)
+	} else if value, hasDigests := source.Metadata[digestsName]; hasDigests {
+		metadata[digestsName] = value
+	}
+	maps.Copy(metadata, replacement.metadata)
+	return metadata
+}
+
+func (r *request) validateCopy(source *quire.ObjectInfo) error {
+	stored := getDigestsWithChecksum(source).algorithm
+	if requested := r.getHeader("X-Amz-Checksum-Algorithm"); requested != "" && !strings.EqualFold(requested, string(stored)) {
+		return newNotImplementedError("a copy that changes the checksum algorithm from %s to %s", stored, requested)
+	}
+	return r.requireConditions(r.parseConditions(copySourceHeader+"-"), source)
+}
