@@ -370,17 +370,8 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 	}
 }
 
-// checkModel explores every reachable state breadth-first. It returns the number of states, and the
-// shortest trace to a violation, or nil.
+// checkModel returns the results of exploreStates.
 func checkModel(bounds modelBounds, variant ruleVariant) (stateCount int, trace []string) {
-	type traceLink struct {
-		step     modelStep
-		previous *traceLink
-	}
-	type queuedState struct {
-		state modelState
-		link  *traceLink
-	}
 	initial := modelState{entries: [4]uint8{1}, committedTerms: 1}
 	for i := range bounds.nodeCount {
 		initial.nodes[i].earlierLogs = 1
@@ -388,19 +379,40 @@ func checkModel(bounds modelBounds, variant ruleVariant) (stateCount int, trace 
 	for i := range bounds.lostCount {
 		initial.nodes[i].isLost = 1
 	}
-	visited := map[modelKey]struct{}{}
+	m := &model{modelBounds: bounds, ruleVariant: variant}
+	expandState := func(state *modelState, visit func(*modelState, modelStep)) {
+		m.visit = visit
+		m.expandState(state)
+	}
+	getKey := func(state *modelState) modelKey { return state.getKey(int(bounds.nodeCount)) }
+	return exploreStates(initial, expandState, getKey, func(state *modelState) string { return state.findViolation(m.getQuorum()) })
+}
+
+// exploreStates explores every reachable state breadth-first. It returns the number of states, and the
+// shortest trace to a violation, or nil.
+func exploreStates[State any, Key comparable](
+	initial State, expandState func(*State, func(*State, modelStep)), getKey func(*State) Key, findViolation func(*State) string,
+) (stateCount int, trace []string) {
+	type traceLink struct {
+		step     modelStep
+		previous *traceLink
+	}
+	type queuedState struct {
+		state State
+		link  *traceLink
+	}
+	visited := map[Key]struct{}{}
 	var parent *traceLink
 	nextLevel := []queuedState{{state: initial}}
-	m := &model{modelBounds: bounds, ruleVariant: variant}
-	m.visit = func(next *modelState, step modelStep) {
-		key := next.getKey(int(bounds.nodeCount))
+	visit := func(next *State, step modelStep) {
+		key := getKey(next)
 		if _, isVisited := visited[key]; isVisited || trace != nil {
 			return
 		}
 		visited[key] = struct{}{}
 		link := &traceLink{step, parent}
 		nextLevel = append(nextLevel, queuedState{*next, link})
-		if violation := next.findViolation(m.getQuorum()); violation != "" {
+		if violation := findViolation(next); violation != "" {
 			for trace = []string{violation}; link != nil; link = link.previous {
 				line := fmt.Sprintf("%c %s", 'A'+link.step.node, link.step.action)
 				if link.step.other != link.step.node {
@@ -415,7 +427,7 @@ func checkModel(bounds modelBounds, variant ruleVariant) (stateCount int, trace 
 		nextLevel = nil
 		for i := 0; i < len(level) && trace == nil; i++ {
 			parent = level[i].link
-			m.expandState(&level[i].state)
+			expandState(&level[i].state, visit)
 		}
 	}
 	return len(visited), trace

@@ -70,3 +70,51 @@ func TestWeakerRecoveryRulesAreUnsafe(t *testing.T) {
 		})
 	}
 }
+
+// The plans of membershipBounds. Node A is the lowest bit.
+var (
+	growthFromOne     = []uint8{0b001, 0b011, 0b111}
+	growthFromThree   = []uint8{0b00111, 0b01111, 0b11111}
+	shrinkingToOne    = []uint8{0b111, 0b011, 0b001}
+	shrinkingToThree  = []uint8{0b11111, 0b01111, 0b00111}
+	replacementOfOne  = []uint8{0b0111, 0b1111, 0b1011}
+	replacementOfTwo  = []uint8{0b00111, 0b01111, 0b01011, 0b11011, 0b11001}
+	replacementOfSole = []uint8{0b01, 0b11, 0b10}
+)
+
+func TestRecoveryRuleAcrossMembershipChanges(t *testing.T) {
+	for name, test := range map[string]struct {
+		bounds            membershipBounds
+		isUnsafe, isLarge bool
+	}{
+		"growth from 1, seeds":                 {bounds: membershipBounds{plan: growthFromOne, maxTerm: 3, maxRestarts: 2, seeds: 0b111}},
+		"growth from 3, seeds":                 {bounds: membershipBounds{plan: growthFromThree, maxTerm: 2, maxRestarts: 2, seeds: 0b11111, completesPlanFirst: true}, isLarge: true},
+		"during growth from 3, seeds":          {bounds: membershipBounds{plan: growthFromThree, maxTerm: 2, maxRestarts: 1, seeds: 0b11111}, isLarge: true},
+		"shrinking to 1, seeds":                {bounds: membershipBounds{plan: shrinkingToOne, maxTerm: 3, maxRestarts: 2, seeds: 0b111}},
+		"shrinking to 3, seeds":                {bounds: membershipBounds{plan: shrinkingToThree, maxTerm: 2, maxRestarts: 1, seeds: 0b11111}, isLarge: true},
+		"replacement of 1, seeds":              {bounds: membershipBounds{plan: replacementOfOne, maxTerm: 2, maxRestarts: 2, seeds: 0b1111}, isLarge: true},
+		"replacement of 2, seeds":              {bounds: membershipBounds{plan: replacementOfTwo, maxTerm: 2, maxRestarts: 2, seeds: 0b11111, completesPlanFirst: true}, isLarge: true},
+		"replacement of the sole voter, seeds": {bounds: membershipBounds{plan: replacementOfSole, maxTerm: 3, maxRestarts: 2, seeds: 0b11}},
+
+		"shrinking to 1, past minority":   {bounds: membershipBounds{plan: shrinkingToOne, maxTerm: 3, maxRestarts: 2, boundsPastFaults: true}},
+		"replacement of 1, past minority": {bounds: membershipBounds{plan: replacementOfOne, maxTerm: 2, maxRestarts: 1, boundsPastFaults: true}},
+		"replacement of 2, past minority": {bounds: membershipBounds{plan: replacementOfTwo, maxTerm: 2, maxRestarts: 1, boundsPastFaults: true}, isLarge: true},
+
+		"growth from 1, no seeds":        {bounds: membershipBounds{plan: growthFromOne, maxTerm: 2, maxRestarts: 1}, isUnsafe: true},
+		"growth from 3, no seeds":        {bounds: membershipBounds{plan: growthFromThree, maxTerm: 2, maxRestarts: 2, completesPlanFirst: true}, isUnsafe: true},
+		"replacement of 1, no seeds":     {bounds: membershipBounds{plan: replacementOfOne, maxTerm: 2, maxRestarts: 2, completesPlanFirst: true}, isUnsafe: true},
+		"only the image's configuration": {bounds: membershipBounds{plan: replacementOfTwo, maxTerm: 2, maxRestarts: 1, boundsPastFaults: true, completesPlanFirst: true, ignoresNewerConfigurations: true}, isUnsafe: true},
+		"only the newest configuration":  {bounds: membershipBounds{plan: replacementOfOne, maxTerm: 2, maxRestarts: 1, boundsPastFaults: true, ignoresCommittedConfiguration: true}, isUnsafe: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if test.isLarge && !*isModelFull {
+				t.Skip("needs -consensus.fullmodel")
+			}
+			t.Parallel()
+			stateCount, trace := checkMembershipModel(test.bounds)
+			if t.Logf("%d states: %s", stateCount, strings.Join(trace, "; ")); test.isUnsafe != (trace != nil) {
+				t.Errorf("found a violation: %t, expected %t", trace != nil, test.isUnsafe)
+			}
+		})
+	}
+}

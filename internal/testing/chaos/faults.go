@@ -48,12 +48,20 @@ const (
 	FaultIndexRebuild FaultKind = "index-rebuild"
 	// FaultIndexFileLoss deletes some or all index files of any number of running nodes.
 	FaultIndexFileLoss FaultKind = "index-file-loss"
+	// FaultOldImage restarts up to f members, and a removed node, on disk images from any earlier step.
+	FaultOldImage FaultKind = "old-image"
+	// FaultJoin adds nodes, FaultDrain drains and removes one, and FaultReplacement empties the disks of up to f.
+	FaultJoin        FaultKind = "join"
+	FaultDrain       FaultKind = "drain"
+	FaultReplacement FaultKind = "replacement"
 )
 
 // fault is a description with the functions that begin and end the fault.
 type fault struct {
 	description  string
 	inject, heal func() error
+	// finish, if set, runs once all faults of the step are healed.
+	finish func() error
 }
 
 // drawFault returns a fault of the given kind. victims holds all nodes, the preferred ones first.
@@ -62,21 +70,23 @@ func (s *scheduler) drawFault(ctx context.Context, kind FaultKind, victims []int
 	tolerated := victims[:1+s.random.IntN(max(s.faultTolerance, 1))]
 	switch kind {
 	case FaultKill:
-		return fault{fmt.Sprintf("kill nodes %v", tolerated), func() error { return s.cluster.Kill(tolerated...) }, applyToNodes(tolerated, s.cluster.Restart)}
+		return fault{fmt.Sprintf("kill nodes %v", tolerated), func() error { return s.cluster.Kill(tolerated...) }, applyToNodes(tolerated, s.cluster.Restart), nil}
 	case FaultPause:
 		setPaused := func(isPaused bool) func() error {
 			return applyToNodes(tolerated, func(index int) error { return s.cluster.SetPaused(index, isPaused) })
 		}
-		return fault{fmt.Sprintf("pause nodes %v", tolerated), setPaused(true), setPaused(false)}
+		return fault{fmt.Sprintf("pause nodes %v", tolerated), setPaused(true), setPaused(false), nil}
 	case FaultPowerLoss:
 		affected := [][]int{tolerated, victims[:1+s.random.IntN(len(victims))], victims}[s.random.IntN(3)]
 		isPartial := s.random.IntN(2) == 0
 		return fault{fmt.Sprintf("cut the power of nodes %v (some unsynced writes survive: %t)", affected, isPartial), func() error {
 			s.cluster.(PowerCluster).CutPower(isPartial, affected...)
 			return nil
-		}, applyToNodes(affected, s.cluster.Restart)}
+		}, applyToNodes(affected, s.cluster.Restart), nil}
 	case FaultIndexDrop, FaultIndexRebuild, FaultIndexFileLoss:
 		return s.drawIndexFault(ctx, kind, victims)
+	case FaultOldImage, FaultJoin, FaultDrain, FaultReplacement:
+		return s.drawMembershipFault(ctx, kind, tolerated)
 	default:
 		return s.drawPartition(victims)
 	}
@@ -108,7 +118,7 @@ func (s *scheduler) drawPartition(victims []int) fault {
 	if isSymmetric {
 		format = "partition nodes %v from nodes %v"
 	}
-	return fault{fmt.Sprintf(format, sources, slices.Sorted(slices.Values(destinations))), setBlocked(true), setBlocked(false)}
+	return fault{fmt.Sprintf(format, sources, slices.Sorted(slices.Values(destinations))), setBlocked(true), setBlocked(false), nil}
 }
 
 func applyToNodes(indexes []int, action func(index int) error) func() error {

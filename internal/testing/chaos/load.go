@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,6 +63,8 @@ type Load struct {
 	startVersion uint64
 	recorder     *recorder
 	pool         *transport.Pool
+	// endpoints replace those of options.Config in new clients.
+	endpoints []string
 	// clients begins with one that uses all nodes.
 	clients []*Client
 	workers *lifetime.Group
@@ -78,7 +81,7 @@ func StartLoad(ctx context.Context, output io.Writer, options Options) (*Load, e
 		return nil, err
 	}
 	l := &Load{
-		options: options, runID: rand.Text()[:10], pool: pool, workers: lifetime.NewGroup(),
+		options: options, endpoints: options.Config.Endpoints, runID: rand.Text()[:10], pool: pool, workers: lifetime.NewGroup(),
 		recorder: &recorder{undecidedSnapshots: map[string]uint64{}},
 	}
 	ctx, l.cancelCalls = context.WithCancel(ctx)
@@ -136,6 +139,7 @@ func (l *Load) startWorkers(ctx context.Context, output io.Writer) error {
 // addresses if there are any. Close closes it. Connect is not safe for concurrent use.
 func (l *Load) Connect(ctx context.Context, name string, addresses ...string) (*Client, error) {
 	config := l.options.Config
+	config.Endpoints = l.endpoints
 	if len(addresses) > 0 {
 		config.Endpoints, config.DisableDiscovery = addresses, true
 		name += "@" + addresses[0]
@@ -147,6 +151,22 @@ func (l *Load) Connect(ctx context.Context, name string, addresses ...string) (*
 	client := &Client{name: name, store: store, recorder: l.recorder}
 	l.clients = append(l.clients, client)
 	return client, nil
+}
+
+// setEndpoints replaces the addresses through which the first client and all later ones discover the cluster.
+func (l *Load) setEndpoints(ctx context.Context, addresses []string) error {
+	if slices.Equal(addresses, l.endpoints) {
+		return nil
+	}
+	previous := l.endpoints
+	l.endpoints = addresses
+	client, err := l.Connect(ctx, "main")
+	if err != nil {
+		l.endpoints = previous
+		return err
+	}
+	l.clients[0], l.clients[len(l.clients)-1] = client, l.clients[0]
+	return nil
 }
 
 // RecordEvent adds a line of text to the history, and returns its time.

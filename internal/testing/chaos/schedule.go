@@ -44,10 +44,13 @@ type FaultResult struct {
 
 // scheduler is the state of one call of InjectFaults.
 type scheduler struct {
-	cluster        Cluster
-	load           *Load
-	random         *rand.Rand
-	faultTolerance int
+	cluster                       Cluster
+	load                          *Load
+	random                        *rand.Rand
+	faultTolerance                int
+	memberIndexes, removedIndexes []int
+	// images is nil unless the schedule has FaultOldImage.
+	images map[int][]*diskImage
 }
 
 // InjectFaults injects and heals faults one step after another. A step has one fault, or a partition
@@ -59,8 +62,11 @@ func InjectFaults(ctx context.Context, cluster Cluster, load *Load, schedule Sch
 	if _, hasDisks := cluster.(DiskCluster); !hasDisks && slices.Contains(schedule.Kinds, FaultIndexFileLoss) {
 		return nil, fmt.Errorf("this cluster does not support fault %q", FaultIndexFileLoss)
 	}
-	kinds := slices.Clone(schedule.Kinds)
-	if len(cluster.GetClientConfig().Endpoints) == 1 {
+	kinds, hasMembershipFaults := slices.Clone(schedule.Kinds), slices.ContainsFunc(schedule.Kinds, isMembershipFault)
+	if _, hasImages := cluster.(ImageCluster); !hasImages && hasMembershipFaults {
+		return nil, fmt.Errorf("this cluster does not support fault %q", kinds[slices.IndexFunc(kinds, isMembershipFault)])
+	}
+	if len(cluster.GetClientConfig().Endpoints) == 1 && !hasMembershipFaults {
 		kinds = slices.DeleteFunc(kinds, func(kind FaultKind) bool { return kind == FaultPartition })
 	}
 	if len(kinds) == 0 {
@@ -72,6 +78,13 @@ func InjectFaults(ctx context.Context, cluster Cluster, load *Load, schedule Sch
 		return nil, err
 	}
 	s := &scheduler{cluster: cluster, load: load, random: rand.New(rand.NewPCG(schedule.Seed, 1)), faultTolerance: status.FaultTolerance}
+	for index := range cluster.GetClientConfig().Endpoints {
+		s.memberIndexes = append(s.memberIndexes, index)
+	}
+	if slices.Contains(kinds, FaultOldImage) {
+		s.images = map[int][]*diskImage{}
+		s.saveImages()
+	}
 	var results []FaultResult
 	for deadline := time.Now().Add(schedule.Duration); time.Now().Before(deadline); {
 		// Each kind occurs once in every round, so that a short run has them all.
@@ -79,8 +92,13 @@ func InjectFaults(ctx context.Context, cluster Cluster, load *Load, schedule Sch
 			s.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 		}
 		stepKinds := []FaultKind{kinds[len(results)%len(kinds)]}
-		if s.random.IntN(4) == 0 && stepKinds[0] != FaultPartition && slices.Contains(kinds, FaultPartition) {
+		// An old image is most dangerous where the current voters are out of reach.
+		draw := s.random.IntN(4)
+		if (draw == 0 || draw == 1 && stepKinds[0] == FaultOldImage) && stepKinds[0] != FaultPartition && slices.Contains(kinds, FaultPartition) {
 			stepKinds = append(stepKinds, FaultPartition)
+		}
+		if len(s.memberIndexes) == 1 && slices.Contains(stepKinds, FaultPartition) {
+			stepKinds = []FaultKind{FaultJoin}
 		}
 		result, err := s.runStep(ctx, stepKinds)
 		if err != nil {
@@ -101,8 +119,11 @@ func (s *scheduler) runStep(ctx context.Context, kinds []FaultKind) (FaultResult
 	var faults []fault
 	var descriptions []string
 	for _, kind := range kinds {
-		victims := s.random.Perm(len(s.cluster.GetClientConfig().Endpoints))
-		if s.random.IntN(2) == 0 && leader >= 0 {
+		victims := s.random.Perm(len(s.memberIndexes))
+		for position, ordinal := range victims {
+			victims[position] = s.memberIndexes[ordinal]
+		}
+		if s.random.IntN(2) == 0 && slices.Contains(victims, leader) {
 			victims[slices.Index(victims, leader)], victims[0] = victims[0], leader
 		}
 		faults = append(faults, s.drawFault(ctx, kind, victims))
@@ -118,6 +139,8 @@ func (s *scheduler) runStep(ctx context.Context, kinds []FaultKind) (FaultResult
 		err = errors.Join(err, fault.inject())
 	}
 	lifetime.Sleep(ctx, result.Duration)
+	// A membership change or a recovery may be in progress.
+	s.saveImages()
 	for _, fault := range faults {
 		err = errors.Join(err, fault.heal())
 	}
@@ -126,6 +149,12 @@ func (s *scheduler) runStep(ctx context.Context, kinds []FaultKind) (FaultResult
 		err = s.load.WaitForCommit(ctx, RecoveryTimeout)
 	}
 	result.RecoveryTime = s.load.RecordEvent("end of the step") - healTime
+	for _, fault := range faults {
+		if err == nil && fault.finish != nil {
+			err = fault.finish()
+			s.saveImages()
+		}
+	}
 	return result, err
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	firstSeed     = flag.Uint64("fault.seed", 1, "first seed of TestRandomFaults")
-	seedCount     = flag.Uint64("fault.seed-count", 2, "number of consecutive seeds of TestRandomFaults")
+	firstSeed     = flag.Uint64("fault.seed", 1, "first seed of the random schedules")
+	seedCount     = flag.Uint64("fault.seed-count", 2, "number of consecutive seeds of the random schedules")
 	faultDuration = flag.Duration("fault.duration", 30*time.Second, "simulated time in which TestRandomFaults injects faults")
 )
 

@@ -96,6 +96,15 @@ func (c *Cluster) CutPower(isPartial bool, indexes ...int) {
 	}
 }
 
+// SaveImage implements chaos.ImageCluster.
+func (c *Cluster) SaveImage(index int) (restoreImage func()) {
+	image := c.CopyDisk(index)
+	if _, err := image.Stat(image.PathJoin(testcluster.DataDirectory, "identity")); err != nil {
+		return nil
+	}
+	return func() { c.ReplaceDisk(index, image.CrashClone(vfs.CrashCloneCfg{})) }
+}
+
 // Restart implements chaos.PowerCluster.
 func (c *Cluster) Restart(index int) error {
 	c.Cluster.Restart(index)

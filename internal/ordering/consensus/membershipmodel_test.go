@@ -1,0 +1,325 @@
+package consensus_test
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// The model of model_test.go with membership changes, explored exhaustively.
+//
+// Leaders follow a fixed plan of configurations that differ by one voter. A configuration takes effect on
+// a node when the node knows it as committed. An old image is any prefix of the node's log, so it has an
+// old configuration too; the empty prefix stands for a lost disk. An admission is one step, because
+// model_test.go covers the restarts between its answers.
+
+const maxModelEntries = 6
+
+// membershipBounds describes one exploration. A set of nodes has one bit for each.
+type membershipBounds struct {
+	// plan holds the voters of each configuration.
+	plan                 []uint8
+	maxTerm, maxRestarts uint8
+	// seeds report their committed configuration before a node is admitted without a leader.
+	seeds uint8
+	// boundsPastFaults keeps the faulty nodes a minority of past configurations too, not only of those in effect.
+	boundsPastFaults bool
+	// completesPlanFirst allows restarts and elections only once the last configuration is committed.
+	completesPlanFirst bool
+	// The remaining fields weaken the rule.
+	ignoresNewerConfigurations, ignoresCommittedConfiguration bool
+}
+
+// modelEntry has the indexes in the plan of the newest configuration at or before the entry, and of the one
+// that its leader knew as committed. A node stores that commit index with the entry.
+type modelEntry struct{ term, configuration, committedConfiguration uint8 }
+
+type modelLog struct {
+	entries [maxModelEntries]modelEntry
+	length  uint8
+}
+
+func (l *modelLog) getLastEntry() modelEntry {
+	if l.length == 0 {
+		return modelEntry{}
+	}
+	return l.entries[l.length-1]
+}
+
+// getPosition returns a number that orders logs by recency.
+func (l *modelLog) getPosition() uint8 { return l.getLastEntry().term<<3 | l.length }
+
+func (l *modelLog) getPrefix(length uint8) (prefix modelLog) {
+	prefix.length = uint8(copy(prefix.entries[:], l.entries[:min(length, l.length)]))
+	return prefix
+}
+
+func (l *modelLog) appendEntry(entry modelEntry) {
+	l.entries[l.length] = entry
+	l.length++
+}
+
+type membershipNode struct {
+	role                    modelRole
+	term, closedTerm, floor uint8
+	log                     modelLog
+	// configuration is the index in the plan of the one that the node knows as committed.
+	configuration uint8
+	// responders voted for a candidate, or acknowledged the last entry of a leader.
+	responders uint8
+	// isCommitted is set on a leader whose whole log is committed.
+	isCommitted, isFaulty bool
+}
+
+func (n *membershipNode) followTerm(term uint8) {
+	n.role, n.term, n.responders, n.isCommitted = roleFollower, term, 0, false
+	if n.closedTerm < term {
+		n.closedTerm = 0
+	}
+}
+
+func (n *membershipNode) checkFloor() {
+	if n.log.getPosition() >= n.floor {
+		n.floor, n.isFaulty = 0, false
+	}
+}
+
+type membershipState struct {
+	nodes     [maxModelNodes]membershipNode
+	committed modelLog
+	// leaderTerms is the set of terms that had a leader.
+	leaderTerms, newestConfiguration, restartCount uint8
+	hasTwoLeaders, hasLostCommit                   bool
+}
+
+func (s *membershipState) findViolation() string {
+	switch {
+	case s.hasTwoLeaders:
+		return "a term has two leaders"
+	case s.hasLostCommit:
+		return "a committed entry is replaced"
+	}
+	return ""
+}
+
+func (s *membershipState) selectNodes(isSelected func(*membershipNode) bool) (nodeSet uint8) {
+	for i := range s.nodes {
+		if isSelected(&s.nodes[i]) {
+			nodeSet |= 1 << i
+		}
+	}
+	return nodeSet
+}
+
+type membershipModel struct {
+	membershipBounds
+	nodeCount int
+	visit     func(next *membershipState, step modelStep)
+	next      membershipState
+}
+
+func (m *membershipModel) hasQuorum(node *membershipNode, nodeSet uint8) bool {
+	voters := m.plan[node.configuration]
+	return 2*bits.OnesCount8(nodeSet&voters) > bits.OnesCount8(voters)
+}
+
+func (m *membershipModel) isWithinFaultModel(s *membershipState) bool {
+	faulty, oldest := s.selectNodes(func(node *membershipNode) bool { return node.isFaulty }), s.committed.getLastEntry().configuration
+	if m.boundsPastFaults {
+		oldest = 0
+	}
+	return !slices.ContainsFunc(m.plan[oldest:s.newestConfiguration+1], func(voters uint8) bool {
+		return 2*bits.OnesCount8(faulty&voters) >= bits.OnesCount8(voters)
+	})
+}
+
+func (m *membershipModel) applyStep(state *membershipState, step modelStep, change func(s *membershipState, node, other *membershipNode)) {
+	m.next = *state
+	if change(&m.next, &m.next.nodes[step.node], &m.next.nodes[step.other]); m.next != *state && m.isWithinFaultModel(&m.next) {
+		m.visit(&m.next, step)
+	}
+}
+
+func (m *membershipModel) expandState(state *membershipState) {
+	if m.completesPlanFirst && int(state.committed.getLastEntry().configuration) < len(m.plan)-1 {
+		m.expandLeader(state, 0)
+		return
+	}
+	for i := range m.nodeCount {
+		m.expandRestarts(state, i)
+		switch state.nodes[i].role {
+		case roleFollower, roleCandidate:
+			m.expandElection(state, i)
+		case roleLeader:
+			m.expandLeader(state, i)
+		default:
+			m.expandAdmissions(state, i)
+		}
+	}
+}
+
+func (m *membershipModel) expandElection(state *membershipState, i int) {
+	current := &state.nodes[i]
+	voters := m.plan[current.configuration]
+	if voters>>i&1 == 1 && current.floor == 0 && current.term < m.maxTerm {
+		m.applyStep(state, modelStep{"campaigns", i, i}, func(s *membershipState, node, _ *membershipNode) {
+			node.role, node.term, node.closedTerm, node.responders = roleCandidate, node.term+1, node.term+1, 0
+			m.countVote(s, i, i)
+		})
+	}
+	for j, voter := range state.nodes {
+		if current.role == roleCandidate && voters>>j&1 == 1 && voter.role <= roleLeader && voter.term <= current.term &&
+			voter.closedTerm < current.term && current.log.getPosition() >= max(voter.floor, voter.log.getPosition()) {
+			m.applyStep(state, modelStep{"gets a vote from", i, j}, func(s *membershipState, node, other *membershipNode) {
+				other.followTerm(node.term)
+				other.closedTerm = node.term
+				m.countVote(s, i, j)
+			})
+		}
+	}
+}
+
+func (m *membershipModel) countVote(s *membershipState, candidate, voter int) {
+	node := &s.nodes[candidate]
+	if node.responders |= 1 << voter; m.hasQuorum(node, node.responders) {
+		s.hasTwoLeaders, s.leaderTerms, node.role = s.leaderTerms>>node.term&1 == 1, s.leaderTerms|1<<node.term, roleLeader
+		m.proposeEntry(s, candidate, node.log.getLastEntry().configuration)
+	}
+}
+
+func (m *membershipModel) proposeEntry(s *membershipState, leader int, configuration uint8) {
+	node := &s.nodes[leader]
+	node.log.appendEntry(modelEntry{node.term, configuration, node.configuration})
+	node.responders, node.isCommitted, s.newestConfiguration = 0, false, max(s.newestConfiguration, configuration)
+	m.countAcknowledgement(s, node, leader)
+}
+
+func (m *membershipModel) countAcknowledgement(s *membershipState, leader *membershipNode, from int) {
+	if leader.isCommitted {
+		return
+	}
+	if leader.responders |= 1 << from; !m.hasQuorum(leader, leader.responders) {
+		return
+	}
+	leader.responders, leader.isCommitted, leader.configuration = 0, true, leader.log.getLastEntry().configuration
+	if s.hasLostCommit = leader.log.getPrefix(s.committed.length) != s.committed.getPrefix(leader.log.length); leader.log.length > s.committed.length {
+		s.committed = leader.log
+	}
+}
+
+func (m *membershipModel) expandLeader(state *membershipState, i int) {
+	leader := &state.nodes[i]
+	members := m.plan[leader.configuration]
+	if next := leader.configuration + 1; int(next) < len(m.plan) {
+		// A future voter is a learner.
+		if members |= m.plan[next]; leader.isCommitted && m.plan[next]>>i&1 == 1 {
+			m.applyStep(state, modelStep{"proposes the next configuration", i, i}, func(s *membershipState, _, _ *membershipNode) { m.proposeEntry(s, i, next) })
+		}
+	}
+	for j, follower := range state.nodes {
+		if j != i && members>>j&1 == 1 && follower.role <= roleLeader && follower.term <= leader.term {
+			m.applyStep(state, modelStep{"replicates to", i, j}, func(s *membershipState, node, other *membershipNode) {
+				other.followTerm(node.term)
+				other.log, other.configuration = node.log, max(other.configuration, node.configuration)
+				other.checkFloor()
+				m.countAcknowledgement(s, node, j)
+			})
+		}
+	}
+}
+
+func (m *membershipModel) expandRestarts(state *membershipState, i int) {
+	if state.restartCount == m.maxRestarts {
+		return
+	}
+	restartNode := func(action string, image membershipNode) {
+		m.applyStep(state, modelStep{action, i, i}, func(s *membershipState, node, _ *membershipNode) {
+			*node = membershipNode{role: roleAskingAll, term: image.term, log: image.log, configuration: image.configuration, isFaulty: image.isFaulty}
+			s.restartCount++
+			for j := range s.nodes {
+				if s.nodes[j].role == roleCandidate {
+					s.nodes[j].responders &^= 1 << i
+				}
+			}
+		})
+	}
+	current := state.nodes[i]
+	restartNode("restarts", current)
+	for length := range current.log.length + 1 {
+		log := current.log.getPrefix(length)
+		last := log.getLastEntry()
+		for configuration := last.committedConfiguration; configuration <= min(last.configuration, current.configuration); configuration++ {
+			restartNode("restarts on an old image", membershipNode{term: last.term, log: log, configuration: configuration, isFaulty: true})
+		}
+	}
+}
+
+func (m *membershipModel) expandAdmissions(state *membershipState, i int) {
+	admitNode := func(step modelStep, term, floor uint8) {
+		m.applyStep(state, step, func(_ *membershipState, node, _ *membershipNode) {
+			node.followTerm(max(node.term, term))
+			node.closedTerm, node.floor = node.term, floor
+			node.checkFloor()
+		})
+	}
+	for j := range m.nodeCount {
+		leader := &state.nodes[j]
+		if leader.role == roleLeader && m.hasQuorum(leader, state.selectNodes(func(node *membershipNode) bool { return node.role <= roleLeader && node.term == leader.term })) {
+			admitNode(modelStep{"is admitted by", i, j}, leader.term, leader.log.getPosition())
+		}
+	}
+	for responders := range uint8(1 << m.nodeCount) {
+		if responders>>i&1 == 0 {
+			continue
+		}
+		if term, floor, isSufficient := m.evaluateAnswers(state, i, responders); isSufficient {
+			admitNode(modelStep{"is admitted without a leader", i, i}, term, floor)
+		}
+	}
+}
+
+// evaluateAnswers mirrors listMissingVoters and getBounds.
+func (m *membershipModel) evaluateAnswers(state *membershipState, asker int, responders uint8) (term, floor uint8, isSufficient bool) {
+	var committed, newest, mapConfiguration uint8
+	// A seed that the asker knows as a present or former member need not answer.
+	seeds := m.seeds
+	for _, voters := range m.plan[:state.nodes[asker].configuration+1] {
+		seeds &^= voters
+	}
+	for j, node := range state.nodes {
+		if responders>>j&1 == 1 && (j == asker || !m.ignoresNewerConfigurations) {
+			committed, newest = max(committed, node.configuration), max(newest, node.log.getLastEntry().configuration)
+		}
+		if seeds>>j&1 == 1 {
+			mapConfiguration = max(mapConfiguration, node.configuration)
+		}
+	}
+	required := m.plan[newest]
+	if !m.ignoresCommittedConfiguration {
+		required |= m.plan[committed] | m.plan[max(committed, mapConfiguration)]
+	}
+	for j, node := range state.nodes {
+		if responders>>j&1 == 1 {
+			if term = max(term, node.term); m.plan[committed]>>j&1 == 1 {
+				floor = max(floor, node.log.getPosition())
+			}
+		}
+	}
+	return term, floor, required&^responders == 0
+}
+
+// checkMembershipModel returns the results of exploreStates.
+func checkMembershipModel(bounds membershipBounds) (stateCount int, trace []string) {
+	m := &membershipModel{membershipBounds: bounds, nodeCount: bits.Len8(slices.Max(bounds.plan))}
+	expandState := func(state *membershipState, visit func(*membershipState, modelStep)) {
+		m.visit = visit
+		m.expandState(state)
+	}
+	// A leads term 1, and every voter has its first entry.
+	initial := membershipState{leaderTerms: 1 << 1}
+	initial.committed.appendEntry(modelEntry{term: 1})
+	for i := range bits.Len8(bounds.plan[0]) {
+		initial.nodes[i] = membershipNode{term: 1, closedTerm: 1, log: initial.committed}
+	}
+	initial.nodes[0].role, initial.nodes[0].isCommitted = roleLeader, true
+	return exploreStates(initial, expandState, func(state *membershipState) membershipState { return *state }, (*membershipState).findViolation)
+}
