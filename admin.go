@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -46,10 +47,10 @@ type ConfigureResult struct {
 
 // invokeChange resends an idempotent request until its outcome is known. If it gives up after an
 // attempt that may have taken effect, the error is ErrOutcomeUnknown.
-func invokeChange[Request, Response any](ctx context.Context, c *Client, send sendFunc[Request, Response], request *Request) (*Response, error) {
-	options := &callOptions{isDecision: true, hedgeDelay: bulkHedgeDelay}
-	response, err := invoke(ctx, c, options, send, request)
-	if err != nil && options.hasUnknownEffect && convertError(err).Code == CodeUnavailable {
+func invokeChange[Request, Response any](ctx context.Context, c *Client, send routing.SendFunc[Request, Response], request *Request) (*Response, error) {
+	options := &routing.Options{IsDecision: true, HedgeDelay: routing.BulkHedgeDelay}
+	response, err := sendRequest(ctx, c, options, send, request)
+	if err != nil && options.HasUnknownEffect && convertError(err).Code == CodeUnavailable {
 		return nil, newUnknownChangeError(err)
 	}
 	return response, err
@@ -124,13 +125,13 @@ const recoveryDuration = 8 * time.Second
 
 // PlanRecovery asks the voters for their state. It needs no leader, and changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
-	options := &callOptions{hedgeDelay: bulkHedgeDelay}
-	response, err := invoke(ctx, c, options, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{})
+	options := &routing.Options{HedgeDelay: routing.BulkHedgeDelay}
+	response, err := sendRequest(ctx, c, options, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{})
 	if err != nil {
 		return nil, err
 	}
 	if response.Obstacle == "" {
-		c.recoveryGateway.Store(options.gateway)
+		c.recoveryGateway.Store(options.Gateway)
 	}
 	plan := &RecoveryPlan{
 		Leader: response.Leader, MissingVoters: append([]uint64{}, response.MissingVoters...),
@@ -151,9 +152,9 @@ func (c *Client) ForceRecovery(ctx context.Context, plan *RecoveryPlan) error {
 		return newError(CodeInvalidArgument, "cannot force a recovery: %s", plan.Obstacle)
 	}
 	// A node across a partition refuses the recovery, and its reply would cancel the running one.
-	options := &callOptions{gateway: c.recoveryGateway.Load(), isDecision: true, hedgeDelay: bulkHedgeDelay, serverWait: recoveryDuration}
-	_, err := invoke(ctx, c, options, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{AbandonedVoters: plan.MissingVoters})
-	if err != nil && options.hasUnknownEffect {
+	options := &routing.Options{Gateway: c.recoveryGateway.Load(), IsDecision: true, HedgeDelay: routing.BulkHedgeDelay, ServerWait: recoveryDuration}
+	_, err := sendRequest(ctx, c, options, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{AbandonedVoters: plan.MissingVoters})
+	if err != nil && options.HasUnknownEffect {
 		return newUnknownChangeError(err)
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -183,12 +184,12 @@ func (r *BodyReader) prefetchPieces() {
 		if r.storedKey == "" {
 			request.Snapshot, request.UploadHandle = 0, r.uploadHandle
 		}
-		options := &callOptions{gateway: r.session.gateway, hedgeDelay: transferHedgeDelay, progress: r.progress}
+		options := &routing.Options{Gateway: r.session.gateway, HedgeDelay: routing.TransferHedgeDelay, Progress: r.progress}
 		piece := &bodyPiece{done: make(chan struct{})}
 		r.pieces, r.nextOffset = append(r.pieces, piece), r.nextOffset+length
 		isStarted := client.tasks.Start(func(context.Context) {
 			defer close(piece.done)
-			response, err := invoke(ctx, client, options, fetchVerifiedPiece, request)
+			response, err := sendRequest(ctx, client, options, fetchVerifiedPiece, request)
 			piece.data, piece.err = response.GetData(), err
 		})
 		if !isStarted {

@@ -3,13 +3,14 @@ package quire
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -18,8 +19,6 @@ import (
 const (
 	defaultTimeout  = 10 * time.Second
 	defaultPinDelay = 20 * time.Second
-	// readSliceDuration is short beside the latency of a read on separate machines; see journal/direct-reads.md.
-	readSliceDuration = 2 * time.Millisecond
 )
 
 // Config describes how to reach a cluster.
@@ -55,15 +54,13 @@ type Client struct {
 	pinDelay time.Duration
 	pool     *transport.Pool
 	tasks    *lifetime.Group
-	gateways *gatewaySet
+	router   *routing.Router
 	// direct is nil without Config.DirectReads.
 	direct       *directReader
 	versions     versionTracker
 	transactions admission.Queue
-	// readSliceOrigin is random, so that clients do not rotate in step.
-	readSliceOrigin time.Time
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
-	recoveryGateway atomic.Pointer[gateway]
+	recoveryGateway atomic.Pointer[routing.Gateway]
 }
 
 // Connect returns a Client once one of config.Endpoints has answered. It fails with ErrUnavailable
@@ -74,17 +71,11 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := client.fetchEndpoints(ctx)
-	if err != nil {
+	if err := client.router.Connect(ctx, !config.DisableDiscovery); err != nil {
 		_ = client.Close()
 		failure := convertError(err)
 		failure.Message = "cannot connect to the cluster: " + failure.Message
 		return nil, failure
-	}
-	client.pool.SetClusterID(response.ClusterId)
-	if !config.DisableDiscovery {
-		client.gateways.setEndpoints(response.Endpoints)
-		client.tasks.Start(client.runDiscovery)
 	}
 	if config.DirectReads && !config.DisableDiscovery {
 		client.direct = &directReader{client: client}
@@ -109,15 +100,14 @@ func newClient(config Config) (*Client, error) {
 		}
 	}
 	client := &Client{
-		timeout:         cmp.Or(config.Timeout, defaultTimeout),
-		pinDelay:        cmp.Or(config.PinDelay, defaultPinDelay),
-		pool:            transport.NewPool(poolConfig),
-		tasks:           lifetime.NewGroup(),
-		transactions:    admission.Queue{Capacity: transactionSlotCount, HasExpiry: true},
-		readSliceOrigin: time.Now().Add(-rand.N(time.Hour)),
+		timeout:      cmp.Or(config.Timeout, defaultTimeout),
+		pinDelay:     cmp.Or(config.PinDelay, defaultPinDelay),
+		pool:         transport.NewPool(poolConfig),
+		tasks:        lifetime.NewGroup(),
+		transactions: admission.Queue{Capacity: transactionSlotCount, HasExpiry: true},
 	}
 	client.source = client
-	client.gateways = newGatewaySet(client.pool, config.Endpoints)
+	client.router = routing.NewRouter(client.pool, client.tasks, config.Endpoints, client.timeout)
 	return client, nil
 }
 
@@ -145,14 +135,19 @@ func (c *Client) Close() error {
 	return nil
 }
 
-func (c *Client) isClosed() bool { return c.tasks.GetContext().Err() != nil }
-
-// openSession sends the reads that begin within one readSliceDuration to one gateway, where they share
-// packets and a read round. The slices rotate over the commit gateways.
 func (c *Client) openSession(context.Context) (*session, error) {
-	opened := &session{client: c}
-	if preferred := c.gateways.list.Load().preferred; len(preferred) > 0 {
-		opened.gateway = preferred[uint64(time.Since(c.readSliceOrigin)/readSliceDuration)%uint64(len(preferred))]
+	return &session{client: c, gateway: c.router.PickForRead()}, nil
+}
+
+// sendRequest is routing.Call with an error of type *Error.
+func sendRequest[Request, Response any](ctx context.Context, client *Client, options *routing.Options, send routing.SendFunc[Request, Response], request *Request) (*Response, error) {
+	response, err := routing.Call(ctx, client.router, options, send, request)
+	if err == nil {
+		return response, nil
 	}
-	return opened, nil
+	failure := convertError(err)
+	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		failure.cause = ctx.Err()
+	}
+	return nil, failure
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -77,7 +78,7 @@ type NodeStatus struct {
 
 // GetClusterStatus returns the leader's view of the cluster.
 func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
-	response, err := invoke(ctx, c, &callOptions{}, api.GetClusterStatus.Call, &quirev1.GetClusterStatusRequest{})
+	response, err := sendRequest(ctx, c, &routing.Options{}, api.GetClusterStatus.Call, &quirev1.GetClusterStatusRequest{})
 	if err != nil {
 		return nil, err
 	}
@@ -164,8 +165,8 @@ func InitCluster(ctx context.Context, config Config, options InitOptions) (InitR
 	}
 	defer client.Close()
 	// Every attempt goes to the first endpoint, because two coordinators would compete for the nodes.
-	client.gateways = newGatewaySet(client.pool, config.Endpoints[:1])
-	response, err := invoke(ctx, client, &callOptions{}, api.InitCluster.Call, request)
+	client.router = routing.NewRouter(client.pool, client.tasks, config.Endpoints[:1], client.timeout)
+	response, err := sendRequest(ctx, client, &routing.Options{}, api.InitCluster.Call, request)
 	if err != nil {
 		return InitResult{}, err
 	}

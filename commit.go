@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -64,7 +65,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 		return err
 	}
 	if t.session.gateway == nil {
-		t.session.gateway = t.session.client.gateways.pickForTransaction(nil)
+		t.session.gateway = t.session.client.router.PickForTransaction(nil)
 	}
 	request.Id, request.TurnTicket, t.request = t.ID(), t.session.turn.ticket, request
 	return nil
@@ -99,25 +100,26 @@ func (t *Tx) obtainDecision(ctx context.Context) error {
 }
 
 func (t *Tx) sendRequest(ctx context.Context) error {
-	options, method := callOptions{gateway: t.session.gateway, isDecision: true}, api.Commit
+	options, method := routing.Options{Gateway: t.session.gateway, IsDecision: true}, api.Commit
+	options.IsCostly = len(t.request.Reads)+len(t.request.Writes) > maxReadOperationCount
 	switch requestBytes := t.request.SizeVT(); {
 	case requestBytes > maxRequestBytes:
 		return newError(CodeTooLarge, "commit request has %d bytes; the limit is %d", requestBytes, maxRequestBytes)
 	case requestBytes > api.MaxSmallCommitBytes:
-		options.hedgeDelay, method = bulkHedgeDelay, api.CommitBulk
+		options.HedgeDelay, method = routing.BulkHedgeDelay, api.CommitBulk
 	case slices.ContainsFunc(t.writes, func(next write) bool { return next.isRecursive }):
-		options.hedgeDelay = bulkHedgeDelay
+		options.HedgeDelay = routing.BulkHedgeDelay
 	}
 	requestTime := time.Now()
-	response, err := invoke(ctx, t.session.client, &options, method.Call, t.request)
+	response, err := sendRequest(ctx, t.session.client, &options, method.Call, t.request)
 	if err != nil {
-		t.hasUnknownEffect = t.hasUnknownEffect || options.hasUnknownEffect
+		t.hasUnknownEffect = t.hasUnknownEffect || options.HasUnknownEffect
 		return err
 	}
 	if response.NextSnapshot != 0 {
 		t.session.client.versions.observeVersion(response.NextSnapshot, requestTime)
 	}
-	t.session.gateway = options.gateway
+	t.session.gateway = options.Gateway
 	t.recordDecision(response)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -19,7 +20,7 @@ const (
 	versionRoundInterval = time.Millisecond
 	// After directReadTimeout the read goes to a gateway. It is far shorter than a forced recovery, so
 	// the replica's version and the snapshot belong to one history.
-	directReadTimeout = checkInterval
+	directReadTimeout = 200 * time.Millisecond
 )
 
 // directReader sends a read to a replica while a gateway takes its snapshot. The replica's answer
@@ -42,7 +43,7 @@ type versionRound struct {
 }
 
 func (d *directReader) locateShards(ctx context.Context) {
-	if response, err := invoke(ctx, d.client, &callOptions{}, api.LocateShards.Call, &quirev1.LocateShardsRequest{}); err == nil {
+	if response, err := sendRequest(ctx, d.client, &routing.Options{}, api.LocateShards.Call, &quirev1.LocateShardsRequest{}); err == nil {
 		d.locations.Store(response)
 	}
 }
@@ -111,5 +112,5 @@ func (d *directReader) runRound(ctx context.Context, round *versionRound, previo
 	d.mutex.Lock()
 	d.nextRound, d.latestRound = nil, pacing.Batch{StartedAt: time.Now(), Size: len(round.request.Keys), Done: round.done}
 	d.mutex.Unlock()
-	round.response, _ = invoke(ctx, d.client, &callOptions{}, api.ResolveVersions.Call, &round.request)
+	round.response, _ = sendRequest(ctx, d.client, &routing.Options{}, api.ResolveVersions.Call, &round.request)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/client/routing"
 )
 
 // Code is a string that names the cause of an Error, for example "not_found".
@@ -119,7 +120,7 @@ func newContextError(ctx context.Context) *Error {
 	return &Error{Code: CodeUnavailable, Message: ctx.Err().Error(), cause: ctx.Err()}
 }
 
-func newClientClosedError() *Error { return newError(CodeUnavailable, "the client is closed") }
+func newClientClosedError() *Error { return convertError(routing.ErrClosed) }
 
 // convertError returns a new Error with the content of err, which must not be nil.
 func convertError(err error) *Error {

@@ -3,6 +3,7 @@ package quire
 import (
 	"context"
 
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -72,7 +73,7 @@ type RebuildProgress struct {
 
 // GetIndexStatus returns the state of every index partition.
 func (c *Client) GetIndexStatus(ctx context.Context) (*IndexStatus, error) {
-	response, err := invoke(ctx, c, &callOptions{hedgeDelay: bulkHedgeDelay}, api.GetIndexStatus.Call, &quirev1.GetIndexStatusRequest{})
+	response, err := sendRequest(ctx, c, &routing.Options{HedgeDelay: routing.BulkHedgeDelay}, api.GetIndexStatus.Call, &quirev1.GetIndexStatusRequest{})
 	if err != nil {
 		return nil, err
 	}
@@ -113,12 +114,12 @@ func convertGeneration(generation *quirev1.GenerationStatus) *GenerationStatus {
 // DropIndexes deletes every generation. No object is affected. The indexes rebuild by themselves,
 // and searches wait or fail with ErrIndexUnavailable meanwhile.
 func (c *Client) DropIndexes(ctx context.Context) error {
-	_, err := invoke(ctx, c, &callOptions{hedgeDelay: bulkHedgeDelay}, api.DropIndexes.Call, &quirev1.DropIndexesRequest{})
+	_, err := sendRequest(ctx, c, &routing.Options{HedgeDelay: routing.BulkHedgeDelay}, api.DropIndexes.Call, &quirev1.DropIndexesRequest{})
 	return err
 }
 
 // RebuildIndexes starts to build new generations from a snapshot. The old ones answer until then.
 func (c *Client) RebuildIndexes(ctx context.Context) error {
-	_, err := invoke(ctx, c, &callOptions{hedgeDelay: bulkHedgeDelay}, api.RebuildIndexes.Call, &quirev1.RebuildIndexesRequest{})
+	_, err := sendRequest(ctx, c, &routing.Options{HedgeDelay: routing.BulkHedgeDelay}, api.RebuildIndexes.Call, &quirev1.RebuildIndexesRequest{})
 	return err
 }

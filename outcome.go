@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -49,7 +50,7 @@ func (c *Client) GetOutcome(ctx context.Context, id string) (Outcome, error) {
 	if err := validateTransactionID(id); err != nil {
 		return Outcome{}, err
 	}
-	response, err := invoke(ctx, c, &callOptions{}, api.GetOutcome.Call, &quirev1.GetOutcomeRequest{Id: id})
+	response, err := sendRequest(ctx, c, &routing.Options{}, api.GetOutcome.Call, &quirev1.GetOutcomeRequest{Id: id})
 	if err != nil {
 		failure := convertError(err)
 		failure.ID, failure.Snapshot = id, keyspace.GetEmbeddedSnapshot(id)
@@ -67,12 +68,12 @@ func (c *Client) ResolveOutcome(ctx context.Context, id string, snapshot Version
 	if snapshot = cmp.Or(snapshot, keyspace.GetEmbeddedSnapshot(id)); snapshot == 0 {
 		return Outcome{}, newError(CodeInvalidArgument, "resolving transaction id %q needs its snapshot", id)
 	}
-	options := callOptions{isDecision: true}
-	response, err := invoke(ctx, c, &options, api.ResolveOutcome.Call, &quirev1.ResolveOutcomeRequest{Id: id, Snapshot: snapshot})
+	options := routing.Options{IsDecision: true}
+	response, err := sendRequest(ctx, c, &options, api.ResolveOutcome.Call, &quirev1.ResolveOutcomeRequest{Id: id, Snapshot: snapshot})
 	if err != nil {
 		failure := convertError(err)
 		failure.ID, failure.Snapshot = id, snapshot
-		if options.hasUnknownEffect && failure.Code != CodeOutcomeExpired {
+		if options.HasUnknownEffect && failure.Code != CodeOutcomeExpired {
 			failure.Code = CodeOutcomeUnknown
 		}
 		return Outcome{}, failure

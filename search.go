@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -21,6 +22,7 @@ const (
 	searchPollWait = time.Second
 	// searchHedgeDelay is longer than that of a read, because a search may be costly to repeat.
 	searchHedgeDelay = time.Second
+	searchRetryDelay = 60 * time.Millisecond
 )
 
 // Query selects objects for Search. MatchPath, MatchPrefix and MatchText return one.
@@ -149,8 +151,8 @@ func (c *Client) searchPage(ctx context.Context, query Query, settings searchOpt
 		if settings.maxWait != 0 {
 			wait = max(min(wait, time.Until(deadline)), time.Millisecond)
 		}
-		options := &callOptions{hedgeDelay: searchHedgeDelay, serverWait: wait}
-		response, err := invoke(ctx, c, options, api.Search.Call, buildSearchRequest(query, settings, wait))
+		options := &routing.Options{HedgeDelay: searchHedgeDelay, ServerWait: wait}
+		response, err := sendRequest(ctx, c, options, api.Search.Call, buildSearchRequest(query, settings, wait))
 		if err == nil {
 			return convertSearchResponse(response), nil
 		}
@@ -158,7 +160,7 @@ func (c *Client) searchPage(ctx context.Context, query Query, settings searchOpt
 			return nil, err
 		}
 		// The gateway may have refused without waiting.
-		lifetime.Sleep(ctx, addJitter(min(wait, maxRetryBackoff/4)))
+		lifetime.Sleep(ctx, lifetime.AddJitter(min(wait, searchRetryDelay)))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/client/routing"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -26,7 +27,7 @@ type session struct {
 	// isTooOld is set once a node has refused version for its age.
 	isTooOld bool
 	// gateway answered the last call and receives the next one.
-	gateway *gateway
+	gateway *routing.Gateway
 	turn    sessionTurn
 	// pin is set for the sessions of a Snapshot.
 	pin *pin
@@ -39,9 +40,9 @@ type session struct {
 func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*readResponse, error) {
 	request.Snapshot = s.version
 	if s.gateway == nil && s.reads != nil {
-		s.gateway = s.client.gateways.pickForTransaction(request)
+		s.gateway = s.client.router.PickForTransaction(request)
 	}
-	options, requestTime := callOptions{gateway: s.gateway}, time.Now()
+	options, requestTime := routing.Options{Gateway: s.gateway}, time.Now()
 	var response *quirev1.ReadResponse
 	if s.client.direct != nil && s.version == 0 && s.reads == nil {
 		response = s.client.direct.tryRead(ctx, request)
@@ -54,13 +55,13 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 	}
 	if len(response.Gets) != len(request.Gets) || len(response.Lists) != len(request.Lists) {
 		return nil, newError(CodeInternal, "%s answered %d gets and %d listings, expected %d and %d",
-			options.gateway.address, len(response.Gets), len(response.Lists), len(request.Gets), len(request.Lists))
+			options.Gateway.GetPeer().GetTarget(), len(response.Gets), len(response.Lists), len(request.Gets), len(request.Lists))
 	}
 	if s.version == 0 {
 		s.version, s.currentTime = response.Snapshot, requestTime
 		s.client.versions.observeVersion(s.version, requestTime)
 	}
-	s.gateway, s.isVerified = options.gateway, true
+	s.gateway, s.isVerified = options.Gateway, true
 	return decodeReadResponse(response)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -113,7 +114,7 @@ func (s *session) acquirePin(prefix string) *pin {
 	acquired.referenceCount.Store(1)
 	delay := max(client.pinDelay-time.Since(currentTime), minPinDelay)
 	acquired.lease = client.startLease(delay, func(ctx context.Context) (time.Duration, error) {
-		response, err := invoke(ctx, client, &callOptions{}, api.PinSnapshot.Call, request)
+		response, err := sendRequest(ctx, client, &routing.Options{}, api.PinSnapshot.Call, request)
 		if errors.Is(err, ErrTooLarge) {
 			refusal.Store(convertError(err))
 		}
@@ -149,5 +150,5 @@ func (p *pin) releaseReference() {
 	ctx, cancel := context.WithTimeout(p.client.tasks.GetContext(), unpinTimeout)
 	defer cancel()
 	// A pin that is not removed expires.
-	_, _ = invoke(ctx, p.client, &callOptions{}, api.UnpinSnapshot.Call, &quirev1.UnpinSnapshotRequest{PinId: p.id})
+	_, _ = sendRequest(ctx, p.client, &routing.Options{}, api.UnpinSnapshot.Call, &quirev1.UnpinSnapshotRequest{PinId: p.id})
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -95,7 +96,7 @@ func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, 
 		}
 		request.Rights = append(request.Rights, string(right))
 	}
-	response, err := invoke(ctx, c, &callOptions{hedgeDelay: bulkHedgeDelay, isDecision: true}, api.CreateToken.Call, request)
+	response, err := sendRequest(ctx, c, &routing.Options{HedgeDelay: routing.BulkHedgeDelay, IsDecision: true}, api.CreateToken.Call, request)
 	if err != nil {
 		return Token{}, err
 	}
@@ -104,7 +105,7 @@ func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, 
 
 // ListTokens returns every token in order of creation, without secrets.
 func (c *Client) ListTokens(ctx context.Context) ([]Token, error) {
-	response, err := invoke(ctx, c, &callOptions{}, api.ListTokens.Call, &quirev1.ListTokensRequest{})
+	response, err := sendRequest(ctx, c, &routing.Options{}, api.ListTokens.Call, &quirev1.ListTokensRequest{})
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +118,7 @@ func (c *Client) ListTokens(ctx context.Context) ([]Token, error) {
 
 // LookupToken returns a token with its secret. It fails with ErrNotFound for an unknown or revoked one.
 func (c *Client) LookupToken(ctx context.Context, accessKeyID string) (Token, error) {
-	response, err := invoke(ctx, c, &callOptions{}, api.LookupToken.Call, &quirev1.LookupTokenRequest{AccessKeyId: accessKeyID})
+	response, err := sendRequest(ctx, c, &routing.Options{}, api.LookupToken.Call, &quirev1.LookupTokenRequest{AccessKeyId: accessKeyID})
 	if err != nil {
 		return Token{}, err
 	}
@@ -127,9 +128,9 @@ func (c *Client) LookupToken(ctx context.Context, accessKeyID string) (Token, er
 // RevokeToken deletes a token. Within about a second its calls fail with ErrUnauthenticated, also on
 // open connections. It fails with ErrNotFound for an unknown or revoked token.
 func (c *Client) RevokeToken(ctx context.Context, accessKeyID string) error {
-	options := callOptions{hedgeDelay: bulkHedgeDelay, isDecision: true}
-	_, err := invoke(ctx, c, &options, api.RevokeToken.Call, &quirev1.RevokeTokenRequest{AccessKeyId: accessKeyID})
-	if options.hasUnknownEffect && errors.Is(err, ErrNotFound) {
+	options := routing.Options{HedgeDelay: routing.BulkHedgeDelay, IsDecision: true}
+	_, err := sendRequest(ctx, c, &options, api.RevokeToken.Call, &quirev1.RevokeTokenRequest{AccessKeyId: accessKeyID})
+	if options.HasUnknownEffect && errors.Is(err, ErrNotFound) {
 		return nil // an earlier attempt revoked it
 	}
 	return err

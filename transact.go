@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -52,7 +53,7 @@ type transaction struct {
 	attemptCount int
 	// The previous attempt hands these to the next one. A nextSnapshot of 0 takes a fresh snapshot.
 	bodies       *uploadedBodies
-	gateway      *gateway
+	gateway      *routing.Gateway
 	nextSnapshot Version
 	turnTicket   uint64
 	// contention and attemptDuration describe the previous attempt.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -29,17 +29,17 @@ type sessionTurn struct {
 }
 
 // sendReadInTurn sends request, and repeats it while its turn is pending.
-func (s *session) sendReadInTurn(ctx context.Context, options *callOptions, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 	if s.turn.holdMs == 0 || s.version != 0 || len(request.Lists) == 0 || !isWholeListing(request.Lists[0]) {
-		return invoke(ctx, s.client, options, api.Read.Call, request)
+		return sendRequest(ctx, s.client, options, api.Read.Call, request)
 	}
 	request.TurnHoldMs = s.turn.holdMs
 	for method := api.Read; ; method = api.ReadPending {
-		response, err := invoke(ctx, s.client, options, method.Call, request)
+		response, err := sendRequest(ctx, s.client, options, method.Call, request)
 		if err != nil {
 			return nil, err
 		}
-		s.gateway, s.turn.ticket = options.gateway, response.TurnTicket
+		s.gateway, s.turn.ticket = options.Gateway, response.TurnTicket
 		if !response.TurnPending {
 			if s.turn.ticket != 0 {
 				s.turn.listedFolder, s.turn.grantTime = &request.Lists[0].Prefix, time.Now()
@@ -61,10 +61,10 @@ func (t *transaction) computeHoldMs() uint32 {
 // takeTurn queues the next attempt behind the others that contend for the same folder or key, and
 // reports whether it got a turn. Turns are advisory, so a failure is no error and is not retried.
 func (t *transaction) takeTurn(ctx context.Context) bool {
-	if t.contention == nil || t.gateway == nil || t.gateway.getRank() >= rankAvoided {
+	if t.contention == nil || !t.gateway.IsUsable() {
 		return false
 	}
-	response, err := api.TakeTurn.Call(ctx, t.gateway.peer, &quirev1.TakeTurnRequest{Name: t.contention.Name, HoldMs: t.computeHoldMs()})
+	response, err := api.TakeTurn.Call(ctx, t.gateway.GetPeer(), &quirev1.TakeTurnRequest{Name: t.contention.Name, HoldMs: t.computeHoldMs()})
 	if err != nil {
 		return false
 	}
@@ -74,23 +74,5 @@ func (t *transaction) takeTurn(ctx context.Context) bool {
 
 // endUnusedTurn lets the next transaction begin without waiting for the turn's timeout.
 func (s *session) endUnusedTurn() {
-	_ = api.EndTurn.Send(s.gateway.peer, &quirev1.EndTurnRequest{Ticket: s.turn.ticket})
-}
-
-// pickForTransaction returns the gateway of a transaction whose first read is request, or nil for
-// any. Transactions on one folder meet at one gateway, where they can take turns.
-func (s *gatewaySet) pickForTransaction(request *quirev1.ReadRequest) *gateway {
-	list := s.list.Load()
-	var folder string
-	switch {
-	case list.forTransactions != nil || len(list.preferred) == 0:
-		return list.forTransactions
-	case len(request.GetLists()) > 0:
-		folder = request.Lists[0].Prefix
-	case len(request.GetGets()) > 0:
-		folder = keyspace.GetFolder(request.Gets[0].Key)
-	default:
-		return nil
-	}
-	return list.preferred[list.homes.FindIndex(folder)]
+	_ = api.EndTurn.Send(s.gateway.GetPeer(), &quirev1.EndTurnRequest{Ticket: s.turn.ticket})
 }

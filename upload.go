@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -91,7 +92,7 @@ type uploader struct {
 type uploadedPart struct {
 	done    chan struct{}
 	token   []byte
-	gateway *gateway
+	gateway *routing.Gateway
 }
 
 // sendParts reads and hashes on the caller's goroutine while earlier parts are in flight.
@@ -178,20 +179,20 @@ func (u *uploader) preparePart(data []byte) func(context.Context) error {
 	}
 	u.digest.Write(data)
 	return func(ctx context.Context) error {
-		options := callOptions{hedgeDelay: transferHedgeDelay, progress: &u.progress}
+		options := routing.Options{HedgeDelay: routing.TransferHedgeDelay, Progress: &u.progress}
 		if part != first {
 			select {
 			case <-first.done:
 			case <-ctx.Done():
 				return newContextError(ctx)
 			}
-			request.PreviousPart, options.gateway = first.token, first.gateway
+			request.PreviousPart, options.Gateway = first.token, first.gateway
 		}
-		response, err := invoke(ctx, u.client, &options, api.UploadPart.Call, request)
+		response, err := sendRequest(ctx, u.client, &options, api.UploadPart.Call, request)
 		if err != nil {
 			return err
 		}
-		part.token, part.gateway = response.Part, options.gateway
+		part.token, part.gateway = response.Part, options.Gateway
 		if part == first {
 			u.upload.lease = u.client.startUploadLease(response)
 		}
@@ -203,7 +204,7 @@ func (u *uploader) preparePart(data []byte) func(context.Context) error {
 func (c *Client) startUploadLease(firstPart *quirev1.UploadPartResponse) *lease {
 	request := &quirev1.RenewUploadRequest{HandleOrPart: bytes.Clone(firstPart.Part)}
 	return c.startLease(getRenewalDelay(convertMilliseconds(firstPart.LeaseMs)), func(ctx context.Context) (time.Duration, error) {
-		response, err := invoke(ctx, c, &callOptions{}, api.RenewUpload.Call, request)
+		response, err := sendRequest(ctx, c, &routing.Options{}, api.RenewUpload.Call, request)
 		return convertMilliseconds(response.GetLeaseMs()), err
 	})
 }
@@ -215,11 +216,11 @@ func (u *uploader) finishUpload(ctx context.Context) error {
 		return err
 	}
 	request := &quirev1.FinishUploadRequest{ExpectedSize: new(uint64(upload.Size)), ExpectedSha256: upload.SHA256[:]}
-	var options callOptions
+	var options routing.Options
 	for _, part := range u.parts {
-		request.Parts, options.gateway = append(request.Parts, part.token), part.gateway
+		request.Parts, options.Gateway = append(request.Parts, part.token), part.gateway
 	}
-	response, err := invoke(ctx, u.client, &options, api.FinishUpload.Call, request)
+	response, err := sendRequest(ctx, u.client, &options, api.FinishUpload.Call, request)
 	upload.handle = response.GetHandle()
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -55,14 +56,14 @@ type Change struct {
 func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOption) iter.Seq2[WatchEvent, error] {
 	return func(yield func(WatchEvent, error) bool) {
 		settings := applyOptions(options)
-		var call callOptions
+		var call routing.Options
 		for after, yielded := settings.after, Version(0); ; {
 			// The start is fixed by a request that does not wait, so that a failover cannot skip a commit.
 			if after != 0 {
-				call.serverWait = watchPollWait
+				call.ServerWait = watchPollWait
 			}
-			request := &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: uint64(call.serverWait.Milliseconds())}
-			response, err := invoke(ctx, c, &call, api.Watch.Call, request)
+			request := &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: uint64(call.ServerWait.Milliseconds())}
+			response, err := sendRequest(ctx, c, &call, api.Watch.Call, request)
 			if err != nil {
 				yield(WatchEvent{}, err)
 				return

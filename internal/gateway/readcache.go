@@ -4,6 +4,8 @@ import (
 	"context"
 	"hash/maphash"
 	"math"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -93,6 +95,16 @@ func (c *slotCache[Key, Result]) offerResult(key Key, span versionSpan, result R
 		return
 	}
 	*slot = cacheSlot[Key, Result]{key: key, span: span, result: result, byteCount: byteCount}
+}
+
+// offerPage copies the strings that may alias a request's frame, which the cache would otherwise retain.
+func (c *readCache) offerPage(key shard.ListOptions, span versionSpan, page shard.Page) {
+	key.Prefix, key.Range = strings.Clone(key.Prefix), keyspace.Range{Start: strings.Clone(key.Range.Start), End: strings.Clone(key.Range.End)}
+	if key.Range.End == "" {
+		page.Entries = slices.Clone(page.Entries)
+		page.Entries[0].Key = key.Range.Start
+	}
+	c.pages.offerResult(key, span, page, measurePage(page)+len(key.Prefix)+len(key.Range.Start)+len(key.Range.End))
 }
 
 func measurePage(page shard.Page) (byteCount int) {

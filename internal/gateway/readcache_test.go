@@ -1,10 +1,15 @@
 package gateway
 
 import (
+	"bytes"
+	"runtime"
 	"testing"
+	"unsafe"
+	"weak"
 
 	"pgregory.net/rapid"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
 )
@@ -42,5 +47,19 @@ func TestReadCacheStoresRepeatedReadsWithinItsLimit(t *testing.T) {
 	cache.offerResult(options, versionSpan{20, 20}, shard.Page{}, maxReadCacheBytes+1)
 	if _, isFound := cache.findResult(options, versionSpan{20, 20}); isFound || cache.byteCount != 0 {
 		t.Errorf("after a page above the limit isFound is %v and the cache has %d bytes", isFound, cache.byteCount)
+	}
+}
+
+func TestReadCacheRetainsNoRequestFrame(t *testing.T) {
+	cache, frame := newReadCache(), bytes.Repeat([]byte("k"), 200<<10)
+	frameReference := weak.Make(&frame[0])
+	for range 2 {
+		key := unsafe.String(&frame[0], 3)
+		cache.offerPage(shard.ListOptions{Range: keyspace.Range{Start: key}}, versionSpan{1, 5}, shard.Page{Entries: []object.Entry{{Key: key}}})
+	}
+	runtime.GC()
+	page, isFound := cache.pages.findResult(shard.ListOptions{Range: keyspace.Range{Start: "kkk"}}, versionSpan{5, 5})
+	if !isFound || page.Entries[0].Key != "kkk" || frameReference.Value() != nil {
+		t.Errorf("isFound is %t and the frame is retained: %t", isFound, frameReference.Value() != nil)
 	}
 }

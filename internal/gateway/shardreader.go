@@ -71,7 +71,7 @@ func (r shardReader) readPage(snapshot keyspace.Version, keys []string, cacheKey
 		page, err = read(snapshot)
 	}
 	if err == nil && isCacheable {
-		r.cache.pages.offerResult(cacheKey, span, page, measurePage(page))
+		r.cache.offerPage(cacheKey, span, page)
 	}
 	return page, err
 }

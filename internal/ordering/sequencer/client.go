@@ -63,8 +63,10 @@ type Client struct {
 // NewClient returns a Client for the node of env.
 func NewClient(env environment.Environment) *Client {
 	tasks := lifetime.NewGroup()
+	leader := &leaderTracker{nodeID: env.NodeID, peers: env.Peers, view: env.View, tasks: tasks}
+	tasks.StartPeriodic(time.Second, func(context.Context) { leader.isOutageLasting() })
 	return &Client{
-		nodeID: env.NodeID, clock: env.Clock, leader: &leaderTracker{nodeID: env.NodeID, peers: env.Peers, view: env.View, tasks: tasks}, tasks: tasks,
+		nodeID: env.NodeID, clock: env.Clock, leader: leader, tasks: tasks,
 		roundSlots: make(chan struct{}, maxRunningRounds), proposedBytes: semaphore.NewWeighted(maxProposedBytes),
 	}
 }

@@ -16,6 +16,10 @@ import (
 const (
 	// callTimeout bounds a call to the leader with all its retries. It spans several elections.
 	callTimeout = 2 * time.Second
+	// An outage is lasting once the node has seen no progress of log time for lastingOutage. Calls then
+	// fail after lastingCallTimeout.
+	lastingOutage      = 8 * time.Second
+	lastingCallTimeout = 500 * time.Millisecond
 	// probeInterval is how long a call waits before the voters are asked who leads, and the period
 	// at which they are asked again.
 	probeInterval = 50 * time.Millisecond
@@ -45,6 +49,19 @@ type leaderTracker struct {
 	current    leadership
 	probedAt   time.Time
 	waitReason string
+	// logTimeMs is that of the node's view, as first seen at progressTime.
+	logTimeMs    uint64
+	progressTime time.Time
+}
+
+// isOutageLasting must be called about once a second, to notice when log time stops.
+func (t *leaderTracker) isOutageLasting() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if logTimeMs := t.view.GetState().Watermarks.GetLogTimeMs(); logTimeMs != t.logTimeMs || t.progressTime.IsZero() {
+		t.logTimeMs, t.progressTime = logTimeMs, time.Now()
+	}
+	return time.Since(t.progressTime) >= lastingOutage
 }
 
 func (t *leaderTracker) getLeadership() leadership {
@@ -129,6 +146,9 @@ func (t *leaderTracker) forgetLeader(failed leadership) (waitReason string) {
 func CallLeader[Response any](ctx context.Context, client *Client, hasEffect bool, call func(context.Context, *transport.Peer) (Response, error)) (Response, error) {
 	tracker := client.leader
 	deadline := time.Now().Add(callTimeout)
+	if tracker.isOutageLasting() {
+		deadline = time.Now().Add(lastingCallTimeout)
+	}
 	isUnknown := false
 	for {
 		leader := tracker.getLeadership()
@@ -159,7 +179,9 @@ func CallLeader[Response any](ctx context.Context, client *Client, hasEffect boo
 		if isUnknown {
 			return response, errcode.New(errcode.OutcomeUnknown, "the leader did not confirm the proposal: %s", cause)
 		}
-		return response, errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority: %s", cause)
+		refusal := errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority: %s", cause)
+		refusal.IsLasting = tracker.isOutageLasting()
+		return response, refusal
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 //	8       1      kind
 //	9       7      call id
 //	16      4      method id: CRC-32C of the method name
+//	               (errorFlagLasting or 0 in an error)
 //	20      4      CRC-32C of bytes 0 to 19
 //
 // The header has its own checksum so that a damaged length is detected before the reader
@@ -28,6 +29,8 @@ const (
 	MaxMessageBytes = 96 << 20
 
 	maxErrorMessageBytes = 16 << 10
+	// errorFlagLasting carries errcode.Error.IsLasting.
+	errorFlagLasting = 1
 )
 
 type frameKind uint8

@@ -94,7 +94,9 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 	case reply.kind == kindRefusal:
 		return nil, newNotSentError(method.name, p.target, decodeError(reply.payload))
 	default:
-		return nil, decodeError(reply.payload)
+		coded := decodeError(reply.payload)
+		coded.IsLasting = reply.methodID == errorFlagLasting
+		return nil, coded
 	}
 }
 

@@ -223,6 +223,9 @@ func (c *serverConnection) dispatchOneWay(ctx context.Context, request frame) {
 
 // sendError has no effect on a closed connection.
 func (c *serverConnection) sendError(header frameHeader, coded *errcode.Error) {
+	if coded.IsLasting {
+		header.methodID = errorFlagLasting
+	}
 	payload := encodeError(coded)
 	_ = c.queue.enqueue(header, payload, len(payload), overflowWait, flushAsync)
 }

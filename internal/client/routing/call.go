@@ -1,4 +1,4 @@
-package quire
+package routing
 
 import (
 	"cmp"
@@ -21,41 +21,49 @@ const (
 	checkInterval = 200 * time.Millisecond
 	// Hedge delays of small requests, of 4 MiB transfers, and of commits that are costly to repeat.
 	defaultHedgeDelay  = checkInterval
-	transferHedgeDelay = 600 * time.Millisecond
-	bulkHedgeDelay     = 2 * time.Second
+	TransferHedgeDelay = 600 * time.Millisecond
+	BulkHedgeDelay     = 2 * time.Second
 	// busyHedgeFactor multiplies the hedge delay while the gateway completes other calls, so that
 	// hedges do not add to an overload.
 	busyHedgeFactor = 5
 
 	minRetryBackoff = 5 * time.Millisecond
 	maxRetryBackoff = 250 * time.Millisecond
+	// After a lasting refusal a call starts no attempt in the last giveUpMargin of its timeout, or in the
+	// last three quarters of a shorter one. Those in flight get lastAttemptTimeout to end, so that none is
+	// abandoned with an unknown effect. With the default timeout that is a definite refusal within 5 s.
+	giveUpMargin       = 7500 * time.Millisecond
+	lastAttemptTimeout = 2200 * time.Millisecond
+	maxCostlyLossCount = 2
 	// maxReportedFailures limits the gateways that one error message names.
 	maxReportedFailures = 3
 )
 
-// callOptions holds the parameters of invoke, and receives the state that it leaves.
-type callOptions struct {
-	// gateway receives the first attempt if it is usable. invoke sets it to the one that answered.
-	gateway *gateway
-	// hedgeDelay is the wait for the first hedge. 0 means defaultHedgeDelay.
-	hedgeDelay time.Duration
-	// serverWait is how long the request lets the gateway wait. It counts toward neither the timeout
+// Options holds the parameters of Call, and receives the state that it leaves.
+type Options struct {
+	// Gateway receives the first attempt if it is usable. Call sets it to the one that answered.
+	Gateway *Gateway
+	// HedgeDelay is the wait for the first hedge. 0 means defaultHedgeDelay.
+	HedgeDelay time.Duration
+	// ServerWait is how long the request lets the gateway wait. It counts toward neither the timeout
 	// nor, while the gateway's connection is healthy, the hedge delay.
-	serverWait time.Duration
-	// progress, if set, counts the completed calls of a transfer. Each one restarts the timeout.
-	progress *atomic.Uint64
-	// isDecision marks a request that logs a decision: outcome_unknown and internal are resent.
-	isDecision bool
-	// hasUnknownEffect is set by invoke if a failed attempt may have taken effect.
-	hasUnknownEffect bool
+	ServerWait time.Duration
+	// Progress, if set, counts the completed calls of a transfer. Each one restarts the timeout.
+	Progress *atomic.Uint64
+	// IsDecision marks a request that logs a decision: outcome_unknown and internal are resent.
+	IsDecision bool
+	// IsCostly ends the call once maxCostlyLossCount connections have failed under its request.
+	IsCostly bool
+	// HasUnknownEffect is set by Call if a failed attempt may have taken effect.
+	HasUnknownEffect bool
 }
 
-// sendFunc sends one attempt. The Call method of a transport.Method has this type.
-type sendFunc[Request, Response any] func(context.Context, *transport.Peer, *Request) (*Response, error)
+// SendFunc sends one attempt. The Call method of a transport.Method has this type.
+type SendFunc[Request, Response any] func(context.Context, *transport.Peer, *Request) (*Response, error)
 
 // attemptRecord is the history of one call at one gateway.
 type attemptRecord struct {
-	gateway    *gateway
+	gateway    *Gateway
 	isInFlight bool
 	err        error
 }
@@ -64,50 +72,54 @@ type attemptRecord struct {
 // caller's goroutine, so a call that is answered within checkInterval starts no goroutine. Each
 // hedge is another chain, on the goroutine of the timer. The first final reply ends all chains.
 type call[Request, Response any] struct {
-	client  *Client
+	router  *Router
 	ctx     context.Context
 	cancel  context.CancelFunc
-	send    sendFunc[Request, Response]
+	send    SendFunc[Request, Response]
 	request *Request
 	hedges  sync.WaitGroup
 
 	mutex   sync.Mutex
-	options callOptions
+	options Options
 	timer   *time.Timer
 	// records is ordered by the start of each gateway's latest attempt.
 	records       []attemptRecord
 	inlineRecords [1]attemptRecord
 	deadline      time.Time
 	hedgeTime     time.Time
-	// The values of options.progress and of the newest gateway's successCount at the last check.
+	// giveUpTime is zero until a lasting refusal.
+	giveUpTime time.Time
+	lossCount  int
+	// The values of options.Progress and of the newest gateway's successCount at the last check.
 	seenProgress, seenSuccessCount uint64
 	response                       *Response
 	finalErr                       error
 }
 
-// invoke sends request until a gateway gives a final reply, Config.Timeout passes or ctx ends. Its
-// error is an *Error. No attempt is in flight when it returns.
-func invoke[Request, Response any](ctx context.Context, client *Client, options *callOptions, send sendFunc[Request, Response], request *Request) (*Response, error) {
-	if client.isClosed() {
-		return nil, newClientClosedError()
+// Call sends request until a gateway gives a final reply, Config.Timeout passes or ctx ends. Its
+// error holds an *errcode.Error and the error of an ended ctx.
+// No attempt is in flight when it returns.
+func Call[Request, Response any](ctx context.Context, router *Router, options *Options, send SendFunc[Request, Response], request *Request) (*Response, error) {
+	if router.IsClosed() {
+		return nil, ErrClosed
 	}
 	if ctx.Err() != nil {
-		return nil, newContextError(ctx)
+		return nil, errors.Join(errcode.New(errcode.Unavailable, "%v", ctx.Err()), ctx.Err())
 	}
-	c := &call[Request, Response]{client: client, send: send, request: request, options: *options}
+	c := &call[Request, Response]{router: router, send: send, request: request, options: *options}
 	c.ctx, c.cancel = context.WithCancel(ctx)
-	c.options.hedgeDelay = cmp.Or(options.hedgeDelay, defaultHedgeDelay)
+	c.options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
 	c.records = c.inlineRecords[:0]
 	now := time.Now()
-	c.deadline, c.hedgeTime = now.Add(client.timeout+options.serverWait), now
-	if options.progress != nil {
-		c.seenProgress = options.progress.Load()
+	c.deadline, c.hedgeTime = now.Add(router.timeout+options.ServerWait), now
+	if options.Progress != nil {
+		c.seenProgress = options.Progress.Load()
 	}
-	first := client.gateways.pickFirst(options.gateway)
+	first := router.pickFirst(options.Gateway)
 
 	c.mutex.Lock()
 	c.beginAttempt(first)
-	c.timer = time.AfterFunc(min(checkInterval, client.timeout), c.checkProgress)
+	c.timer = time.AfterFunc(min(checkInterval, router.timeout), c.checkProgress)
 	c.mutex.Unlock()
 
 	c.runAttempts(first)
@@ -118,20 +130,20 @@ func invoke[Request, Response any](ctx context.Context, client *Client, options 
 	c.mutex.Unlock()
 	c.hedges.Wait()
 
-	options.hasUnknownEffect = c.options.hasUnknownEffect
+	options.HasUnknownEffect = c.options.HasUnknownEffect
 	if c.response == nil {
 		return nil, c.buildError(ctx)
 	}
-	options.gateway = c.options.gateway
-	if options.progress != nil {
-		options.progress.Add(1)
+	options.Gateway = c.options.Gateway
+	if options.Progress != nil {
+		options.Progress.Add(1)
 	}
 	return c.response, nil
 }
 
 // runAttempts is one chain of attempts, the first of which is at target. It returns once c.ctx has
 // ended or the client is closed.
-func (c *call[Request, Response]) runAttempts(target *gateway) {
+func (c *call[Request, Response]) runAttempts(target *Gateway) {
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRetryBackoff), maxRetryBackoff) {
 		isStaying := false
 		if target != nil {
@@ -142,13 +154,21 @@ func (c *call[Request, Response]) runAttempts(target *gateway) {
 			if errcode.Has(err, errcode.Overloaded) {
 				backoff = max(backoff, minRetryBackoff)
 				// The other gateways would only pass the excess on to this node, at a higher cost.
-				isStaying = target == c.client.gateways.list.Load().forTransactions
+				isStaying = target == c.router.list.Load().forTransactions
 			}
 		}
-		if !lifetime.Sleep(c.ctx, addJitter(backoff)) || c.client.isClosed() {
+		if !lifetime.Sleep(c.ctx, lifetime.AddJitter(backoff)) || c.router.IsClosed() {
 			return
 		}
 		c.mutex.Lock()
+		if c.isGivingUp(time.Now()) {
+			if !slices.ContainsFunc(c.records, func(record attemptRecord) bool { return record.isInFlight }) {
+				c.cancel()
+			}
+			c.mutex.Unlock()
+			<-c.ctx.Done()
+			return
+		}
 		if isStaying && !c.records[c.findRecord(target)].isInFlight {
 			c.beginAttempt(target)
 		} else {
@@ -158,12 +178,12 @@ func (c *call[Request, Response]) runAttempts(target *gateway) {
 	}
 }
 
-func (c *call[Request, Response]) findRecord(target *gateway) int {
+func (c *call[Request, Response]) findRecord(target *Gateway) int {
 	return slices.IndexFunc(c.records, func(record attemptRecord) bool { return record.gateway == target })
 }
 
 // beginAttempt requires c.mutex.
-func (c *call[Request, Response]) beginAttempt(target *gateway) {
+func (c *call[Request, Response]) beginAttempt(target *Gateway) {
 	record := attemptRecord{gateway: target, isInFlight: true}
 	if index := c.findRecord(target); index >= 0 {
 		record.err = c.records[index].err
@@ -176,9 +196,9 @@ func (c *call[Request, Response]) beginAttempt(target *gateway) {
 // beginNextAttempt chooses the best gateway that the call has not tried, or else the least recently
 // tried one, with healthy ones first. It returns nil if every gateway has an attempt in flight. It
 // requires c.mutex.
-func (c *call[Request, Response]) beginNextAttempt() *gateway {
-	gateways := c.client.gateways
-	target := gateways.pickBest(func(candidate *gateway) bool { return c.findRecord(candidate) < 0 })
+func (c *call[Request, Response]) beginNextAttempt() *Gateway {
+	gateways := c.router
+	target := gateways.pickBest(func(candidate *Gateway) bool { return c.findRecord(candidate) < 0 })
 	switch {
 	case target == nil:
 	case !target.isCommitGateway():
@@ -186,7 +206,7 @@ func (c *call[Request, Response]) beginNextAttempt() *gateway {
 			target = nil
 		}
 	case len(c.records) >= commitGatewayAttemptCount && c.records[len(c.records)-1].gateway.isCommitGateway() && c.mayUseOtherMember():
-		target = cmp.Or(gateways.pickBest(func(candidate *gateway) bool {
+		target = cmp.Or(gateways.pickBest(func(candidate *Gateway) bool {
 			return candidate.getRank() == rankOther && c.findRecord(candidate) < 0
 		}), target)
 	}
@@ -214,11 +234,11 @@ func (c *call[Request, Response]) mayUseOtherMember() bool {
 			hasReachableGateway = true
 		}
 	}
-	return !hasReachableGateway || c.client.gateways.admitOtherMemberAttempt()
+	return !hasReachableGateway || c.router.admitOtherMemberAttempt()
 }
 
 // endAttempt records a reply and reports whether the chain is over.
-func (c *call[Request, Response]) endAttempt(target *gateway, response *Response, err error) (isFinal bool) {
+func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response, err error) (isFinal bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := c.findRecord(target)
@@ -227,10 +247,10 @@ func (c *call[Request, Response]) endAttempt(target *gateway, response *Response
 	if err == nil {
 		target.successCount.Add(1)
 		if c.response == nil {
-			c.response, c.options.gateway = response, target
+			c.response, c.options.Gateway = response, target
 			c.avoidGateways(c.records[:index])
 			if index > 0 && !target.isCommitGateway() {
-				c.client.gateways.fallback.Store(target)
+				c.router.fallback.Store(target)
 			}
 			c.cancel()
 		}
@@ -238,13 +258,21 @@ func (c *call[Request, Response]) endAttempt(target *gateway, response *Response
 	}
 	code := errcode.From(err).Code
 	isUnknown := errors.Is(err, transport.ErrNoReply) || code == errcode.OutcomeUnknown || code == errcode.Internal
-	c.options.hasUnknownEffect = c.options.hasUnknownEffect || isUnknown
+	c.options.HasUnknownEffect = c.options.HasUnknownEffect || isUnknown
 	if c.ctx.Err() != nil {
 		return true
 	}
 	record.err = err
-	if code == errcode.Unavailable || code == errcode.Overloaded || isUnknown && c.options.isDecision {
-		c.client.gateways.requestRefresh()
+	if timeout := c.router.timeout; errcode.From(err).IsLasting && c.giveUpTime.IsZero() {
+		margin := min(giveUpMargin, timeout*3/4)
+		c.giveUpTime = c.deadline.Add(-margin)
+		c.deadline = c.deadline.Add(min(0, lastAttemptTimeout-min(margin, time.Until(c.deadline))))
+	}
+	if c.options.IsCostly && errors.Is(err, transport.ErrNoReply) {
+		c.lossCount++
+	}
+	if c.lossCount < maxCostlyLossCount && (code == errcode.Unavailable || code == errcode.Overloaded || isUnknown && c.options.IsDecision) {
+		c.router.requestRefresh()
 		return false
 	}
 	c.finalErr = err
@@ -257,7 +285,7 @@ func (c *call[Request, Response]) endAttempt(target *gateway, response *Response
 func (c *call[Request, Response]) avoidGateways(records []attemptRecord) {
 	for _, record := range records {
 		if !errcode.Has(record.err, errcode.Overloaded) {
-			c.client.avoidGateway(record.gateway)
+			c.router.avoidGateway(record.gateway)
 		}
 	}
 }
@@ -271,31 +299,35 @@ func (c *call[Request, Response]) checkProgress() {
 }
 
 // beginHedge enforces the deadline, and returns the gateway of a new hedge or nil.
-func (c *call[Request, Response]) beginHedge() *gateway {
+func (c *call[Request, Response]) beginHedge() *Gateway {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ctx.Err() != nil {
 		return nil
 	}
 	now := time.Now()
-	if progress := c.options.progress; progress != nil && progress.Load() != c.seenProgress {
-		c.seenProgress, c.deadline = progress.Load(), now.Add(c.client.timeout)
+	if progress := c.options.Progress; progress != nil && progress.Load() != c.seenProgress {
+		c.seenProgress, c.deadline = progress.Load(), now.Add(c.router.timeout)
 	}
 	if !now.Before(c.deadline) {
 		c.cancel()
 		return nil
 	}
 	c.timer.Reset(min(checkInterval, c.deadline.Sub(now)))
-	if !c.isHedgeDue(now) {
+	if !c.isHedgeDue(now) || c.isGivingUp(now) {
 		return nil
 	}
 	target := c.beginNextAttempt()
 	if target != nil {
 		c.hedges.Add(1)
 		// Doubling bounds the chains of one call by the logarithm of the timeout.
-		c.hedgeTime, c.options.hedgeDelay = now, 2*c.options.hedgeDelay
+		c.hedgeTime, c.options.HedgeDelay = now, 2*c.options.HedgeDelay
 	}
 	return target
+}
+
+func (c *call[Request, Response]) isGivingUp(now time.Time) bool {
+	return !c.giveUpTime.IsZero() && now.After(c.giveUpTime)
 }
 
 // isHedgeDue reports whether the newest attempt has stalled. It requires c.mutex.
@@ -308,23 +340,25 @@ func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	case !newest.isInFlight:
 		return false
 	case isBusy:
-		return elapsed >= c.options.serverWait+busyHedgeFactor*c.options.hedgeDelay
+		return elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay
 	default:
-		return elapsed >= c.options.serverWait+c.options.hedgeDelay || !newest.gateway.peer.IsHealthy() && elapsed >= c.options.hedgeDelay/4
+		return elapsed >= c.options.ServerWait+c.options.HedgeDelay || !newest.gateway.peer.IsHealthy() && elapsed >= c.options.HedgeDelay/4
 	}
 }
 
 // buildError explains a call without a response. ctx is the caller's context.
-func (c *call[Request, Response]) buildError(ctx context.Context) *Error {
+func (c *call[Request, Response]) buildError(ctx context.Context) error {
 	if c.finalErr != nil {
-		return convertError(c.finalErr)
+		return errcode.From(c.finalErr)
 	}
-	if c.client.isClosed() {
-		return newClientClosedError()
+	if c.router.IsClosed() {
+		return ErrClosed
 	}
-	failure := newError(CodeUnavailable, "no progress within the timeout of %v", c.client.timeout)
+	failure := errcode.New(errcode.Unavailable, "no progress within the timeout of %v", c.router.timeout)
 	if ctx.Err() != nil {
-		failure = newContextError(ctx)
+		failure.Message = ctx.Err().Error()
+	} else if c.isGivingUp(time.Now()) {
+		failure.Message = "the reachable nodes have long had no leader"
 	}
 	var details []string
 	for _, record := range c.records[max(0, len(c.records)-maxReportedFailures):] {
@@ -333,10 +367,10 @@ func (c *call[Request, Response]) buildError(ctx context.Context) *Error {
 			detail = errcode.From(record.err).Message
 		}
 		if errcode.Has(record.err, errcode.Overloaded) {
-			failure.Code = CodeOverloaded
+			failure.Code = errcode.Overloaded
 		}
 		details = append(details, fmt.Sprintf("%s: %s", record.gateway.address, detail))
 	}
 	failure.Message += " (" + strings.Join(details, "; ") + ")"
-	return failure
+	return errors.Join(failure, ctx.Err())
 }

@@ -1,4 +1,4 @@
-package quire
+package routing
 
 import (
 	"context"
@@ -45,8 +45,8 @@ const (
 	rankUnhealthy
 )
 
-// gateway is one address that serves the public API.
-type gateway struct {
+// Gateway is one address that serves the public API.
+type Gateway struct {
 	address        string
 	peer           *transport.Peer
 	discoveredRank atomic.Int32
@@ -58,9 +58,15 @@ type gateway struct {
 	successCount atomic.Uint64
 }
 
-func (g *gateway) isCommitGateway() bool { return g.discoveredRank.Load() == rankCommitGateway }
+// GetPeer returns the connections to g.
+func (g *Gateway) GetPeer() *transport.Peer { return g.peer }
 
-func (g *gateway) getRank() gatewayRank {
+// IsUsable reports whether g is not nil, healthy and not avoided.
+func (g *Gateway) IsUsable() bool { return g != nil && g.getRank() < rankAvoided }
+
+func (g *Gateway) isCommitGateway() bool { return g.discoveredRank.Load() == rankCommitGateway }
+
+func (g *Gateway) getRank() gatewayRank {
 	switch {
 	case !g.peer.IsHealthy():
 		return rankUnhealthy
@@ -73,38 +79,19 @@ func (g *gateway) getRank() gatewayRank {
 
 // gatewayList is immutable.
 type gatewayList struct {
-	all []*gateway
+	all []*Gateway
 	// preferred holds the gateways of rankCommitGateway.
-	preferred []*gateway
+	preferred []*Gateway
 	// homes has the same indexes as preferred.
 	homes turn.Homes
 	// forTransactions is the gateway at which transactions start, or nil to spread them too.
-	forTransactions *gateway
-}
-
-// gatewaySet holds the configured and the discovered gateways.
-type gatewaySet struct {
-	pool            *transport.Pool
-	seeds           []string
-	list            atomic.Pointer[gatewayList]
-	refreshRequests chan struct{}
-	// otherMemberTime is the time of the last such attempt.
-	otherMemberTime atomic.Pointer[time.Time]
-	// fallback is the other member that last answered in place of a failed gateway, or nil.
-	fallback atomic.Pointer[gateway]
-}
-
-func newGatewaySet(pool *transport.Pool, seeds []string) *gatewaySet {
-	set := &gatewaySet{pool: pool, seeds: slices.Clone(seeds), refreshRequests: make(chan struct{}, 1)}
-	set.list.Store(&gatewayList{})
-	set.setEndpoints(nil)
-	return set
+	forTransactions *Gateway
 }
 
 // setEndpoints replaces the discovered gateways. It must not run concurrently with itself.
-func (s *gatewaySet) setEndpoints(endpoints []*quirev1.Endpoint) {
-	existing := map[string]*gateway{}
-	for _, target := range s.list.Load().all {
+func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
+	existing := map[string]*Gateway{}
+	for _, target := range r.list.Load().all {
 		existing[target.address] = target
 	}
 	list, isAdded := &gatewayList{}, map[string]bool{}
@@ -115,7 +102,7 @@ func (s *gatewaySet) setEndpoints(endpoints []*quirev1.Endpoint) {
 		isAdded[address] = true
 		target := existing[address]
 		if target == nil {
-			target = &gateway{address: address, peer: s.pool.GetPeer(transport.Target{Address: address})}
+			target = &Gateway{address: address, peer: r.pool.GetPeer(transport.Target{Address: address})}
 		}
 		target.discoveredRank.Store(rank)
 		list.all = append(list.all, target)
@@ -141,30 +128,30 @@ func (s *gatewaySet) setEndpoints(endpoints []*quirev1.Endpoint) {
 	if len(endpoints) == 0 {
 		seedRank = rankCommitGateway
 	}
-	for _, address := range s.seeds {
+	for _, address := range r.seeds {
 		addGateway(address, seedRank)
 	}
-	s.list.Store(list)
+	r.list.Store(list)
 }
 
 // pickFirst returns the gateway for the first attempt of a call: previous, if it is set and usable.
-func (s *gatewaySet) pickFirst(previous *gateway) *gateway {
-	if previous != nil && previous.getRank() < rankAvoided {
+func (r *Router) pickFirst(previous *Gateway) *Gateway {
+	if previous.IsUsable() {
 		return previous
 	}
-	if preferred := s.list.Load().preferred; len(preferred) > 0 {
+	if preferred := r.list.Load().preferred; len(preferred) > 0 {
 		if target := preferred[rand.IntN(len(preferred))]; target.getRank() == rankCommitGateway {
 			return target
 		}
 	}
-	return s.pickBest(func(*gateway) bool { return true })
+	return r.pickBest(func(*Gateway) bool { return true })
 }
 
 // pickBest returns a random gateway of the lowest rank among the eligible ones, or nil.
-func (s *gatewaySet) pickBest(isEligible func(*gateway) bool) *gateway {
-	var best *gateway
-	bestRank, tieCount, fallback := rankUnhealthy+1, 0, s.fallback.Load()
-	for _, target := range s.list.Load().all {
+func (r *Router) pickBest(isEligible func(*Gateway) bool) *Gateway {
+	var best *Gateway
+	bestRank, tieCount, fallback := rankUnhealthy+1, 0, r.fallback.Load()
+	for _, target := range r.list.Load().all {
 		if target != fallback && target.discoveredRank.Load() > bestRank || !isEligible(target) {
 			continue
 		}
@@ -191,51 +178,30 @@ func (s *gatewaySet) pickBest(isEligible func(*gateway) bool) *gateway {
 }
 
 // admitOtherMemberAttempt returns true at most once in otherMemberInterval.
-func (s *gatewaySet) admitOtherMemberAttempt() bool {
-	previous, now := s.otherMemberTime.Load(), time.Now()
-	return (previous == nil || now.Sub(*previous) >= otherMemberInterval) && s.otherMemberTime.CompareAndSwap(previous, &now)
+func (r *Router) admitOtherMemberAttempt() bool {
+	previous, now := r.otherMemberTime.Load(), time.Now()
+	return (previous == nil || now.Sub(*previous) >= otherMemberInterval) && r.otherMemberTime.CompareAndSwap(previous, &now)
 }
 
-func (s *gatewaySet) requestRefresh() {
+func (r *Router) requestRefresh() {
 	select {
-	case s.refreshRequests <- struct{}{}:
+	case r.refreshRequests <- struct{}{}:
 	default:
-	}
-}
-
-func (c *Client) fetchEndpoints(ctx context.Context) (*quirev1.GetEndpointsResponse, error) {
-	return invoke(ctx, c, &callOptions{}, api.GetEndpoints.Call, &quirev1.GetEndpointsRequest{})
-}
-
-// runDiscovery refreshes the gateways periodically and on request, until ctx ends.
-func (c *Client) runDiscovery(ctx context.Context) {
-	// A node that has just started does not know the leader yet.
-	c.gateways.requestRefresh()
-	for lifetime.Sleep(ctx, minDiscoveryInterval) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.gateways.refreshRequests:
-		case <-time.After(addJitter(maxDiscoveryInterval)):
-		}
-		if response, err := c.fetchEndpoints(ctx); err == nil {
-			c.gateways.setEndpoints(response.Endpoints)
-		}
 	}
 }
 
 // avoidGateway ranks target below the other gateways until it can take a fresh snapshot, which a
 // node that is paused or cut off from the quorum cannot.
-func (c *Client) avoidGateway(target *gateway) {
+func (r *Router) avoidGateway(target *Gateway) {
 	if target.isAvoided.Swap(true) {
 		return
 	}
-	c.gateways.requestRefresh()
-	c.tasks.Start(func(ctx context.Context) {
+	r.requestRefresh()
+	r.tasks.Start(func(ctx context.Context) {
 		defer target.isAvoided.Store(false)
 		defer target.hasFailedProbe.Store(false)
-		for interval := minProbeInterval; lifetime.Sleep(ctx, addJitter(interval)); interval = min(2*interval, maxProbeInterval) {
-			if !slices.Contains(c.gateways.list.Load().all, target) || probeGateway(ctx, target) {
+		for interval := minProbeInterval; lifetime.Sleep(ctx, lifetime.AddJitter(interval)); interval = min(2*interval, maxProbeInterval) {
+			if !slices.Contains(r.list.Load().all, target) || probeGateway(ctx, target) {
 				return
 			}
 			target.hasFailedProbe.Store(true)
@@ -243,12 +209,9 @@ func (c *Client) avoidGateway(target *gateway) {
 	})
 }
 
-func probeGateway(ctx context.Context, target *gateway) (isUsable bool) {
+func probeGateway(ctx context.Context, target *Gateway) (isUsable bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	_, err := api.Read.Call(ctx, target.peer, &quirev1.ReadRequest{})
 	return err == nil
 }
-
-// addJitter returns a random duration from half of duration to duration.
-func addJitter(duration time.Duration) time.Duration { return duration/2 + rand.N(duration/2+1) }

@@ -1,0 +1,115 @@
+package routing
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// readSliceDuration is short beside the latency of a read on separate machines; see journal/direct-reads.md.
+const readSliceDuration = 2 * time.Millisecond
+
+// ErrClosed is the error of a call on a closed client.
+var ErrClosed = errcode.New(errcode.Unavailable, "the client is closed")
+
+// Router holds the configured and the discovered gateways of one client.
+type Router struct {
+	pool    *transport.Pool
+	tasks   *lifetime.Group
+	timeout time.Duration
+	seeds   []string
+	// readSliceOrigin is random, so that clients do not rotate in step.
+	readSliceOrigin time.Time
+	list            atomic.Pointer[gatewayList]
+	refreshRequests chan struct{}
+	// otherMemberTime is the time of the last attempt at a member that is no commit gateway.
+	otherMemberTime atomic.Pointer[time.Time]
+	// fallback is the other member that last answered in place of a failed gateway, or nil.
+	fallback atomic.Pointer[Gateway]
+}
+
+// NewRouter returns a Router whose calls fail after timeout without progress, and end with tasks.
+func NewRouter(pool *transport.Pool, tasks *lifetime.Group, seeds []string, timeout time.Duration) *Router {
+	r := &Router{
+		pool: pool, tasks: tasks, timeout: timeout, seeds: slices.Clone(seeds), refreshRequests: make(chan struct{}, 1),
+		readSliceOrigin: time.Now().Add(-rand.N(time.Hour)),
+	}
+	r.list.Store(&gatewayList{})
+	r.setEndpoints(nil)
+	return r
+}
+
+// Connect waits for an answer of one seed, and then keeps discovering nodes if shouldDiscover.
+func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
+	response, err := r.fetchEndpoints(ctx)
+	if err != nil {
+		return err
+	}
+	r.pool.SetClusterID(response.ClusterId)
+	if shouldDiscover {
+		r.setEndpoints(response.Endpoints)
+		r.tasks.Start(r.runDiscovery)
+	}
+	return nil
+}
+
+// IsClosed reports whether the client's tasks have been stopped.
+func (r *Router) IsClosed() bool { return r.tasks.GetContext().Err() != nil }
+
+// PickForRead sends the reads that begin within one readSliceDuration to one gateway, where they share
+// packets and a read round. The slices rotate over the commit gateways. It returns nil if there are none.
+func (r *Router) PickForRead() *Gateway {
+	preferred := r.list.Load().preferred
+	if len(preferred) == 0 {
+		return nil
+	}
+	return preferred[uint64(time.Since(r.readSliceOrigin)/readSliceDuration)%uint64(len(preferred))]
+}
+
+// PickForTransaction returns the gateway of a transaction whose first read is request, or nil for
+// any. Transactions on one folder meet at one gateway, where they can take turns.
+func (r *Router) PickForTransaction(request *quirev1.ReadRequest) *Gateway {
+	list := r.list.Load()
+	var folder string
+	switch {
+	case list.forTransactions != nil || len(list.preferred) == 0:
+		return list.forTransactions
+	case len(request.GetLists()) > 0:
+		folder = request.Lists[0].Prefix
+	case len(request.GetGets()) > 0:
+		folder = keyspace.GetFolder(request.Gets[0].Key)
+	default:
+		return nil
+	}
+	return list.preferred[list.homes.FindIndex(folder)]
+}
+
+func (r *Router) fetchEndpoints(ctx context.Context) (*quirev1.GetEndpointsResponse, error) {
+	return Call(ctx, r, &Options{}, api.GetEndpoints.Call, &quirev1.GetEndpointsRequest{})
+}
+
+// runDiscovery refreshes the gateways periodically and on request, until ctx ends.
+func (r *Router) runDiscovery(ctx context.Context) {
+	// A node that has just started does not know the leader yet.
+	r.requestRefresh()
+	for lifetime.Sleep(ctx, minDiscoveryInterval) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.refreshRequests:
+		case <-time.After(lifetime.AddJitter(maxDiscoveryInterval)):
+		}
+		if response, err := r.fetchEndpoints(ctx); err == nil {
+			r.setEndpoints(response.Endpoints)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package quire_test
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+func TestSideWithoutLeaderRefusesDefinitely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 5})
+		client := cluster.Connect(0, 1)
+		result, err := client.Put(t.Context(), "a", nil)
+		requireNoError(t, err)
+		cluster.Partition([]int{0, 1}, []int{2, 3, 4})
+		time.Sleep(12 * time.Second)
+		for index := range 10 {
+			tx, startTime := client.Begin(quire.AtSnapshot(result.Version)), time.Now()
+			if index%2 == 0 {
+				tx = client.Begin()
+			}
+			tx.Put("b", nil)
+			if _, err := tx.Commit(t.Context()); !errors.Is(err, quire.ErrUnavailable) || time.Since(startTime) > 5*time.Second {
+				t.Fatalf("commit %d returned %v after %v, expected unavailable within 5s", index, err, time.Since(startTime))
+			}
+		}
+		cluster.Heal()
+		time.Sleep(time.Second)
+		if _, err := client.Get(t.Context(), "b"); !errors.Is(err, quire.ErrNotFound) {
+			t.Errorf("Get of the refused key returned %v, expected not_found", err)
+		}
+	})
+}
+
+func TestCostlyCommitIsNotCarriedToEveryNode(t *testing.T) {
+	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+		mock.setInterceptor(func(_ context.Context, call mockCall, serve func() (any, error)) (any, error) {
+			mock.network.ResetConnections(mock.addresses[call.gatewayIndex])
+			return serve()
+		})
+		tx := client.Begin(quire.AtSnapshot(mockSnapshot))
+		for index := range 1001 {
+			tx.Delete(strconv.Itoa(index))
+		}
+		_, err := tx.Commit(t.Context())
+		requireError(t, err, quire.ErrOutcomeUnknown)
+		requireEqual(t, "calls", formatMethods(mock.takeCalls()), "Commit Commit")
+	})
+}
