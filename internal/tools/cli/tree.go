@@ -21,6 +21,9 @@ func annotateTreeError(err error) error {
 	if errors.Is(err, filetree.ErrInvalidEntries) {
 		return addHint(err, "Correct these entries, or add --skip-invalid to transfer the rest.")
 	}
+	if errors.Is(err, filetree.ErrPathCollision) {
+		return &annotatedError{error: err, hint: "Export to another directory, or add --skip-invalid to transfer the rest.", hasManyRequests: true}
+	}
 	if errors.Is(err, filetree.ErrIncomplete) {
 		return &annotatedError{error: err, hint: "Run the same command again to finish it.", hasManyRequests: true}
 	}

@@ -21,6 +21,7 @@ type exporter struct {
 	snapshot *quire.Snapshot
 	root     *os.Root
 	rootInfo fs.FileInfo
+	files    *exportedFiles
 	progress *progress.Counters
 }
 
@@ -46,10 +47,18 @@ func Export(ctx context.Context, snapshot *quire.Snapshot, prefix, directory str
 	if err != nil {
 		return Summary{}, err
 	}
-	x := exporter{snapshot: snapshot, root: root, rootInfo: rootInfo, progress: options.Progress}
+	x := exporter{snapshot: snapshot, root: root, rootInfo: rootInfo, files: &exportedFiles{}, progress: options.Progress}
+	if options.ShouldSkipInvalid {
+		x.files.warn = options.Warn
+	}
 	summary, err := transferEntries(ctx, "Exporting", scan, x.exportBatch, options)
-	summary.Version, summary.SkippedCount = snapshot.Version(), skippedCount
-	return summary, err
+	if err != nil {
+		return Summary{}, err
+	}
+	summary.Version, summary.SkippedCount = snapshot.Version(), skippedCount+x.files.skippedCount
+	summary.ObjectCount -= x.files.skippedCount
+	summary.ByteCount -= x.files.skippedBytes
+	return summary, nil
 }
 
 func scanSnapshot(ctx context.Context, snapshot *quire.Snapshot, prefix string, visit func(entry) error) error {
@@ -109,7 +118,7 @@ func (x exporter) writeEntries(ctx context.Context, batch []entry, bodies []io.R
 	}
 	for index, path := range temporaryPaths {
 		if err == nil {
-			if err = x.root.Rename(path, batch[index].path); err == nil {
+			if err = x.files.renameFile(x.root, path, batch[index]); err == nil {
 				continue
 			}
 			err = x.describeFailure(batch[index], err)

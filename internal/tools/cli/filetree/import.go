@@ -104,7 +104,17 @@ func readSmallFile(e entry) ([]byte, error) {
 	if int64(readBytes) != e.size {
 		return nil, fmt.Errorf("%q changed during the import: its size is no longer %d bytes", e.path, e.size)
 	}
-	return body[:readBytes], nil
+	return body[:readBytes], checkUnmodified(file, e)
+}
+
+// checkUnmodified fails if file was written since the inspection of e. The bytes read could then mix
+// two of its versions.
+func checkUnmodified(file *os.File, e entry) error {
+	info, err := file.Stat()
+	if err == nil && !info.ModTime().Equal(e.modificationTime) {
+		return fmt.Errorf("%q changed during the import: its modification time is %v, expected %v", e.path, info.ModTime(), e.modificationTime)
+	}
+	return err
 }
 
 func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.ReadResults) (Summary, error) {
@@ -131,6 +141,9 @@ func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.Re
 		return Summary{}, fmt.Errorf("upload %q: %w", e.path, err)
 	}
 	defer upload.Release()
+	if err := checkUnmodified(file, e); err != nil {
+		return Summary{}, err
+	}
 	result, err := i.client.Transact(ctx, func(tx *quire.Tx) error {
 		tx.PutUpload(e.key, upload)
 		return nil

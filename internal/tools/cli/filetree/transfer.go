@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -71,6 +72,8 @@ type entry struct {
 	// path is a local path: usable as it is for an import, and relative to the root for an export.
 	path string
 	size int64
+	// modificationTime is that of the file when an import inspected it.
+	modificationTime time.Time
 	// problem, if set, is why the entry cannot be transferred. It names the entry.
 	problem error
 	// isIgnored makes problem a warning even without Options.ShouldSkipInvalid.

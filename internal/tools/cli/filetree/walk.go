@@ -59,28 +59,23 @@ func inspectFile(path, key string, fileType fs.FileMode) entry {
 	case len(key) > keyspace.MaxKeyBytes:
 		e.problem = fmt.Errorf("%q: its key would have %d bytes; the limit is %d", path, len(key), keyspace.MaxKeyBytes)
 	default:
-		var err error
-		if e.size, err = getReadableSize(path); err != nil {
+		if info, err := statReadableFile(path); err != nil {
 			e.problem = describeUnreadable(path, err)
-		} else if e.size > keyspace.MaxObjectBytes {
+		} else if e.size, e.modificationTime = info.Size(), info.ModTime(); e.size > keyspace.MaxObjectBytes {
 			e.problem = fmt.Errorf("%q: it has %d bytes; the limit is %d", path, e.size, int64(keyspace.MaxObjectBytes))
 		}
 	}
 	return e
 }
 
-// getReadableSize opens the file, because its mode alone does not tell whether it can be read.
-func getReadableSize(path string) (int64, error) {
+// statReadableFile opens the file, because its mode alone does not tell whether it can be read.
+func statReadableFile(path string) (fs.FileInfo, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
+	return file.Stat()
 }
 
 func describeUnreadable(path string, err error) error {
