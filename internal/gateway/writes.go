@@ -153,14 +153,13 @@ func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, er
 		detectedType = http.DetectContentType(put.Body)
 	}
 	descriptor.ContentType, descriptor.Metadata = cmp.Or(put.ContentType, detectedType), put.Metadata
-	descriptor.IsText = isTextBody(put.ContentType, detectedType)
 	descriptor.IsTypeDeclared, descriptor.ChangeTimeMs = put.ContentType != "", uint64(time.Now().UnixMilli())
 	descriptor.WriteTimeMs = cmp.Or(put.WriteTimeMs, descriptor.ChangeTimeMs)
+	descriptor.IsText = isTextBody(put.ContentType, strings.HasPrefix(detectedType, "text/"))
 	return body, checkExpectedHash(put.ExpectedSha256, descriptor.SHA256[:])
 }
 
-// replaceAttributes returns source with other attributes and the same body. IsText stays, because
-// it is fixed when the body is written.
+// replaceAttributes returns source with other attributes and the same body.
 func replaceAttributes(source value, attributes *quirev1.Attributes) (value, error) {
 	var body newBody
 	if source.body != nil {
@@ -170,6 +169,7 @@ func replaceAttributes(source value, attributes *quirev1.Attributes) (value, err
 	}
 	body.descriptor.ContentType = cmp.Or(attributes.ContentType, body.descriptor.ContentType)
 	body.descriptor.IsTypeDeclared = body.descriptor.IsTypeDeclared || attributes.ContentType != ""
+	body.descriptor.IsText = isTextBody(attributes.ContentType, body.descriptor.IsText)
 	body.descriptor.Metadata = attributes.Metadata
 	if source.body != nil {
 		return value{body: &body}, nil
@@ -208,9 +208,9 @@ func validateAttributes(contentType string, metadata map[string]string) error {
 	return nil
 }
 
-// isTextBody decides from the declared type, and from the detected type if the declaration is
+// isTextBody decides from the declared type, and returns isTextByDefault if the declaration is
 // absent, malformed or the generic one that tools send for any file.
-func isTextBody(declaredType, detectedType string) bool {
+func isTextBody(declaredType string, isTextByDefault bool) bool {
 	if declaredType != "" {
 		mediaType, _, err := mime.ParseMediaType(declaredType)
 		if err == nil && !strings.HasSuffix(mediaType, "/octet-stream") {
@@ -222,7 +222,7 @@ func isTextBody(declaredType, detectedType string) bool {
 			return strings.HasPrefix(mediaType, "text/")
 		}
 	}
-	return strings.HasPrefix(detectedType, "text/")
+	return isTextByDefault
 }
 
 // digestWrites identifies the logical writes: it is the same whether a body was uploaded or sent

@@ -55,7 +55,7 @@ type Descriptor struct {
 	ContentType string
 	// IsTypeDeclared is set if a caller stated ContentType, which is otherwise detected from the body.
 	IsTypeDeclared bool
-	// IsText is fixed when the body is written, and selects it for the full-text index.
+	// IsText is set with the content type, and selects the body for the full-text index.
 	IsText   bool
 	Metadata map[string]string
 	// WriteTimeMs is the Unix time that the put stated, or that of its gateway's clock. No decision depends on it.
