@@ -107,7 +107,11 @@ func (b *Batch) scanText(text []byte) {
 			}
 			b.scanUnicode(start, end)
 		} else if padded[start] != '_' || hasAlphanumeric(padded[start:end]) {
-			b.Tokens = append(b.Tokens, Token{start, end, start, min(end, start+MaxTermBytes)})
+			if end-start > MaxLiteralTermBytes {
+				b.appendLongASCIIToken(start, end)
+				continue
+			}
+			b.Tokens = append(b.Tokens, Token{start, end, start, end})
 		}
 	}
 	b.terms = slices.Grow(b.terms, TermPaddingBytes)

@@ -8,5 +8,5 @@
 //   - A term is valid UTF-8 of 1 to MaxTermBytes bytes and contains no NUL.
 //   - Memory use is bounded by the window size, whatever the size of the body.
 //
-// A change to the terms of any body requires a new format version in package segment.
+// A change to the terms of any body requires a new Version.
 package analysis

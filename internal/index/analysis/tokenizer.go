@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// MaxTermBytes is the length to which a longer term is truncated, at a character boundary.
-	MaxTermBytes = 128
 	// TermPaddingBytes is the capacity that every slice from Batch.GetTerm has at least, so that
 	// its start can be loaded as one machine word.
 	TermPaddingBytes = 8

@@ -2,7 +2,9 @@ package analysis
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -20,6 +22,13 @@ import (
 	"pgregory.net/rapid"
 )
 
+func abbreviateReferenceTerm(word string) string {
+	if len(word) <= MaxLiteralTermBytes {
+		return word
+	}
+	return fmt.Sprintf("%s\x01%.16x", strings.ToValidUTF8(word[:MaxLiteralTermBytes], ""), sha256.Sum256([]byte(word)))
+}
+
 // listReferenceTerms uses only the libraries: no windows, no ASCII path and no folding cache.
 func listReferenceTerms(text string) (terms []string) {
 	for rest := []byte(text); len(rest) > 0; {
@@ -29,8 +38,7 @@ func listReferenceTerms(text string) (terms []string) {
 		var union runeInfo
 		finishWord := func() {
 			if union&flagAlphanumeric != 0 {
-				term := foldWord(word)
-				terms = append(terms, strings.ToValidUTF8(string(term[:min(len(term), MaxTermBytes)]), ""))
+				terms = append(terms, abbreviateReferenceTerm(string(foldWord(word))))
 			}
 			word, union = nil, 0
 		}
@@ -90,8 +98,8 @@ func TestTermsOfExamples(t *testing.T) {
 		"a\x00b\xffc\xe2\x82":                "a b c",
 		"\ufeffone\xfftwo":                   "one two",
 		"\xff\xfea\x00b":                     "a",
-		strings.Repeat("x", 200) + " y":      strings.Repeat("x", MaxTermBytes) + " y",
-		"a" + strings.Repeat("я", 200) + " ": "a" + strings.Repeat("я", 63),
+		strings.Repeat("x", 200) + " y":      abbreviateReferenceTerm(strings.Repeat("x", 200)) + " y",
+		"a" + strings.Repeat("я", 200) + " ": abbreviateReferenceTerm("a" + strings.Repeat("я", 200)),
 	} {
 		checkTerms(t, []byte(body), "text/plain", strings.Fields(expected))
 	}
@@ -165,7 +173,8 @@ func TestEveryCharacterFoldsLikeReference(t *testing.T) {
 
 func TestLongWordIsSplitPerWindow(t *testing.T) {
 	body := bytes.Repeat([]byte("x"), 3*windowBytes+1000)
-	checkTerms(t, body, "", slices.Repeat([]string{strings.Repeat("x", MaxTermBytes)}, 4))
+	windowTerm, lastTerm := abbreviateReferenceTerm(string(body[:windowBytes-1])), abbreviateReferenceTerm(string(body[3*(windowBytes-1):]))
+	checkTerms(t, body, "", []string{windowTerm, windowTerm, windowTerm, lastTerm})
 }
 
 func TestReadErrorIsReturned(t *testing.T) {

@@ -75,7 +75,7 @@ func isIgnorable(character rune) bool {
 	return unicode.In(character, unicode.Cf, unicode.Variation_Selector)
 }
 
-// foldWord defines the term of a word, before truncation.
+// foldWord defines the term of a word, before abbreviateTerm.
 func foldWord(word []byte) []byte {
 	word = bytes.Map(func(character rune) rune {
 		if isIgnorable(character) {
@@ -130,12 +130,7 @@ func (b *Batch) scanWord(start, limit uint32) (end uint32) {
 	if !isContextFree {
 		b.terms = append(b.terms[:termStart], foldWord(b.Text[start:end])...)
 	}
-	if termEnd := termStart + MaxTermBytes; termEnd < len(b.terms) {
-		for !utf8.RuneStart(b.terms[termEnd]) {
-			termEnd--
-		}
-		b.terms = b.terms[:termEnd]
-	}
+	b.abbreviateTerm(termStart)
 	b.Tokens = append(b.Tokens, Token{start, end, uint32(termStart), uint32(len(b.terms))})
 	return end
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/index/analysis"
 )
 
-// ErrCorrupt reports a segment file that is damaged or has another format version.
+// ErrCorrupt reports a segment file that is damaged or has another format or tokenizer version.
 var ErrCorrupt = errors.New("corrupt text segment")
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	footerBytes   = 16
 	pageBytes     = 4096
 	// flushBytes is the unit of file writes and of throttling.
@@ -89,6 +90,9 @@ func (s *Segment) loadMetadata() error {
 
 func (s *Segment) decodeMetadata(metadata []byte) error {
 	reader := codec.NewReader(metadata)
+	if version := string(reader.ReadBytes()); version != analysis.Version {
+		return fmt.Errorf("tokenizer version %.200q, expected %q", version, analysis.Version)
+	}
 	documentCount := reader.ReadCount()
 	s.ids, s.tokenCounts = make([]uint32, documentCount), make([]uint32, documentCount)
 	var id uint64
@@ -120,7 +124,7 @@ func (s *Segment) decodeMetadata(metadata []byte) error {
 
 // encodeTail returns the metadata and the footer.
 func (s *Segment) encodeTail(pageChecksums []uint32) []byte {
-	tail := binary.AppendUvarint(nil, uint64(len(s.ids)))
+	tail := binary.AppendUvarint(codec.AppendBytes(nil, analysis.Version), uint64(len(s.ids)))
 	var previousID uint32
 	for ordinal, id := range s.ids {
 		tail = binary.AppendUvarint(binary.AppendUvarint(tail, uint64(id-previousID)), uint64(s.tokenCounts[ordinal]))

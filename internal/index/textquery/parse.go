@@ -121,6 +121,8 @@ func (l *lexeme) scanText(text string) (rest string, err error) {
 	switch terms := analysis.ListTerms([]byte(content), ""); {
 	case len(terms) > MaxClauseTerms:
 		return "", errcode.New(errcode.TooLarge, "text query at position %d: the phrase has %d terms; the limit is %d", l.offset, len(terms), MaxClauseTerms)
+	case isPrefix && len(terms) > 0 && len(terms[len(terms)-1]) > analysis.MaxLiteralTermBytes:
+		return "", errcode.New(errcode.TooLarge, "text query at position %d: the prefix has more than %d bytes; shorten it or remove the *", l.offset, analysis.MaxLiteralTermBytes)
 	case len(terms) > 0:
 		l.clause = &clause{terms: terms, isPrefix: isPrefix, scoringIndex: -1}
 	case isQuoted || isPrefix:
