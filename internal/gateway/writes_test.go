@@ -1,6 +1,9 @@
 package gateway
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestIsTextBody(t *testing.T) {
 	const detectedText, detectedBinary = "text/plain; charset=utf-8", "image/png"
@@ -17,7 +20,7 @@ func TestIsTextBody(t *testing.T) {
 		{"binary/octet-stream", detectedText, true},
 		{"not a media type", detectedText, true},
 	} {
-		if isTextBody(test.declared, test.detected) != test.isExpected {
+		if isTextBody(test.declared, strings.HasPrefix(test.detected, "text/")) != test.isExpected {
 			t.Errorf("isTextBody(%q, %q): expected %v", test.declared, test.detected, test.isExpected)
 		}
 	}

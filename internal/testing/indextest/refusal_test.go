@@ -13,7 +13,7 @@ import (
 
 func TestBadQueriesAreRefused(t *testing.T) {
 	runScenario(t, scenarioOptions{}, func(f *fixture) {
-		// One object has more terms with one prefix than a query may expand.
+		// The number of terms with a prefix is no reason for a refusal.
 		var text strings.Builder
 		for number := range 120_000 {
 			fmt.Fprintf(&text, "w%d ", number)
@@ -21,6 +21,9 @@ func TestBadQueriesAreRefused(t *testing.T) {
 		f.load.StopWorkers()
 		version := f.commitWrites(chaos.NewTextPut("a-terms", text.String(), text.String()))
 		f.requireTotal(newWordSearch("w119999"), version, 1)
+		if result, err := f.admin.Search(f.Context(), quire.MatchText("w*"), quire.InScope("a-terms"), quire.WithMinVersion(version)); err != nil || result.Total != 1 {
+			f.Errorf("prefix of 120,000 terms: got result %+v and error %v, expected 1 hit", result, err)
+		}
 		page, err := f.admin.Search(f.Context(), quire.MatchPrefix(""), quire.WithPageSize(1))
 		f.requireNoError(err)
 		token := page.NextPageToken
@@ -41,7 +44,7 @@ func TestBadQueriesAreRefused(t *testing.T) {
 			{"long text", quire.MatchText(strings.Repeat("a", 1<<20)), nil, quire.ErrTooLarge},
 			{"many words", quire.MatchText(strings.Repeat("a OR ", 500) + "a"), nil, quire.ErrTooLarge},
 			{"deep nesting", quire.MatchText(strings.Repeat("(", 1000) + "a" + strings.Repeat(")", 1000)), nil, quire.ErrTooLarge},
-			{"wide word prefix", quire.MatchText("w*"), nil, quire.ErrTooLarge},
+			{"long word prefix", quire.MatchText(strings.Repeat("w", 129) + "*"), nil, quire.ErrTooLarge},
 			{"empty glob", quire.MatchPath(""), nil, quire.ErrInvalidArgument},
 			{"open class", quire.MatchPath("a[b"), nil, quire.ErrInvalidArgument},
 			{"open brace", quire.MatchPath("{a,b"), nil, quire.ErrInvalidArgument},
