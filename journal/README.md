@@ -57,6 +57,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Text segments and query evaluation](text-segments.md)
 - [Tokenizer](tokenizer.md)
 - [Search queries: one version across partitions and pages](search-queries.md)
+- [Search limits that ignore other tenants](scope-independence.md)
 
 ## Nodes and cluster
 
@@ -80,5 +81,6 @@ Figures here are history, taken at the commit that added them. The current ones 
 
 - [The history checker](history-checker.md)
 - [Checking searches and watches](index-checking.md)
+- [Wrong results that were only documented](documented-caveats.md)
 - [Independent check of the promises](promise-check.md)
 - [Reviews of changed tests and rules](test-reviews.md)
