@@ -14,5 +14,6 @@
 //     passes pointers, so nobody modifies a request or a response after handing it over.
 //   - An idle connection has one goroutine on each side, one 4 KiB buffer and no periodic timer.
 //
-// frame.go defines the wire format, upgrade.go the handshake and liveness.go the failure detector.
+// frame.go defines the wire format, upgrade.go the handshake, liveness.go the failure detector and
+// traffic.go the counters of sent messages.
 package transport

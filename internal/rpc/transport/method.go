@@ -56,6 +56,7 @@ func NewMethod[Request, Response any, RequestPointer MessagePointer[Request], Re
 	name string, lane Lane,
 ) Method[Request, Response, RequestPointer, ResponsePointer] {
 	info := methodInfo{name: name, id: codec.ComputeChecksum([]byte(name)), lane: lane}
+	registerMethodCounters(info)
 	return Method[Request, Response, RequestPointer, ResponsePointer]{info: info}
 }
 
@@ -88,6 +89,7 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) register(
 ) {
 	server.register(m.info.id, &registration{
 		name:       m.info.name,
+		methodID:   m.info.id,
 		isInOrder:  isInOrder,
 		newRequest: func() Message { return RequestPointer(new(Request)) },
 		invoke: func(ctx context.Context, request Message) (Message, error) {
@@ -144,6 +146,7 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) Send(peer *P
 // registration is a handler with its message types erased.
 type registration struct {
 	name       string
+	methodID   uint32
 	isInOrder  bool
 	newRequest func() Message
 	invoke     func(ctx context.Context, request Message) (Message, error)

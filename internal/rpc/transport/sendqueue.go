@@ -53,6 +53,7 @@ const (
 // arrive during one write share the next one. The writer goroutine exists only while there is data.
 type sendQueue struct {
 	limitBytes int
+	lane       Lane
 	writers    sync.WaitGroup
 	pacer      *writePacer
 
@@ -81,7 +82,7 @@ type sendQueue struct {
 }
 
 func newSendQueue(limitBytes int, lane Lane) *sendQueue {
-	queue := &sendQueue{limitBytes: limitBytes, pacer: newWritePacer(lane), isWriting: true}
+	queue := &sendQueue{limitBytes: limitBytes, lane: lane, pacer: newWritePacer(lane), isWriting: true}
 	queue.hasRoom.L = &queue.mutex
 	return queue
 }
@@ -148,6 +149,7 @@ func (q *sendQueue) enqueue(header frameHeader, message encoder, messageBytes in
 	}
 	if err == nil {
 		q.frameCount++
+		countFrame(header, frameBytes)
 		q.flushLocked(mode)
 	}
 	q.mutex.Unlock()
@@ -218,6 +220,7 @@ func (q *sendQueue) writeDirectLocked() (isComplete bool) {
 	head := q.pending[0]
 	q.pending[0], q.pending = nil, q.pending[:0]
 	q.mutex.Unlock()
+	socketWriteCounts[q.lane].Add(1)
 	if q.records == nil {
 		head.writtenBytes = q.direct.write(head.data)
 	} else {
@@ -281,6 +284,7 @@ func (q *sendQueue) writeBatch() error {
 		if err := q.extendWriteDeadline(); err != nil {
 			return err
 		}
+		socketWriteCounts[q.lane].Add(1)
 		if _, err := q.vector.WriteTo(q.socket); err != nil {
 			return err
 		}

@@ -165,7 +165,7 @@ func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.Canc
 	if err != nil {
 		c.removeCall(callID)
 		releaseAdmission(ctx)
-		c.sendError(frameHeader{kind: kindRefusal, callID: callID}, errcode.From(err))
+		c.sendError(frameHeader{kind: kindRefusal, callID: callID, methodID: request.methodID}, errcode.From(err))
 	}
 	return nil
 }
@@ -197,11 +197,11 @@ func (c *serverConnection) runCall(ctx context.Context, handler *registration, c
 			err = admitted.AdmitResponse(responseBytes)
 		}
 		if err == nil {
-			err = c.queue.enqueue(frameHeader{kind: kindResponse, callID: callID}, response, responseBytes, overflowWait, mode)
+			err = c.queue.enqueue(frameHeader{kind: kindResponse, callID: callID, methodID: handler.methodID}, response, responseBytes, overflowWait, mode)
 		}
 	}
 	if err != nil {
-		c.sendError(frameHeader{kind: kindError, callID: callID}, errcode.From(err))
+		c.sendError(frameHeader{kind: kindError, callID: callID, methodID: handler.methodID}, errcode.From(err))
 	}
 }
 
