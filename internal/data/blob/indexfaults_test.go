@@ -16,8 +16,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/testing/faultfs"
 )
 
 // indexFaultRun is a chunk store's life on a disk on which the index's operations may fail.
@@ -148,5 +150,33 @@ func TestIndexFileDamageIsRepairedWithoutPanic(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// The index after the restart rests on a manifest that is not durable, and compaction removes packs meanwhile.
+func TestChunksSurviveAFailedManifestSyncAndALaterPowerLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, device := newFixture(t, 1, newGroup(1, 1, 1)), &faultfs.Device{}
+		isLive := func(id object.ChunkID) bool { return id.LeaseEpoch == 1 }
+		chunks := f.putChunks(1, 1, 5, 1000)
+		f.putChunks(1, 2, 50, 1000)
+		f.stopNode(1)
+		env := f.RestartNode(1, device.Mount(f.getFS(1)))
+		env.OnFatal = func(error) {}
+		holder, err := OpenHolder(env, testDirectory)
+		requireNoError(t, err)
+		device.FailNextSync(func(path string) bool { return strings.Contains(path, "MANIFEST") })
+		if err := holder.Sweep(t.Context(), 1, 3, isLive); !errors.Is(err, syscall.EIO) {
+			t.Errorf("the sweep returned error %v, expected that of the sync", err)
+		}
+		f.StopNode(1)
+		_ = holder.Close() // It may repeat the error of the sync.
+
+		f.startNode(1, device.Mount(f.getFS(1)))
+		requireNoError(t, f.holders[1].Sweep(t.Context(), 1, 3, isLive))
+		image := f.cutPower(0, 1)[1]
+		requireNoError(t, device.EvictFailedPages(image))
+		f.startNode(1, image)
+		f.requireChunks(1, chunks)
 	})
 }

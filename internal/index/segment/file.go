@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/index/analysis"
+	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 // ErrCorrupt reports a segment file that is damaged or has another format or tokenizer version.
@@ -53,7 +54,7 @@ func (s *Segment) readFile(buffer []byte, offset int64) error {
 	case err == nil || errors.Is(err, io.EOF):
 		return s.newCorruptionError("the file ends before offset %d", offset+int64(len(buffer)))
 	}
-	return fmt.Errorf("read text segment %q at offset %d: %w", s.path, offset, err)
+	return fmt.Errorf("read text segment %q at offset %d: %w", s.path, offset, durable.ClassifyReadError(err, ErrCorrupt))
 }
 
 func (s *Segment) loadMetadata() error {

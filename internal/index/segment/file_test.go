@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/testing/faultfs"
+
 	"github.com/palisade-docs/quire/internal/base/codec"
 )
 
@@ -63,6 +65,18 @@ func TestDamageIsReported(t *testing.T) {
 		if err := readContent(t, content[:offset]); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("truncation at offset %d: error %v, expected ErrCorrupt", offset, err)
 		}
+	}
+}
+
+func TestUnreadableFileIsDamaged(t *testing.T) {
+	device := &faultfs.Device{}
+	fs := device.Mount(vfs.NewMem())
+	requireNoError(t, buildSegment(t, generateBodies(3, 10)).WriteFile(fs, "segment"))
+	info, err := fs.Stat("segment")
+	requireNoError(t, err)
+	device.SetUnreadable("segment", info.Size()-1)
+	if _, err := Open(fs, "segment"); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error is %v, expected ErrCorrupt", err)
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 	checksumBytes = 4
 )
 
-// ErrCorrupt reports a file that is truncated or fails its checksum.
+// ErrCorrupt reports a file that is truncated, is unreadable or fails its checksum.
 var ErrCorrupt = errors.New("corrupt file")
 
 // WriteFile atomically replaces the file at path. Calls for one path must not be concurrent.
@@ -63,7 +63,7 @@ func ReadFileSince(fs vfs.FS, path string, oldestVersion, formatVersion uint32) 
 	}
 	content, err := io.ReadAll(file)
 	if err = errors.Join(err, file.Close()); err != nil {
-		return nil, 0, fmt.Errorf("read %s: %w", path, err)
+		return nil, 0, fmt.Errorf("read %s: %w", path, ClassifyReadError(err, ErrCorrupt))
 	}
 	end := len(content) - checksumBytes
 	if end < headerBytes || string(content[:len(fileMagic)]) != fileMagic ||

@@ -70,3 +70,65 @@ func TestRestartAfterFailedSyncMakesCachedRecordsDurable(t *testing.T) {
 		}
 	}
 }
+
+// One byte of a log with two segments is unreadable, after a crash. Every record is synced, so each one is
+// replayed unless damage is reported.
+func TestUnreadableByteIsDamage(t *testing.T) {
+	const recordCount, payloadBytes = 8, 2*sectorBytes + 100
+	for _, isSalvaged := range []bool{false, true} {
+		for offset := int64(0); offset < recordCount*payloadBytes; offset += 997 {
+			device, memory := &faultfs.Device{}, vfs.NewCrashableMem()
+			damageCount := 0
+			options := Options{
+				FS: device.Mount(memory), SegmentBytes: recordCount / 2 * (payloadBytes + 100), Recycle: true, Salvage: isSalvaged,
+				OnDamage: func(uint64, error) { damageCount++ },
+			}
+			log, _ := mustOpenLog(t, options)
+			var appended []string
+			var positions []Position
+			for index := range recordCount {
+				appended = append(appended, strings.Repeat(fmt.Sprint(index), payloadBytes))
+				positions = append(positions, mustAppend(t, log, appended[index]))
+			}
+			requireNoError(t, log.Sync())
+			damaged := positions[offset/payloadBytes]
+			device.SetUnreadable(log.getPath(damaged.Segment, segmentSuffix), int64(damaged.Offset)+offset%payloadBytes)
+			_, err := log.Read(damaged)
+			requireErrorIs(t, err, ErrCorrupt)
+
+			options.FS = device.Mount(memory.CrashClone(vfs.CrashCloneCfg{}))
+			// One sector overlaps at most two records, but the first also has the segment's header.
+			minCount := int(offset/payloadBytes) - 1
+			if isSalvaged && int64(damaged.Offset)+offset%payloadBytes >= sectorBytes {
+				minCount = recordCount - 2
+			}
+			for openCount := 1; openCount <= 2; openCount++ {
+				var replayed []string
+				log, replayed = mustOpenLog(t, options)
+				isForeign := func(payload string) bool { return !slices.Contains(appended, payload) }
+				if damageCount != openCount || len(replayed) < minCount || slices.ContainsFunc(replayed, isForeign) {
+					t.Fatalf("offset %d: %d opens reported damage %d times, and replayed %d records, expected at least %d", offset, openCount, damageCount, len(replayed), minCount)
+				}
+			}
+
+			requireNoError(t, log.RemoveSegment(damaged.Segment))
+			if len(log.sparePaths) > 0 {
+				t.Fatalf("offset %d: the unreadable file is kept as a spare", offset)
+			}
+		}
+	}
+}
+
+// A sole node has no peer to repair from, so an unreadable sector that holds no record must not stop it.
+func TestUnreadableByteBeyondTheLastRecordIsNoDamage(t *testing.T) {
+	device, memory := &faultfs.Device{}, vfs.NewMem()
+	options := Options{FS: device.Mount(memory)}
+	log, _ := mustOpenLog(t, options)
+	mustAppend(t, log, "record")
+	path := log.getPath(1, segmentSuffix)
+	replaceFile(t, memory, path, append(readFile(t, memory, path), make([]byte, 4*sectorBytes)...))
+	device.SetUnreadable(path, 2*sectorBytes)
+	if _, replayed := mustOpenLog(t, options); !slices.Equal(replayed, []string{"record"}) {
+		t.Fatalf("replayed %q, expected the one record", replayed)
+	}
+}

@@ -8,7 +8,8 @@
 //     the last segment can therefore have a torn tail.
 //   - Each record carries the length of its segment that was durable when it was appended. An invalid
 //     record below such a length, or below the length in the header, is damage and is reported. Any
-//     other invalid record starts a torn tail, which is dropped.
+//     other invalid record starts a torn tail, which is dropped. A record whose read returns EIO is
+//     always damage.
 //   - Checksums are seeded with the segment number, a random salt and the record offset. Stale
 //     content of a recycled file never validates, even if a client chose that content.
 //   - Open starts a new segment, so a dropped tail is never overwritten in part and revived.

@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	// ErrCorrupt reports stored bytes that fail their checksum or are missing.
+	// ErrCorrupt reports stored bytes that fail their checksum, are unreadable or are missing.
 	ErrCorrupt = errors.New("corrupt log segment")
 	// ErrSegmentRemoved reports a segment that does not exist or no longer exists.
 	ErrSegmentRemoved = errors.New("log segment was removed")

@@ -96,6 +96,7 @@ func (l *Log) recoverSegment(number uint64, isLast bool, replay func(Position, [
 			return err
 		}
 	}
+	recovered.hasDamagedRecord = damage != nil
 	if damage != nil && l.options.OnDamage != nil {
 		l.options.OnDamage(number, damage)
 		return nil
@@ -103,19 +104,23 @@ func (l *Log) recoverSegment(number uint64, isLast bool, replay func(Position, [
 	return damage
 }
 
-// loadSegment reads the header of a segment. It closes the last segment if a crash left it open.
-func loadSegment(file vfs.File, number uint64, isLast bool) (*segment, error) {
+func readSegmentHeader(file vfs.File, number uint64) (segmentHeader, error) {
 	encoded := make([]byte, segmentHeaderBytes)
 	byteCount, err := file.ReadAt(encoded, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		return segmentHeader{}, fmt.Errorf("read the header of segment %d: %w", number, durable.ClassifyReadError(err, ErrCorrupt))
 	}
+	return decodeSegmentHeader(encoded[:byteCount], number)
+}
+
+// loadSegment reads the header of a segment. It closes the last segment if a crash left it open.
+func loadSegment(file vfs.File, number uint64, isLast bool) (*segment, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
 	fileLength := uint32(min(info.Size(), math.MaxInt32))
-	header, err := decodeSegmentHeader(encoded[:byteCount], number)
+	header, err := readSegmentHeader(file, number)
 	if err == nil && !isLast && header.state == stateActive {
 		err = fmt.Errorf("segment %d has a successor but no final length: %w", number, ErrCorrupt)
 	}

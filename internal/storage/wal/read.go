@@ -4,13 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
-const scanWindowBytes = 256 << 10
+const (
+	scanWindowBytes = 256 << 10
+	// sectorBytes is the unit in which a read through the page cache fails.
+	sectorBytes = 4096
+)
 
 // Read returns the payload at position in a new buffer, after verifying its checksum.
 func (l *Log) Read(position Position) ([]byte, error) {
@@ -29,7 +35,7 @@ func readRecord(target *segment, segmentLength uint32, position Position) ([]byt
 	buffer := make([]byte, RecordOverheadBytes+position.Length)
 	byteCount, err := target.file.ReadAt(buffer, int64(position.Offset))
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("read segment %d at offset %d: %w", position.Segment, position.Offset, err)
+		return nil, fmt.Errorf("read segment %d at offset %d: %w", position.Segment, position.Offset, durable.ClassifyReadError(err, ErrCorrupt))
 	}
 	header, isValid := decodeRecordHeader(buffer, target.seed, position.Offset)
 	payload := buffer[RecordOverheadBytes:]
@@ -67,30 +73,49 @@ type scanner struct {
 
 	window       []byte
 	windowOffset uint32
-	// err is the first I/O error. After it, every read comes back short.
+	// unreadableEnd is the end of the sector whose EIO failed the last readBytes, or 0.
+	unreadableEnd uint32
+	// err is the first I/O error other than EIO. After it, every read comes back short.
 	err error
 }
 
-// readBytes returns length bytes at offset, or nil if the segment or the file ends before them.
+// readBytes returns length bytes at offset, or nil if they are unreadable or the segment or the file ends
+// before them.
 func (s *scanner) readBytes(offset, length uint32) []byte {
-	if s.err != nil || uint64(offset)+uint64(length) > uint64(s.end) {
+	if s.unreadableEnd = 0; s.err != nil || uint64(offset)+uint64(length) > uint64(s.end) {
 		return nil
 	}
 	if offset < s.windowOffset || offset+length > s.windowOffset+uint32(len(s.window)) {
-		size := int(min(max(length, scanWindowBytes), s.end-offset))
-		if cap(s.window) < size {
-			s.window = make([]byte, size)
-		}
-		byteCount, err := s.file.ReadAt(s.window[:size], int64(offset))
-		if err != nil && !errors.Is(err, io.EOF) {
+		err := s.fillWindow(offset, int(min(max(length, scanWindowBytes), s.end-offset)))
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
 			s.err = fmt.Errorf("read segment %d at offset %d: %w", s.number, offset, err)
 		}
-		s.window, s.windowOffset = s.window[:byteCount], offset
-		if byteCount < int(length) {
+		if windowEnd := offset + uint32(len(s.window)); windowEnd < offset+length {
+			if errors.Is(err, syscall.EIO) {
+				s.unreadableEnd = min(windowEnd-windowEnd%sectorBytes+sectorBytes, s.end)
+			}
 			return nil
 		}
 	}
 	return s.window[offset-s.windowOffset:][:length:length]
+}
+
+// fillWindow reads up to size bytes at offset. After EIO, the window ends at the first unreadable sector.
+func (s *scanner) fillWindow(offset uint32, size int) error {
+	if cap(s.window) < size {
+		s.window = make([]byte, size)
+	}
+	byteCount, err := s.file.ReadAt(s.window[:size], int64(offset))
+	if errors.Is(err, syscall.EIO) {
+		for byteCount, err = 0, nil; byteCount < size && err == nil; {
+			start := int(offset) + byteCount
+			var sectorByteCount int
+			sectorByteCount, err = s.file.ReadAt(s.window[byteCount:min(size, byteCount+sectorBytes-start%sectorBytes)], int64(start))
+			byteCount += sectorByteCount
+		}
+	}
+	s.window, s.windowOffset = s.window[:byteCount], offset
+	return err
 }
 
 // readRecord returns the record at offset. The payload is nil unless the record is intact.
@@ -112,7 +137,11 @@ func (s *scanner) readRecord(offset uint32) (header recordHeader, payload []byte
 
 // findHeader returns the first valid record header at or after offset.
 func (s *scanner) findHeader(offset uint32) (foundOffset uint32, header recordHeader, isFound bool) {
-	for s.readBytes(offset, RecordOverheadBytes) != nil {
+	for s.readBytes(offset, RecordOverheadBytes) != nil || s.unreadableEnd != 0 {
+		if s.unreadableEnd != 0 {
+			offset = s.unreadableEnd
+			continue
+		}
 		for data := s.window[offset-s.windowOffset:]; len(data) >= RecordOverheadBytes; data, offset = data[1:], offset+1 {
 			if header, isValid := decodeRecordHeader(data, s.seed, offset); isValid {
 				return offset, header, true
@@ -134,7 +163,9 @@ func (s *scanner) visitRecords(salvage bool, visit func(Position, []byte) error)
 			continue
 		}
 		if damage == nil {
-			damage = newRecordError(s.number, offset)
+			if damage = newRecordError(s.number, offset); s.unreadableEnd != 0 {
+				damage = fmt.Errorf("%w: %w", damage, syscall.EIO)
+			}
 		}
 		if !salvage {
 			break
@@ -155,6 +186,11 @@ func (s *scanner) findLength(start uint32) (length, syncedLength uint32, err err
 		if header, payload := s.readRecord(offset); payload != nil {
 			offset, syncedLength = offset+RecordOverheadBytes+header.length, max(syncedLength, header.syncedLength)
 			continue
+		}
+		// Unreadable bytes may have been synced, so they are damage and not a torn tail.
+		if unreadableEnd := s.unreadableEnd; unreadableEnd != 0 {
+			next, _, _ := s.findHeader(unreadableEnd)
+			syncedLength = max(syncedLength, unreadableEnd, next)
 		}
 		for next, header, isFound := s.findHeader(offset + 1); isFound; next, header, isFound = s.findHeader(next + RecordOverheadBytes) {
 			syncedLength = max(syncedLength, header.syncedLength)

@@ -37,6 +37,8 @@ type segment struct {
 	file           vfs.File
 	referenceCount int
 	isRemoved      bool
+	// hasDamagedRecord excludes the file from recycling, since it may have an unreadable sector.
+	hasDamagedRecord bool
 }
 
 func (l *Log) getPath(number uint64, suffix string) string {
@@ -64,7 +66,8 @@ func (l *Log) startSegment(number uint64) error {
 		return l.handleWriteError(describe(err))
 	}
 	if _, err := file.WriteAt(header.encode(), 0); err != nil {
-		return l.handleWriteError(describe(errors.Join(err, file.Close())))
+		// A spare with an unreadable first sector would fail this write at every start.
+		return l.handleWriteError(describe(errors.Join(err, file.Close(), l.options.FS.Remove(sparePath))))
 	}
 	if err = file.SyncData(); err == nil {
 		err = l.options.FS.Rename(sparePath, l.getPath(number, segmentSuffix))
@@ -143,6 +146,7 @@ func (l *Log) releaseSegment(target *segment, readErr error) error {
 	var files []vfs.File
 	l.mutex.Lock()
 	target.referenceCount--
+	target.hasDamagedRecord = target.hasDamagedRecord || errors.Is(readErr, ErrCorrupt)
 	isRemoved := target.isRemoved
 	if isRemoved || l.isClosed || len(l.openSegments) > maxOpenFiles {
 		files = l.detachIdleFiles()
@@ -206,7 +210,8 @@ func (l *Log) removeSegments(start, end uint64) error {
 		target := l.segments[index]
 		target.isRemoved = true
 		l.segments = slices.Delete(l.segments, index, index+1)
-		isRecycled := l.options.Recycle && len(l.sparePaths) < maxSpareCount && int(target.length) <= 2*l.options.SegmentBytes
+		isRecycled := l.options.Recycle && target.headerErr == nil && !target.hasDamagedRecord &&
+			len(l.sparePaths) < maxSpareCount && int(target.length) <= 2*l.options.SegmentBytes
 		files := l.detachIdleFiles()
 		l.mutex.Unlock()
 		closeFiles(files)

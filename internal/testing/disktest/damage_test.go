@@ -69,54 +69,63 @@ func (f *fixture) damageFiles(index int, pattern string, damage damageFunction) 
 	f.recordEvent("damage %d files of node %d that match %s", damagedCount, index, pattern)
 }
 
+// filePatterns has a pattern for each kind of file.
+var filePatterns = map[string]string{
+	"identity":             "identity",
+	"identity_copy":        "identity.copy",
+	"raft_log":             "voter/log/log",
+	"raft_metadata":        "voter/log/metadata",
+	"certifier_checkpoint": "voter/state/checkpoint",
+	"outcomes":             "voter/state/*.outcomes",
+	"bundle_log":           "blob/batches",
+	"chunk_packs":          packDirectory,
+	"chunk_index_tables":   "blob/chunks/index/*.sst",
+	"chunk_index_manifest": "blob/chunks/index/MANIFEST*",
+	"change_journal":       "shard/journal",
+	"shard_store":          "shard/store",
+}
+
+// damageNodesInTurn stops, damages and restarts each node twice, and requires a report and a repair each time.
+func (f *fixture) damageNodesInTurn(pattern string, getDamage func(round, victim int) damageFunction) {
+	t := f.T
+	client, id := f.ConnectClient(), f.GenerateID()
+	put := chaos.NewPut(id, f.GenerateBody(noteBytes))
+	commit := client.Begin(id, 0).Commit(t.Context(), put)
+	if !commit.IsCommitted() {
+		t.Fatalf("the commit has outcome %v and error %q", commit.Outcome, commit.Message)
+	}
+	// By then the outcome is in a run, and the log has been compacted.
+	time.Sleep(3 * scenario.ConflictWindow)
+	for round := range 2 * f.Cluster.GetNodeCount() {
+		victim := round % f.Cluster.GetNodeCount()
+		f.Cluster.Stop(victim)
+		log := f.Cluster.GetLog(victim)
+		reportCount := log.CountText(damageText)
+		f.damageFiles(victim, pattern, getDamage(round, victim))
+		f.RestartNodes(victim)
+		if err := f.Load.ReadAllObjects(t.Context(), f.Config.Endpoints[victim]); err != nil {
+			t.Fatal(err)
+		}
+		// A voter reads its outcome runs to certify a resend.
+		resend := f.WaitForSuccess(scenario.FailoverTimeout, func() *history.Operation { return client.Begin(id, 0).Commit(t.Context(), put) })
+		if *resend.Outcome != *commit.Outcome {
+			t.Fatalf("the resend has outcome %v, expected %v", resend.Outcome, commit.Outcome)
+		}
+		f.WaitUntil("the node reports the damage", 10*time.Second, func() bool { return log.CountText(damageText) > reportCount })
+		time.Sleep(time.Second)
+		f.Cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
+	}
+	f.requireObjects(client, []storedObject{{put, commit.Outcome.Version}})
+}
+
 // Each kind of file is damaged on every node in turn, so data survives only if each is repaired
 // before the next.
 func TestDamagedFiles(t *testing.T) {
 	t.Parallel()
-	for name, pattern := range map[string]string{
-		"identity":             "identity",
-		"identity_copy":        "identity.copy",
-		"raft_log":             "voter/log/log",
-		"raft_metadata":        "voter/log/metadata",
-		"certifier_checkpoint": "voter/state/checkpoint",
-		"outcomes":             "voter/state/*.outcomes",
-		"bundle_log":           "blob/batches",
-		"chunk_packs":          packDirectory,
-		"chunk_index_tables":   "blob/chunks/index/*.sst",
-		"chunk_index_manifest": "blob/chunks/index/MANIFEST*",
-		"change_journal":       "shard/journal",
-		"shard_store":          "shard/store",
-	} {
+	for name, pattern := range filePatterns {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, scenario.Options{NodeCount: 3, Seed: 13}, func(t *testing.T, f *fixture) {
-				client, id := f.ConnectClient(), f.GenerateID()
-				put := chaos.NewPut(id, f.GenerateBody(noteBytes))
-				commit := client.Begin(id, 0).Commit(t.Context(), put)
-				if !commit.IsCommitted() {
-					t.Fatalf("the commit has outcome %v and error %q", commit.Outcome, commit.Message)
-				}
-				// By then the outcome is in a run, and the log has been compacted.
-				time.Sleep(3 * scenario.ConflictWindow)
-				for round := range 2 * f.Cluster.GetNodeCount() {
-					victim, damage := round%f.Cluster.GetNodeCount(), []damageFunction{flipBits, cutTail}[round%2]
-					f.Cluster.Stop(victim)
-					log := f.Cluster.GetLog(victim)
-					reportCount := log.CountText(damageText)
-					f.damageFiles(victim, pattern, damage)
-					f.RestartNodes(victim)
-					if err := f.Load.ReadAllObjects(t.Context(), f.Config.Endpoints[victim]); err != nil {
-						t.Fatal(err)
-					}
-					// A voter reads its outcome runs to certify a resend.
-					resend := f.WaitForSuccess(scenario.FailoverTimeout, func() *history.Operation { return client.Begin(id, 0).Commit(t.Context(), put) })
-					if *resend.Outcome != *commit.Outcome {
-						t.Fatalf("the resend has outcome %v, expected %v", resend.Outcome, commit.Outcome)
-					}
-					f.WaitUntil("the node reports the damage", 10*time.Second, func() bool { return log.CountText(damageText) > reportCount })
-					time.Sleep(time.Second)
-					f.Cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
-				}
-				f.requireObjects(client, []storedObject{{put, commit.Outcome.Version}})
+			runScenario(t, scenario.Options{NodeCount: 3, Seed: 13}, func(_ *testing.T, f *fixture) {
+				f.damageNodesInTurn(pattern, func(round, _ int) damageFunction { return []damageFunction{flipBits, cutTail}[round%2] })
 			})
 		})
 	}

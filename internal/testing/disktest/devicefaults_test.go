@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/chaos"
 	"github.com/palisade-docs/quire/internal/testing/faultfs"
@@ -63,4 +65,54 @@ func TestRestartAfterFailedSyncSurvivesPowerLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// newUnreadableDamage makes one byte in each KiB unreadable from startOffset, or the last byte of a shorter file.
+func newUnreadableDamage(device *faultfs.Device, startOffset int) damageFunction {
+	return func(_ vfs.FS, name string, content []byte) error {
+		for offset := min(len(content)-1, startOffset); offset < len(content); offset += 1024 {
+			device.SetUnreadable(name, int64(offset))
+		}
+		return nil
+	}
+}
+
+// Each kind of file becomes unreadable on every node in turn, so data survives only if each is repaired
+// before the next.
+func TestUnreadableFiles(t *testing.T) {
+	t.Parallel()
+	for name, pattern := range filePatterns {
+		t.Run(name, func(t *testing.T) {
+			options := scenario.Options{NodeCount: 3, Seed: 22}
+			devices := addDevices(&options)
+			runScenario(t, options, func(_ *testing.T, f *fixture) {
+				f.damageNodesInTurn(pattern, func(round, victim int) damageFunction {
+					// Odd rounds spare the header of a large file.
+					return newUnreadableDamage(&devices[victim], round%2*5000)
+				})
+			})
+		})
+	}
+}
+
+// All that a node has stored becomes unreadable while it runs. It keeps serving, and repairs the rest at its next start.
+func TestFilesUnreadableWhileRunning(t *testing.T) {
+	options := scenario.Options{NodeCount: 3, Seed: 23}
+	devices := addDevices(&options)
+	runScenario(t, options, func(_ *testing.T, f *fixture) {
+		objects := f.putObjects(f.ConnectClient(), 8, noteBytes)
+		for victim := range devices {
+			time.Sleep(3 * scenario.ConflictWindow)
+			for _, directory := range []string{"voter", "blob", "shard"} {
+				f.damageFiles(victim, directory, newUnreadableDamage(&devices[victim], 0))
+			}
+			client := f.ConnectClient(victim)
+			f.requireObjects(client, objects)
+			f.probeServiceFor(3*time.Second, client)
+			f.RestartNodes(victim)
+			time.Sleep(time.Second)
+			f.Cluster.WaitUntilHealthy(chaos.RecoveryTimeout)
+		}
+		f.requireObjects(f.ConnectClient(), objects)
+	})
 }

@@ -3,6 +3,8 @@ package faultfs
 import (
 	"errors"
 	"io/fs"
+	"maps"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -124,6 +126,13 @@ func (m *mountedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, o
 func (m *mountedFS) Remove(path string) error {
 	m.unlinkInode(path)
 	return m.FS.Remove(path)
+}
+
+func (m *mountedFS) RemoveAll(root string) error {
+	m.device.mutex.Lock()
+	defer m.device.mutex.Unlock()
+	maps.DeleteFunc(m.device.inodes, func(path string, _ *inode) bool { return strings.HasPrefix(path+"/", root+"/") })
+	return m.FS.RemoveAll(root)
 }
 
 func (m *mountedFS) Rename(oldPath, newPath string) error {

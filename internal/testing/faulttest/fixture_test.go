@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/chaos/processcluster"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/tools/devcluster"
@@ -18,11 +19,15 @@ func runScenario(t *testing.T, nodeCount int, seed uint64, run func(*testing.T, 
 
 // startProcesses starts a cluster of real processes, and stops it when the test ends.
 func startProcesses(t *testing.T, nodeCount int) *processcluster.Cluster {
+	return startConfiguredProcesses(t, nodeCount, quire.InitOptions{})
+}
+
+func startConfiguredProcesses(t *testing.T, nodeCount int, init quire.InitOptions) *processcluster.Cluster {
 	executable, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
-	cluster, err := processcluster.Start(t.Context(), devcluster.Options{Binary: executable, Directory: t.TempDir(), NodeCount: nodeCount})
+	cluster, err := processcluster.Start(t.Context(), devcluster.Options{Binary: executable, Directory: t.TempDir(), NodeCount: nodeCount, Init: init})
 	if err != nil {
 		t.Fatal(err)
 	}

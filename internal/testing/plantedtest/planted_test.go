@@ -49,6 +49,11 @@ var defects = []defect{
 		"storage/wal", "TestRestartAfterFailedSyncMakesCachedRecordsDurable", `has a successor but no final length`,
 	},
 	{
+		"clear_replica_for_old_image",
+		"data/shard/reconcile.go", "< max(minVersion, c.reseedVersion)", "< minVersion",
+		"data/shard", "TestDamagedReplicaIsNotClearedForAnOldImage", `does not hold range`,
+	},
+	{
 		"delete_group_without_handoff",
 		"data/blob/reconcile.go", "if err := h.handOffGroup(ctx, group, state); err != nil {", "if err := ctx.Err(); err != nil {",
 		"testing/healtest", "TestRepairFromOldImageKeepsTheOnlyCopy", `no successful read`,

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
@@ -195,6 +196,10 @@ func (w *writer) appendRemainder(ctx context.Context, file vfs.File, info *quire
 		return err
 	}
 	offset := fileInfo.Size()
+	// The sync of the run that wrote these bytes may have failed.
+	if err := durable.RewriteRange(file, 0, offset); err != nil {
+		return durable.ClassifyReadError(err, ErrDamaged)
+	}
 	w.options.Progress.AddDone(0, offset)
 	body, err := w.snapshot.OpenRange(ctx, info.Key, offset, -1)
 	if err != nil {

@@ -167,7 +167,7 @@ func (d *Directory) copyOut(ctx context.Context, limiter *throttle.Limiter, name
 	file := &builderpb.File{Name: name}
 	// The anonymous struct hides WriteTo, which would bypass the buffer.
 	_, err = io.CopyBuffer(&checksumWriter{ctx: ctx, limiter: limiter, destination: destination, file: file}, struct{ io.Reader }{input}, make([]byte, bufferBytes))
-	return file, err
+	return file, durable.ClassifyReadError(err, ErrDamaged)
 }
 
 // DescribeFile returns the manifest entry of a file that the caller has just written and synced.

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
@@ -47,7 +50,8 @@ func (s *Store) handleRead(ctx context.Context, request *builderpb.ReadFileReque
 		return nil, err
 	}
 	byteCount, err := input.ReadAt(data, int64(request.Offset))
-	if err != nil && !errors.Is(err, io.EOF) {
+	// An unreadable file ends early, which the receiver reports as damage.
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
 	return &builderpb.ReadFileResponse{Data: data[:byteCount]}, nil
@@ -90,16 +94,20 @@ func (d *Directory) CopyGeneration(ctx context.Context, source Source, trusted [
 	return nil
 }
 
-// verifyAndSyncFile accepts a file that a killed process may have written without a sync.
+// verifyAndSyncFile accepts a file of an earlier process. Unless the manifest names it, its sync may have
+// failed or never run.
 func (d *Directory) verifyAndSyncFile(ctx context.Context, limiter *throttle.Limiter, file *builderpb.File) error {
-	if err := d.ReadFile(ctx, limiter, file, io.Discard); err != nil {
-		return err
+	manifest, _ := d.ReadManifest()
+	if !slices.ContainsFunc(ListFiles(manifest), func(synced *builderpb.File) bool { return synced.GetName() == file.Name }) {
+		opened, err := d.fs.OpenReadWrite(d.GetPath(file.Name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(durable.RewriteRange(opened, 0, int64(file.Size)), opened.Sync(), opened.Close()); err != nil {
+			return err
+		}
 	}
-	input, err := d.fs.Open(d.GetPath(file.Name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(input.Sync(), input.Close())
+	return d.ReadFile(ctx, limiter, file, io.Discard)
 }
 
 // linkLocalCopy reports whether it could link an intact copy of file from another directory of the

@@ -90,7 +90,7 @@ func (r *run) readSection(buffer []byte, offset, length uint64) ([]byte, error) 
 		if errors.Is(err, io.EOF) {
 			return nil, newCorruptError(r.path, "ends before offset %d", offset+length)
 		}
-		return nil, fmt.Errorf("read outcome run %s: %w", r.path, err)
+		return nil, fmt.Errorf("read outcome run %s: %w", r.path, durable.ClassifyReadError(err, durable.ErrCorrupt))
 	}
 	end := len(buffer) - checksumBytes
 	if end < 0 || codec.ComputeChecksum(buffer[:end]) != binary.LittleEndian.Uint32(buffer[end:]) {

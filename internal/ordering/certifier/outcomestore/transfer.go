@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 // verifyingReader passes the bytes of one run file through. It fails instead of returning the last
@@ -38,7 +39,7 @@ func (r *verifyingReader) Read(buffer []byte) (int, error) {
 	case errors.Is(err, io.EOF):
 		return 0, newCorruptError(r.name, "ends after %d of %d bytes", r.byteCount, r.info.FileBytes)
 	}
-	return count, err
+	return count, durable.ClassifyReadError(err, durable.ErrCorrupt)
 }
 
 // runStream is the concatenation of some open run files.

@@ -143,7 +143,7 @@ func (f *fileSet) read(source location, buffer []byte) ([]byte, error) {
 	buffer = slices.Grow(buffer[:0], int(source.length))[:source.length]
 	byteCount, err := file.handle.ReadAt(buffer, int64(source.offset))
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("read %s at offset %d: %w", f.getPath(source.file), source.offset, err)
+		return nil, fmt.Errorf("read %s at offset %d: %w", f.getPath(source.file), source.offset, durable.ClassifyReadError(err, store.ErrCorrupt))
 	}
 	if byteCount < len(buffer) || codec.ComputeChecksum(buffer) != source.checksum {
 		return nil, fmt.Errorf("%w: %d bytes at offset %d of %s fail their checksum", store.ErrCorrupt, source.length, source.offset, f.getPath(source.file))
