@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/pintable"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
@@ -79,7 +80,10 @@ func decodeCheckpoint(payload []byte) (*certifierpb.Checkpoint, *certifierpb.Sta
 	}
 	if isOldestFormat := checkpoint.ChosenIdFloor == 0; isOldestFormat {
 		checkpoint.ChosenIdFloor, checkpoint.Pins = checkpoint.OutcomeFloor, message.Watermarks.Pins
-		message.ChosenIdFloor = message.Watermarks.OutcomeFloor
+		message.ChosenIdFloor, message.Watermarks.Pins = message.Watermarks.OutcomeFloor, nil
+		for extent := range decodePins(checkpoint.Pins).ListExtents(pintable.Extent{}) {
+			message.Watermarks.Pins = extendPinSummary(message.Watermarks.Pins, encodeExtent(extent))
+		}
 	}
 	return checkpoint, message, nil
 }

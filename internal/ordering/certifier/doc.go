@@ -11,7 +11,7 @@
 //     snapshot. That of a generated id is visible while the version at which it was decided is at or
 //     above the outcome floor. That version is at or above the snapshot in the id, so a resend finds
 //     either the outcome or an expired snapshot.
-//   - The pins in the Watermarks cover every pin that is below the read floor.
+//   - The pins in the Watermarks cover every pin.
 //   - Log time moves only by the increments in entries. No decision reads a clock.
 //   - The entries above the checkpoint index hold every commit above the conflict floor and the
 //     feed floor, so a checkpoint contains no conflict history.

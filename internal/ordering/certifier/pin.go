@@ -26,8 +26,6 @@ const (
 
 	// maxExpiredPinCount bounds the pins that one entry removes. A late expiry only delays reclamation.
 	maxExpiredPinCount = 2048
-	// pinSummaryIntervalMs is the log time by which the summary of a large table may lag.
-	pinSummaryIntervalMs = 1000
 )
 
 func (s *state) setPin(command *certifierpb.SetPin) error {
@@ -56,6 +54,7 @@ func (s *state) setPin(command *certifierpb.SetPin) error {
 		}
 	}
 	s.pins.SetPin(pin)
+	s.publishExtent(pin.GetExtent())
 	return nil
 }
 
@@ -74,19 +73,6 @@ func (s *state) checkPinLimit(owner string) error {
 			owner, ownerCount, reservedPinCount, sharedPinCount)
 	}
 	return nil
-}
-
-// publishPins updates the summary in the watermarks. That of a large table is rebuilt only if isDue,
-// which must hold whenever the read floor has risen: until then, a new pin is either at or above the
-// floor or covered by an earlier one.
-func (s *state) publishPins(isDue bool) {
-	if !s.pins.IsSummaryStale() || !isDue && s.pins.GetCount() > pintable.MaxSummaryCount {
-		return
-	}
-	s.Watermarks.Pins = nil
-	for _, extent := range s.pins.BuildSummary() {
-		s.Watermarks.Pins = append(s.Watermarks.Pins, &topologypb.Pin{Version: extent.Version, Range: topology.EncodeRange(extent.Range)})
-	}
 }
 
 func encodePins(pins iter.Seq2[string, *pintable.Pin]) (messages []*topologypb.Pin) {

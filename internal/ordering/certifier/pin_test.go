@@ -3,6 +3,8 @@ package certifier
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -33,7 +35,7 @@ func TestPinLimitAffectsOnlyItsOwner(t *testing.T) {
 	transferSnapshot(t, source, voter)
 	voter.advanceSeconds(10)
 	state := topology.State{Watermarks: voter.GetWatermarks()}
-	requireEqual(t, "summary size", len(state.Watermarks.Pins), pintable.MaxSummaryCount)
+	requireEqual(t, "summary size", len(state.Watermarks.Pins), maxPinSummaryCount)
 	requireEqual(t, "floor of a tenant without pins", state.GetReadFloor(keyspace.NewPrefixRange("medium/")), 2)
 	for _, pin := range []*certifierpb.SetPin{newPinCommand("large", 77_777), newPinCommand("small", 0), newPinCommand("", 0)} {
 		requireEqual(t, "floor of "+pin.Id, state.GetReadFloor(topology.DecodeRange(pin.Range)), keyspace.InitialVersion)
@@ -43,7 +45,7 @@ func TestPinLimitAffectsOnlyItsOwner(t *testing.T) {
 	requireCode(t, voter.applyCommand(extra), errcode.TooLarge)
 	requireNoError(t, voter.applyCommand(&certifierpb.RemovePin{Id: newPinCommand("large", 0).Id}))
 	requireNoError(t, voter.applyCommand(extra))
-	voter.advanceSeconds(101 + MaxOwnerPinCount/maxExpiredPinCount)
+	voter.advanceSeconds(102 + MaxOwnerPinCount/maxExpiredPinCount)
 	requireEqual(t, "summary size after expiry", len(voter.GetWatermarks().Pins), 0)
 }
 
@@ -63,6 +65,26 @@ func TestFullPinTableReservesPinsForEachOwner(t *testing.T) {
 	requireNoError(t, setPin("", reservedPinCount))
 }
 
+func TestSummaryCoversEveryPinDuringSweeps(t *testing.T) {
+	voter, random := newTestVoter(t, nil), rand.New(rand.NewPCG(1, 2))
+	for step := range 4000 {
+		voter.commitWrite("a")
+		keyRange := topology.EncodeRange(keyspace.NewPrefixRange(generateKey(random) + generateKey(random)))
+		pin := &certifierpb.SetPin{Id: fmt.Sprint(random.IntN(1500)), Version: voter.GetVersion() - random.Uint64N(min(voter.GetVersion(), 1000)), Range: keyRange, TtlMs: 20_000}
+		requireNoError(t, voter.applyNext(encodeCommand(random.Uint64N(20), pin)).Err)
+		if step%37 != 0 {
+			continue
+		}
+		summary := voter.GetWatermarks().Pins
+		for extent := range voter.state.pins.ListExtents(pintable.Extent{}) {
+			expected := encodeExtent(extent)
+			if len(summary) > maxPinSummaryCount || !slices.ContainsFunc(summary, func(entry *topologypb.Pin) bool { return coversPin(entry, expected) }) {
+				t.Fatalf("at step %d the summary has %d entries or does not cover %+v", step, len(summary), extent)
+			}
+		}
+	}
+}
+
 // BenchmarkPins measures the serial work of a table of 100,000 pins with distinct prefixes.
 func BenchmarkPins(b *testing.B) {
 	const pinCount = 100_000
@@ -79,9 +101,9 @@ func BenchmarkPins(b *testing.B) {
 			voter.applyNext(entries[index%pinCount])
 		}
 	})
-	b.Run("summary", func(b *testing.B) {
+	b.Run("sweep-step", func(b *testing.B) {
 		for b.Loop() {
-			voter.state.pins.BuildSummary()
+			voter.state.advancePinSweep()
 		}
 	})
 }

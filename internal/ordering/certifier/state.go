@@ -26,9 +26,8 @@ type state struct {
 	settings *topologypb.Settings
 	pins     *pintable.Table
 
-	// These fields describe the entry that is being applied, and the watermarks before it.
-	isLegacyEntry                        bool
-	previousReadFloor, previousLogTimeMs uint64
+	// isLegacyEntry describes the entry that is being applied.
+	isLegacyEntry bool
 }
 
 func newInitialState(clusterMap *topologypb.ClusterMap) *certifierpb.State {
@@ -66,13 +65,16 @@ func resolveSettings(clusterMap *topologypb.ClusterMap) *topologypb.Settings {
 // beginEntry advances log time, so that the entry is decided under the floors of its own time.
 func (s *state) beginEntry(index, elapsedMs uint64, isLegacyEntry bool) {
 	marks := s.Watermarks
-	s.isLegacyEntry, s.previousReadFloor, s.previousLogTimeMs = isLegacyEntry, marks.ReadFloor, marks.LogTimeMs
+	s.isLegacyEntry = isLegacyEntry
 	marks.LogIndex = index
 	if elapsedMs == 0 {
 		return
 	}
 	marks.LogTimeMs += elapsedMs
 	s.pins.RemoveExpiredPins(marks.LogTimeMs, maxExpiredPinCount)
+	if marks.LogTimeMs%pinSweepIntervalMs < elapsedMs {
+		s.advancePinSweep()
+	}
 	s.LeaseHolds = slices.DeleteFunc(s.LeaseHolds, func(hold *certifierpb.LeaseHold) bool { return hold.ExpiresAtMs <= marks.LogTimeMs })
 	s.advanceFloors()
 }
@@ -88,7 +90,6 @@ func (s *state) finishEntry(previousVersion uint64) {
 	}
 	s.advanceFloors()
 	s.advanceBundleFloor()
-	s.publishPins(s.Watermarks.ReadFloor != s.previousReadFloor || s.Watermarks.LogTimeMs/pinSummaryIntervalMs != s.previousLogTimeMs/pinSummaryIntervalMs)
 }
 
 func (s *state) advanceFloors() {

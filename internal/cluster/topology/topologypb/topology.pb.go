@@ -1172,7 +1172,7 @@ type Watermarks struct {
 	OutcomeFloor uint64 `protobuf:"varint,9,opt,name=outcome_floor,json=outcomeFloor,proto3" json:"outcome_floor,omitempty"`
 	// Change journals may drop the commits up to this version.
 	JournalFloor uint64 `protobuf:"varint,10,opt,name=journal_floor,json=journalFloor,proto3" json:"journal_floor,omitempty"`
-	// A summary of bounded size that covers every pin below read_floor, in key order.
+	// A summary of bounded size that covers every pin, in key order.
 	Pins          []*Pin `protobuf:"bytes,11,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

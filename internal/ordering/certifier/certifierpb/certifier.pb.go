@@ -502,8 +502,12 @@ type State struct {
 	// The oldest version whose outcomes are visible for ids that callers chose. It follows the outcome
 	// floor only in entries of format 1, so that voters agree on what an earlier release has dropped.
 	ChosenIdFloor uint64 `protobuf:"varint,11,opt,name=chosen_id_floor,json=chosenIdFloor,proto3" json:"chosen_id_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The summary of the pins below the cursor, which replaces that in the watermarks when the sweep ends.
+	NextPinSummary []*topologypb.Pin `protobuf:"bytes,12,rep,name=next_pin_summary,json=nextPinSummary,proto3" json:"next_pin_summary,omitempty"`
+	// The version and the range at which the sweep continues. Unset between sweeps.
+	PinSweepCursor *topologypb.Pin `protobuf:"bytes,13,opt,name=pin_sweep_cursor,json=pinSweepCursor,proto3" json:"pin_sweep_cursor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -611,6 +615,20 @@ func (x *State) GetChosenIdFloor() uint64 {
 		return x.ChosenIdFloor
 	}
 	return 0
+}
+
+func (x *State) GetNextPinSummary() []*topologypb.Pin {
+	if x != nil {
+		return x.NextPinSummary
+	}
+	return nil
+}
+
+func (x *State) GetPinSweepCursor() *topologypb.Pin {
+	if x != nil {
+		return x.PinSweepCursor
+	}
+	return nil
 }
 
 type LeaseHold struct {
@@ -1105,7 +1123,7 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\x02id\x18\x01 \x01(\tR\x02id\"8\n" +
 	"\tHoldLease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
-	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\"\xe6\x05\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\"\xf6\x06\n" +
 	"\x05State\x12C\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2#.quire.internal.topology.WatermarksR\n" +
@@ -1123,7 +1141,9 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\x0ejournal_window\x18\t \x01(\v2 .quire.internal.certifier.WindowR\rjournalWindow\x12f\n" +
 	"\x17bundle_floor_candidates\x18\n" +
 	" \x03(\v2..quire.internal.certifier.BundleFloorCandidateR\x15bundleFloorCandidates\x12&\n" +
-	"\x0fchosen_id_floor\x18\v \x01(\x04R\rchosenIdFloor\"E\n" +
+	"\x0fchosen_id_floor\x18\v \x01(\x04R\rchosenIdFloor\x12F\n" +
+	"\x10next_pin_summary\x18\f \x03(\v2\x1c.quire.internal.topology.PinR\x0enextPinSummary\x12F\n" +
+	"\x10pin_sweep_cursor\x18\r \x01(\v2\x1c.quire.internal.topology.PinR\x0epinSweepCursor\"E\n" +
 	"\tLeaseHold\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x04R\vexpiresAtMs\"`\n" +
@@ -1221,14 +1241,16 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int
 	9,  // 15: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
 	9,  // 16: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
 	11, // 17: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
-	10, // 18: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
-	13, // 19: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
-	18, // 20: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 18: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
+	18, // 19: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
+	10, // 20: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
+	13, // 21: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
+	18, // 22: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_certifier_certifierpb_certifier_proto_init() }

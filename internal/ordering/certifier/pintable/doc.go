@@ -4,5 +4,4 @@
 // Invariants:
 //   - Every result depends only on the set of pins, not on the order in which they were added.
 //   - Adding, renewing and removing a pin take logarithmic time.
-//   - The summary covers every pin, and has at most MaxSummaryCount entries.
 package pintable

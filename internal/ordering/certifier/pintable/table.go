@@ -28,7 +28,8 @@ type Extent struct {
 	Version keyspace.Version
 }
 
-func (p *Pin) getExtent() Extent { return Extent{Range: p.Range, Version: p.Version} }
+// GetExtent returns what p keeps readable.
+func (p *Pin) GetExtent() Extent { return Extent{Range: p.Range, Version: p.Version} }
 
 func compareExtents(a, b Extent) int {
 	if order := strings.Compare(a.Range.Start, b.Range.Start); order != 0 {
@@ -48,18 +49,15 @@ type Table struct {
 	// countByExtent and countByOwner hold only positive counts.
 	countByExtent *btreemap.BTreeMap[Extent, int]
 	countByOwner  map[string]int
-	// isSummaryStale reports that the set of extents has changed since BuildSummary.
-	isSummaryStale bool
 }
 
 // New returns an empty Table.
 func New() *Table {
 	return &Table{
-		byID:           btreemap.New[string, *Pin](treeDegree, strings.Compare),
-		byExpiry:       btreemap.New[*Pin, struct{}](treeDegree, compareExpiries),
-		countByExtent:  btreemap.New[Extent, int](treeDegree, compareExtents),
-		countByOwner:   map[string]int{},
-		isSummaryStale: true,
+		byID:          btreemap.New[string, *Pin](treeDegree, strings.Compare),
+		byExpiry:      btreemap.New[*Pin, struct{}](treeDegree, compareExpiries),
+		countByExtent: btreemap.New[Extent, int](treeDegree, compareExtents),
+		countByOwner:  map[string]int{},
 	}
 }
 
@@ -74,7 +72,6 @@ func (t *Table) HasPin(id string) bool { return t.byID.Has(id) }
 
 // SetPin adds pin, or replaces the one with the same id.
 func (t *Table) SetPin(pin *Pin) {
-	// Counting pin first keeps the extent of a renewal in the table, and thus the summary valid.
 	t.adjustCounts(pin, 1)
 	if _, previous, isRenewal := t.byID.ReplaceOrInsert(pin.ID, pin); isRenewal {
 		t.byExpiry.Delete(previous)
@@ -106,14 +103,13 @@ func (t *Table) adjustCounts(pin *Pin, delta int) {
 	if t.countByOwner[pin.Owner] += delta; t.countByOwner[pin.Owner] == 0 {
 		delete(t.countByOwner, pin.Owner)
 	}
-	extent := pin.getExtent()
+	extent := pin.GetExtent()
 	_, count, _ := t.countByExtent.Get(extent)
 	if count+delta == 0 {
 		t.countByExtent.Delete(extent)
 	} else {
 		t.countByExtent.ReplaceOrInsert(extent, count+delta)
 	}
-	t.isSummaryStale = t.isSummaryStale || count == 0 || count+delta == 0
 }
 
 // IsCovered reports whether the table already keeps the extent of pin readable: through the pin with
@@ -136,6 +132,12 @@ func (t *Table) isRangePinned(keyRange keyspace.Range, version keyspace.Version)
 		return true
 	}
 	return false
+}
+
+// ListExtents returns the distinct extents from first onward, ordered by range and then by version,
+// each with its number of pins.
+func (t *Table) ListExtents(first Extent) iter.Seq2[Extent, int] {
+	return t.countByExtent.Ascend(btreemap.GE(first), btreemap.Max[Extent]())
 }
 
 // CapturePins returns the current pins in id order, in constant time. Later changes do not affect the

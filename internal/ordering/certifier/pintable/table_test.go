@@ -26,13 +26,12 @@ func coversPin(extent Extent, pin *Pin) bool {
 }
 
 func TestTableMatchesMap(t *testing.T) {
-	for _, idCount := range []int{5, MaxSummaryCount, 10 * MaxSummaryCount} {
+	for _, idCount := range []int{5, 200, 2000} {
 		random, table, expected := rand.New(rand.NewPCG(1, 2)), New(), map[string]*Pin{}
 		captured, expectedCapture := table.CapturePins(), maps.Clone(expected)
-		var summary []Extent
 		for nowMs := range uint64(3000) {
 			pin := generatePin(random, idCount, nowMs)
-			isCovered := slices.ContainsFunc(slices.Collect(maps.Values(expected)), func(other *Pin) bool { return coversPin(other.getExtent(), pin) })
+			isCovered := slices.ContainsFunc(slices.Collect(maps.Values(expected)), func(other *Pin) bool { return coversPin(other.GetExtent(), pin) })
 			if table.IsCovered(pin) != isCovered {
 				t.Fatalf("IsCovered(%+v) = %t", pin, !isCovered)
 			}
@@ -52,31 +51,14 @@ func TestTableMatchesMap(t *testing.T) {
 				t.Fatalf("the capture before %d ms differs from the pins at that time", nowMs)
 			}
 			captured, expectedCapture = table.CapturePins(), maps.Clone(expected)
-			if table.IsSummaryStale() {
-				summary = table.BuildSummary()
+			countByOwner, countByExtent := map[string]int{}, map[Extent]int{}
+			for _, other := range expected {
+				countByOwner[other.Owner]++
+				countByExtent[other.GetExtent()]++
 			}
-			checkTable(t, table, summary, slices.Collect(maps.Values(expected)))
-		}
-	}
-}
-
-func checkTable(t *testing.T, table *Table, summary []Extent, pins []*Pin) {
-	if table.GetCount() != len(pins) || len(summary) > MaxSummaryCount {
-		t.Fatalf("the table has %d pins and a summary of %d, expected %d pins", table.GetCount(), len(summary), len(pins))
-	}
-	countByOwner := map[string]int{}
-	for _, pin := range pins {
-		countByOwner[pin.Owner]++
-		if !slices.ContainsFunc(summary, func(extent Extent) bool { return coversPin(extent, pin) }) {
-			t.Fatalf("the summary does not cover %+v", pin)
-		}
-	}
-	if !maps.Equal(table.countByOwner, countByOwner) {
-		t.Fatalf("counts by owner are %v, expected %v", table.countByOwner, countByOwner)
-	}
-	for _, extent := range summary {
-		if len(pins) <= MaxSummaryCount && !slices.ContainsFunc(pins, func(pin *Pin) bool { return pin.getExtent() == extent }) {
-			t.Fatalf("the summary of %d pins has %+v, which no pin has", len(pins), extent)
+			if !maps.Equal(table.countByOwner, countByOwner) || !maps.Equal(maps.Collect(table.ListExtents(Extent{})), countByExtent) {
+				t.Fatalf("the counts at %d ms differ from those of the %d pins", nowMs, len(expected))
+			}
 		}
 	}
 }
