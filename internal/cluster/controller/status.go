@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -18,6 +19,15 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 	if len(assessment.Problems) == 0 {
 		// The last heartbeat of a voter may come from a process that has since been restarted.
 		assessment.AddUnreadyVoters(c.config.Log.ListUnreadyVoters(ctx), len(input.RaftVoters))
+	}
+	if len(assessment.Problems) == 0 {
+		var reports []*topologypb.NodeReport
+		for id, health := range input.Health {
+			if health.IsUp && !assessment.Assignments[id].IsEmpty {
+				reports = append(reports, health.Report)
+			}
+		}
+		assessment.AddOutdatedReports(heartbeat.ListOutdatedReports(ctx, c.config.Peers, reports))
 	}
 	shards, groups := assessment.Shards, assessment.Groups
 	response := &quirev1.GetClusterStatusResponse{

@@ -1,9 +1,11 @@
 package heartbeat
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -33,6 +35,8 @@ type Sender struct {
 	tasks      *lifetime.Group
 	// mapFetchSlot admits one fetch from a member at a time, and mapSaveSlot one call of saveMap.
 	mapFetchSlot, mapSaveSlot chan struct{}
+	// incarnation is NodeReport.Incarnation.
+	incarnation atomic.Uint64
 	// shardsReportedAt belongs to the goroutine of sendRound.
 	shardsReportedAt time.Time
 
@@ -40,6 +44,8 @@ type Sender struct {
 	// busyVoters have a heartbeat in flight, and get no second one.
 	busyVoters    map[topology.NodeID]bool
 	leaderHeardAt time.Time
+	// firstLeaderEpoch is the map epoch of the first leader that answered, or 0.
+	firstLeaderEpoch uint64
 }
 
 // StartSender starts reporting. saveMap must make a map and its position durable before it returns.
@@ -49,6 +55,9 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 		mapFetchSlot: make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
 	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
+	getIncarnationMethod.Handle(env.Server, func(context.Context, *heartbeatpb.GetIncarnationRequest) (*heartbeatpb.GetIncarnationResponse, error) {
+		return &heartbeatpb.GetIncarnationResponse{Incarnation: s.incarnation.Load()}, nil
+	})
 	s.tasks.Start(func(ctx context.Context) {
 		for {
 			memberCount := s.sendRound()
@@ -72,7 +81,7 @@ func (s *Sender) Close() { s.tasks.Stop() }
 
 func (s *Sender) sendRound() (memberCount int) {
 	state := s.env.View.GetState()
-	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: state.Map.Epoch}
+	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: state.Map.Epoch, Incarnation: s.updateIncarnation(state.Map.Epoch)}
 	s.fillReport(report)
 	if time.Since(s.shardsReportedAt) < shardReportInterval {
 		report.Shards = nil
@@ -98,6 +107,16 @@ func (s *Sender) sendRound() (memberCount int) {
 	return len(state.Map.Nodes)
 }
 
+// updateIncarnation returns the incarnation for a report under the map of mapEpoch.
+func (s *Sender) updateIncarnation(mapEpoch uint64) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.firstLeaderEpoch != 0 && mapEpoch >= s.firstLeaderEpoch {
+		s.incarnation.CompareAndSwap(0, rand.Uint64()|1)
+	}
+	return s.incarnation.Load()
+}
+
 func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *heartbeatpb.BeatRequest) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -116,7 +135,7 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 		s.env.View.SetWatermarks(response.Watermarks)
 	}
 	if response.IsLeader {
-		s.leaderHeardAt = time.Now()
+		s.leaderHeardAt, s.firstLeaderEpoch = time.Now(), cmp.Or(s.firstLeaderEpoch, response.MapEpoch)
 		s.env.View.SetDownNodes(response.DownNodes)
 		levels := make(map[topology.NodeID]disk.SpaceLevel, len(response.FullNodes))
 		for id, level := range response.FullNodes {

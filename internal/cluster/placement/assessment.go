@@ -77,6 +77,14 @@ func (a *Assessment) AddUnreadyVoters(unreadyIDs []topology.NodeID, voterCount i
 	}
 }
 
+// AddOutdatedReports records that the nodes ids may lack data that their reports claim.
+func (a *Assessment) AddOutdatedReports(ids []topology.NodeID) {
+	if len(ids) > 0 {
+		a.addProblem("%d nodes, such as %v, do not answer or have just started", len(ids), ids[:min(len(ids), maxListedNodes)])
+		a.ToleratedFailures = max(0, a.ToleratedFailures-len(ids))
+	}
+}
+
 func (a *Assessment) addProblem(format string, arguments ...any) {
 	a.Problems = append(a.Problems, fmt.Sprintf(format, arguments...))
 }

@@ -3,6 +3,7 @@ package healtest
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -178,5 +179,44 @@ func TestDrainedNodeOnItsSoleVoterImageElectsNoLeader(t *testing.T) {
 		f.restartOnImages(images)
 		f.requireNoStaleRead(failoverTimeout, 0, m)
 		f.requireRejoin(4, m, 0)
+	})
+}
+
+// An operator takes a healthy status as the permission to lose f more nodes. A report that is based on an
+// old map lists none of the newer blob groups as incomplete.
+func TestHealthyStatusAfterOldImagesMeansFullRedundancy(t *testing.T) {
+	runScenario(t, scenarioOptions{nodeCount: 3, addedCount: 2}, func(_ *testing.T, f *fixture) {
+		images := f.copyDisks(0, 1)
+		f.growCluster(5, 2)
+		f.waitUntilSettled()
+		for range 100 {
+			f.commitMarker(f.client, failoverTimeout, noteSize)
+		}
+		f.Partition([]int{0, 1}, []int{2, 3, 4})
+		f.restartOnImages(images)
+		time.Sleep(1100 * time.Millisecond)
+		f.Heal()
+		f.WaitUntilHealthy(repairTimeout)
+		f.destroyNodes(0, 4)
+		f.replaceNodes(0, 4)
+		f.requireService(failoverTimeout)
+	})
+}
+
+func TestStatusIgnoresTheReportOfAPreviousProcess(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startUnrecorded(t, 4, 1)
+		voters, others := f.splitByRole()
+		image := f.CopyDisk(others[0])
+		f.putValues(f.Connect(), "value")
+		f.Partition(voters, others)
+		f.ReplaceDisk(others[0], image)
+		f.Restart(others[0])
+		if status, err := f.Connect(voters...).GetClusterStatus(t.Context()); err != nil || status.Healthy {
+			t.Errorf("got status %+v and error %v, expected an unhealthy status", status, err)
+		}
+		f.Heal()
+		f.WaitUntilHealthy(repairTimeout)
 	})
 }

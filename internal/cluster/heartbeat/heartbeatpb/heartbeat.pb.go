@@ -271,6 +271,87 @@ func (x *GetMapResponse) GetPosition() *topologypb.CommitPosition {
 	return nil
 }
 
+type GetIncarnationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetIncarnationRequest) Reset() {
+	*x = GetIncarnationRequest{}
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetIncarnationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetIncarnationRequest) ProtoMessage() {}
+
+func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetIncarnationRequest.ProtoReflect.Descriptor instead.
+func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{4}
+}
+
+type GetIncarnationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The NodeReport.incarnation of the node's next report.
+	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetIncarnationResponse) Reset() {
+	*x = GetIncarnationResponse{}
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetIncarnationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetIncarnationResponse) ProtoMessage() {}
+
+func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetIncarnationResponse.ProtoReflect.Descriptor instead.
+func (*GetIncarnationResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetIncarnationResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 var File_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
@@ -300,7 +381,10 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x0eGetMapResponse\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x127\n" +
 	"\x05edits\x18\x02 \x01(\v2!.quire.internal.topology.MapEditsR\x05edits\x12C\n" +
-	"\bposition\x18\x03 \x01(\v2'.quire.internal.topology.CommitPositionR\bpositionBGZEgithub.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpbb\x06proto3"
+	"\bposition\x18\x03 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"\x17\n" +
+	"\x15GetIncarnationRequest\":\n" +
+	"\x16GetIncarnationResponse\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnationBGZEgithub.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpbb\x06proto3"
 
 var (
 	file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescOnce sync.Once
@@ -314,32 +398,34 @@ func file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP() [
 	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescData
 }
 
-var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_goTypes = []any{
 	(*BeatRequest)(nil),               // 0: quire.internal.heartbeat.BeatRequest
 	(*BeatResponse)(nil),              // 1: quire.internal.heartbeat.BeatResponse
 	(*GetMapRequest)(nil),             // 2: quire.internal.heartbeat.GetMapRequest
 	(*GetMapResponse)(nil),            // 3: quire.internal.heartbeat.GetMapResponse
-	nil,                               // 4: quire.internal.heartbeat.BeatResponse.FullNodesEntry
-	(*topologypb.NodeReport)(nil),     // 5: quire.internal.topology.NodeReport
-	(*topologypb.Watermarks)(nil),     // 6: quire.internal.topology.Watermarks
-	(*topologypb.CommitPosition)(nil), // 7: quire.internal.topology.CommitPosition
-	(*topologypb.ClusterMap)(nil),     // 8: quire.internal.topology.ClusterMap
-	(*topologypb.MapEdits)(nil),       // 9: quire.internal.topology.MapEdits
+	(*GetIncarnationRequest)(nil),     // 4: quire.internal.heartbeat.GetIncarnationRequest
+	(*GetIncarnationResponse)(nil),    // 5: quire.internal.heartbeat.GetIncarnationResponse
+	nil,                               // 6: quire.internal.heartbeat.BeatResponse.FullNodesEntry
+	(*topologypb.NodeReport)(nil),     // 7: quire.internal.topology.NodeReport
+	(*topologypb.Watermarks)(nil),     // 8: quire.internal.topology.Watermarks
+	(*topologypb.CommitPosition)(nil), // 9: quire.internal.topology.CommitPosition
+	(*topologypb.ClusterMap)(nil),     // 10: quire.internal.topology.ClusterMap
+	(*topologypb.MapEdits)(nil),       // 11: quire.internal.topology.MapEdits
 }
 var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
-	5, // 0: quire.internal.heartbeat.BeatRequest.report:type_name -> quire.internal.topology.NodeReport
-	6, // 1: quire.internal.heartbeat.BeatResponse.watermarks:type_name -> quire.internal.topology.Watermarks
-	7, // 2: quire.internal.heartbeat.BeatResponse.position:type_name -> quire.internal.topology.CommitPosition
-	4, // 3: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
-	8, // 4: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
-	9, // 5: quire.internal.heartbeat.GetMapResponse.edits:type_name -> quire.internal.topology.MapEdits
-	7, // 6: quire.internal.heartbeat.GetMapResponse.position:type_name -> quire.internal.topology.CommitPosition
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: quire.internal.heartbeat.BeatRequest.report:type_name -> quire.internal.topology.NodeReport
+	8,  // 1: quire.internal.heartbeat.BeatResponse.watermarks:type_name -> quire.internal.topology.Watermarks
+	9,  // 2: quire.internal.heartbeat.BeatResponse.position:type_name -> quire.internal.topology.CommitPosition
+	6,  // 3: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
+	10, // 4: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
+	11, // 5: quire.internal.heartbeat.GetMapResponse.edits:type_name -> quire.internal.topology.MapEdits
+	9,  // 6: quire.internal.heartbeat.GetMapResponse.position:type_name -> quire.internal.topology.CommitPosition
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_init() }
@@ -353,7 +439,7 @@ func file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc), len(file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1361,6 +1361,8 @@ type NodeReport struct {
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The map that the node had processed when it made this report.
 	MapEpoch uint64 `protobuf:"varint,2,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	// Random for each process. It is 0 until the process has had the map of a leader.
+	Incarnation uint64 `protobuf:"fixed64,60,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The shard replica is complete through this version in held_ranges.
 	AppliedVersion uint64 `protobuf:"varint,3,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	// The shard replica would recover held_ranges through this version after a power loss.
@@ -1431,6 +1433,13 @@ func (x *NodeReport) GetNodeId() uint64 {
 func (x *NodeReport) GetMapEpoch() uint64 {
 	if x != nil {
 		return x.MapEpoch
+	}
+	return 0
+}
+
+func (x *NodeReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1939,11 +1948,12 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x8f\a\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xb1\a\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
-	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12'\n" +
+	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12 \n" +
+	"\vincarnation\x18< \x01(\x06R\vincarnation\x12'\n" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12'\n" +
 	"\x0fdurable_version\x18\x04 \x01(\x04R\x0edurableVersion\x12B\n" +
 	"\vheld_ranges\x18\x05 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +

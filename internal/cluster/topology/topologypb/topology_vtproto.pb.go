@@ -443,6 +443,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r := new(NodeReport)
 	r.NodeId = m.NodeId
 	r.MapEpoch = m.MapEpoch
+	r.Incarnation = m.Incarnation
 	r.AppliedVersion = m.AppliedVersion
 	r.DurableVersion = m.DurableVersion
 	r.CpuSeconds = m.CpuSeconds
@@ -1878,6 +1879,14 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe1
+	}
 	if len(m.HandedOffGroups) > 0 {
 		for iNdEx := len(m.HandedOffGroups) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.HandedOffGroups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2863,6 +2872,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Incarnation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7092,6 +7104,16 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11815,6 +11837,16 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
