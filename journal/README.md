@@ -75,6 +75,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Import and export](cli-import-export.md)
 - [Backup format and resumption](backup.md)
 - [S3 gateway](s3-gateway.md)
+- [Validators that detect changes](validators.md)
+- [Input that was accepted and ignored](ignored-input.md)
 - [The console and its statistics](console.md)
 
 ## Checking

@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
 	"strconv"
@@ -10,9 +11,27 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// formatETag returns the strong entity tag of an object: the SHA-256 of its body.
+// attributeDigestBytes is the length of the part of an entity tag that covers the attributes.
+const attributeDigestBytes = 8
+
+// formatETag returns the strong entity tag of an object: the SHA-256 of its body, followed by a
+// digest of the attributes that a caller has stated, if any. A detected type follows from the body.
 func formatETag(object *quirev1.ObjectInfo) string {
-	return `"` + hex.EncodeToString(object.Sha256) + `"`
+	tag, declaredType := hex.EncodeToString(object.Sha256), ""
+	if object.ContentTypeDeclared {
+		declaredType = object.ContentType
+	}
+	if declaredType != "" || len(object.Metadata) > 0 {
+		digest := sha256.Sum256([]byte(encodeMetadata(object.Metadata) + " " + declaredType))
+		tag += "-" + hex.EncodeToString(digest[:attributeDigestBytes])
+	}
+	return `"` + tag + `"`
+}
+
+// matchesIfRange reports whether an If-Range header is absent or names the body of object. The
+// SHA-256 alone suffices, because the attributes do not affect a range.
+func matchesIfRange(header string, object *quirev1.ObjectInfo) bool {
+	return header == "" || header == formatETag(object) || header == formatETag(&quirev1.ObjectInfo{Sha256: object.Sha256})
 }
 
 // conditions holds the entity tags of If-Match and If-None-Match. An absent header is nil.

@@ -3,6 +3,7 @@ package publicapi
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -63,7 +64,7 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 		writer.WriteHeader(http.StatusNotModified)
 		return nil
 	}
-	if ifRange := request.Header.Get("If-Range"); !isGet || ifRange != "" && ifRange != formatETag(object) {
+	if !isGet || !matchesIfRange(request.Header.Get("If-Range"), object) {
 		rangeHeader = ""
 	}
 	selected, isPartial, err := parseRange(rangeHeader, object.Size)
@@ -87,6 +88,7 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 // describeObject also keeps a browser from rendering the body or running it as a script.
 func describeObject(header http.Header, object *quirev1.ObjectInfo) {
 	header.Set("Etag", formatETag(object))
+	header.Set(sha256Header, hex.EncodeToString(object.Sha256))
 	header.Set(versionHeader, strconv.FormatUint(object.Version, 10))
 	header.Set("Content-Type", object.ContentType)
 	header.Set("Accept-Ranges", "bytes")
@@ -94,12 +96,17 @@ func describeObject(header http.Header, object *quirev1.ObjectInfo) {
 	header.Set("Content-Disposition", "attachment")
 	header.Set("Content-Security-Policy", "sandbox; default-src 'none'; frame-ancestors 'none'")
 	if len(object.Metadata) > 0 {
-		metadata := url.Values{}
-		for name, value := range object.Metadata {
-			metadata.Set(name, value)
-		}
-		header.Set(metadataHeader, metadata.Encode())
+		header.Set(metadataHeader, encodeMetadata(object.Metadata))
 	}
+}
+
+// encodeMetadata returns a query string, sorted by name.
+func encodeMetadata(metadata map[string]string) string {
+	values := url.Values{}
+	for name, value := range metadata {
+		values.Set(name, value)
+	}
+	return values.Encode()
 }
 
 // bodyWriter sends the header with the first data, so that an earlier failure gets its own status.

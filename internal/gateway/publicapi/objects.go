@@ -73,6 +73,9 @@ func (o *objectServer) routeRequest(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	if err := validateHeaders(request); err != nil {
+		return err
+	}
 	if key == "" {
 		key = query.Get("key")
 	}

@@ -50,11 +50,8 @@ func (o *objectServer) openRequestBody(writer http.ResponseWriter, request *http
 			return nil, errcode.New(errcode.InvalidArgument, "header %s is %.80q; expected 64 hexadecimal digits", sha256Header, values[0])
 		}
 	}
-	switch contentEncoding := request.Header.Get("Content-Encoding"); {
-	case contentEncoding != "" && contentEncoding != "identity":
+	if contentEncoding := request.Header.Get("Content-Encoding"); contentEncoding != "" && contentEncoding != "identity" {
 		return nil, errcode.New(errcode.InvalidArgument, "Content-Encoding %.40q is not supported; a body is stored as it is sent", contentEncoding)
-	case request.Header.Get("Content-Range") != "":
-		return nil, errcode.New(errcode.InvalidArgument, "Content-Range is not supported; send the whole body")
 	}
 	return body, checkBodySize(body.size)
 }

@@ -80,7 +80,7 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 	}
 	outcome, err := o.commitWrite(ctx, writer.Header(), write)
 	if err == nil {
-		writer.Header().Set("Etag", formatETag(&quirev1.ObjectInfo{Sha256: digest}))
+		writer.Header().Set("Etag", formatETag(&quirev1.ObjectInfo{Sha256: digest, ContentType: put.ContentType, ContentTypeDeclared: put.ContentType != "", Metadata: put.Metadata}))
 		writeOutcome(writer, outcome)
 	}
 	return err

@@ -1,0 +1,61 @@
+package publicapi_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+func TestETagChangesWithTheAttributes(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const key, body = "acme/a", "shared word"
+		previousETag := computeETag(body)
+		expectNewETag := func() string {
+			f.Helper()
+			f.expectStatus(http.StatusPreconditionFailed, http.MethodPut, objects+key, body, "If-Match: "+previousETag)
+			header := f.expectStatus(http.StatusOK, http.MethodGet, objects+key, "", "If-None-Match: "+previousETag).header
+			if digest := header.Get("Quire-Sha256"); digest != strings.Trim(computeETag(body), `"`) {
+				f.Errorf("Quire-Sha256 is %q, expected the SHA-256 of the body", digest)
+			}
+			previousETag = header.Get("Etag")
+			f.expectStatus(http.StatusNotModified, http.MethodGet, objects+key, "", "If-None-Match: "+previousETag)
+			f.expectStatus(http.StatusPartialContent, http.MethodGet, objects+key, "", "Range: bytes=1-", "If-Range: "+previousETag)
+			return previousETag
+		}
+		for _, header := range []string{"Content-Type: application/octet-stream", "Content-Type: text/csv", "Quire-Metadata: a=1", "Quire-Metadata: a=2", "Accept: */*"} {
+			if putETag := f.expectStatus(http.StatusOK, http.MethodPut, objects+key, body, header).header.Get("Etag"); putETag != expectNewETag() {
+				f.Errorf("PUT with %q returned ETag %s, and GET %s", header, putETag, previousETag)
+			}
+		}
+		_, err := f.root.Copy(f.Context(), key, key, quire.Overwrite(), quire.ReplaceAttributes("text/csv", nil))
+		f.requireNoError(err)
+		expectNewETag()
+	})
+}
+
+func TestIneffectiveHeadersAreRefused(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const path, date = objects + "acme/a", "Sat, 01 Jan 2000 00:00:00 GMT"
+		for method, headers := range map[string][]string{
+			http.MethodGet: {"If-Unmodified-Since: " + date, "Quire-Snapshot: 1", "Quire-Sha256: 00"},
+			http.MethodPut: {
+				"If-Unmodified-Since: " + date, "If-Modified-Since: " + date, `If-Range: "0"`, "Range: bytes=0-1", "Content-MD5: AAAA",
+				"Content-Digest: sha-256=:AAAA:", "Content-Disposition: inline", "Quire-Version: 1", "Quire-Transaction-Id: a", "Quire-Meta: a=1",
+			},
+			http.MethodDelete: {"If-Unmodified-Since: " + date, "Range: bytes=0-1", "Content-Range: bytes 0-1/2", "Quire-Sha256: 00", "Quire-Version: 1"},
+		} {
+			for _, header := range headers {
+				f.expectStatus(http.StatusBadRequest, method, path, "", header)
+			}
+		}
+		f.expectStatus(http.StatusBadRequest, http.MethodPut, path, "", "Content-Type: a/b", "Content-Type: c/d")
+		f.expectStatus(http.StatusBadRequest, http.MethodPut, path, "", "Content-Encoding: identity", "Content-Encoding: gzip")
+		f.expectStatus(http.StatusBadRequest, http.MethodPost, "/v1/uploads", "body", "Quire-Metadata: a=1")
+		f.expectStatus(http.StatusBadRequest, http.MethodPost, "/v1/uploads", "body", "If-None-Match: *")
+		f.expectStatus(http.StatusOK, http.MethodGet, path, "", "If-Modified-Since: "+date)
+		f.expectStored("acme/a", "shared word")
+	})
+}
