@@ -39,6 +39,8 @@ type ClusterStatus struct {
 	// LogTimeMs is the time for which the cluster has had a leader. It ignores wall clocks, and is not
 	// before the commit of Version.
 	LogTimeMs uint64 `json:"log_time_ms"`
+	// VersionGaps has one element for each restore and forced recovery, oldest first.
+	VersionGaps []VersionGap `json:"version_gaps,omitempty"`
 }
 
 // RepairStatus says how much data lacks copies.
@@ -99,6 +101,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 		Settings:             convertSettings(response.Settings),
 		MapEpoch:             response.MapEpoch,
 		LogTimeMs:            response.LogTimeMs,
+		VersionGaps:          convertVersionGaps(response.VersionGaps),
 		Repair: RepairStatus{
 			DegradedShardCount:        response.Repair.GetDegradedShardCount(),
 			DegradedBlobGroupCount:    response.Repair.GetDegradedBlobGroupCount(),

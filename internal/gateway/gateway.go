@@ -60,7 +60,8 @@ func getPrincipalName(ctx context.Context) string {
 	return principal.Name
 }
 
-// ChooseSnapshot returns a fresh snapshot for 0, and otherwise requested if it is not in the future.
+// ChooseSnapshot returns a fresh snapshot for 0, and otherwise requested if it is neither in the future
+// nor of another history.
 func (g *Gateway) ChooseSnapshot(ctx context.Context, requested keyspace.Version) (keyspace.Version, error) {
 	if requested != 0 && g.config.Sequencer.IsVersionConfirmed(requested) {
 		return requested, nil
@@ -73,5 +74,5 @@ func (g *Gateway) ChooseSnapshot(ctx context.Context, requested keyspace.Version
 	case requested > current:
 		return 0, errcode.New(errcode.InvalidArgument, "snapshot %d is in the future: the current version is %d", requested, current)
 	}
-	return requested, nil
+	return requested, g.config.Sequencer.CheckOwnVersion(ctx, requested)
 }

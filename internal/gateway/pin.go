@@ -39,6 +39,9 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
 		return nil, err
 	}
+	if _, err := g.ChooseSnapshot(ctx, request.Snapshot); err != nil {
+		return nil, err
+	}
 	keyRange := keyspace.NewPrefixRange(request.Prefix[:min(len(request.Prefix), maxPinPrefixBytes)])
 	pin := &certifierpb.SetPin{
 		Id: id, Owner: getPrincipalName(ctx), Version: request.Snapshot, Range: topology.EncodeRange(keyRange), TtlMs: pinLeaseMs,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -18,6 +19,10 @@ func (g *Gateway) appendSignature(ctx context.Context, buffer, content []byte) [
 	mac := hmac.New(sha256.New, g.config.TokenSecret)
 	mac.Write(codec.AppendBytes(nil, getPrincipalName(ctx)))
 	mac.Write(content)
+	// A forced recovery may set log time back, which would revive a lease whose chunks were collected.
+	if digest := g.config.View.GetState().Map.GetRecoveryDigest(); digest != 0 {
+		mac.Write(binary.LittleEndian.AppendUint64(nil, digest))
+	}
 	return mac.Sum(buffer)
 }
 
@@ -34,7 +39,7 @@ func (g *Gateway) openToken(ctx context.Context, parameter string, sealed []byte
 	if contentLength < 1 || sealed[0] != tokenFormatVersion ||
 		!hmac.Equal(sealed[contentLength:], g.appendSignature(ctx, nil, sealed[:contentLength])) ||
 		token.UnmarshalVT(sealed[1:contentLength]) != nil {
-		return nil, errcode.New(errcode.InvalidArgument, "%s was not issued by this cluster to this principal, or was altered", parameter)
+		return nil, errcode.New(errcode.InvalidArgument, "%s was not issued by this cluster to this principal, was altered, or predates a forced recovery", parameter)
 	}
 	return token, nil
 }

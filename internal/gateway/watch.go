@@ -29,7 +29,11 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 		return nil, errcode.New(errcode.Overloaded, "the gateway has reached its limit of %d concurrent watches", maxWatchCount)
 	}
 	after, err := g.ChooseSnapshot(ctx, request.After)
-	if err != nil {
+	if errcode.Has(err, errcode.SnapshotTooOld) {
+		truncated := *errcode.From(err)
+		truncated.Code = errcode.JournalTruncated
+		return nil, &truncated
+	} else if err != nil {
 		return nil, err
 	}
 	if request.After == 0 && request.MaxWaitMs == 0 {

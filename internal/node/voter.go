@@ -96,11 +96,13 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	feedServer.Serve(env.Server, log)
 	heartbeats := heartbeat.NewTracker(env, machine, log)
 	restartGate := controller.NewRestartGate(log, machine)
-	sequencerServer := sequencer.NewServer(env, log, machine, feedServer, func() error { return cmp.Or(heartbeats.CheckMajority(), restartGate.CheckMarked()) })
+	gapGate := controller.NewGapGate(restartGate, env.View, n.member.GetSharedVersions)
+	sequencerServer := sequencer.NewServer(env, log, machine, feedServer,
+		func() error { return cmp.Or(heartbeats.CheckMajority(), restartGate.CheckMarked()) }, gapGate.CheckRecorded)
 	started.deferClose(sequencerServer.Close)
 	started.deferClose(controller.Start(controller.Config{
 		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Heartbeats: heartbeats, PlanNextMap: n.config.PlanNextMap,
-		RestartGate: restartGate, CheckLeaderMap: n.member.CheckLeaderMap,
+		RestartGate: restartGate, GapGate: gapGate, CheckLeaderMap: n.member.CheckLeaderMap,
 	}).Close)
 	n.voter.Store(started)
 	return nil

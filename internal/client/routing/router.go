@@ -23,6 +23,9 @@ var ErrClosed = errcode.New(errcode.Unavailable, "the client is closed")
 
 // Router holds the configured and the discovered gateways of one client.
 type Router struct {
+	// ClusterID is set by Connect.
+	ClusterID string
+
 	pool    *transport.Pool
 	tasks   *lifetime.Group
 	timeout time.Duration
@@ -54,6 +57,7 @@ func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 	if err != nil {
 		return err
 	}
+	r.ClusterID = response.ClusterId
 	r.pool.SetClusterID(response.ClusterId)
 	if shouldDiscover {
 		r.setEndpoints(response.Endpoints)

@@ -36,6 +36,7 @@ type Config struct {
 	Sequencer   *sequencer.Server
 	Heartbeats  *heartbeat.Tracker
 	RestartGate *RestartGate
+	GapGate     *GapGate
 	// CheckLeaderMap is that of membership.Member.
 	CheckLeaderMap func(readCurrent func() (*topologypb.ClusterMap, error)) error
 	// PlanNextMap defaults to placement.PlanNextMap.
@@ -63,6 +64,7 @@ func Start(config Config) *Controller {
 	configureMethod.Handle(config.Server, c.configureCluster)
 	drainMethod.Handle(config.Server, c.drainNode)
 	removeMethod.Handle(config.Server, c.removeNode)
+	skipVersionsMethod.Handle(config.Server, c.skipVersions)
 	describeVoterMethod.Handle(config.Server, c.describeVoter)
 	tokenregistry.Leader{ReadIndex: config.Log.ReadIndex, GetMap: config.Machine.GetMap, ChangeMap: c.editMap}.Serve(config.Server)
 	c.tasks.Start(c.serveMarkRequests)
@@ -138,6 +140,9 @@ func (c *Controller) changeMap(ctx context.Context, change func(placement.Input)
 		return nil, errcode.New(errcode.Unavailable, "another map change is in progress")
 	}
 	if err := c.markRestart(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.recordRecoveryGaps(ctx); err != nil {
 		return nil, err
 	}
 	input, err := c.readInput(ctx)

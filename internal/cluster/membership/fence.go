@@ -97,7 +97,7 @@ func (f *Fence) Close() { f.tasks.Stop() }
 
 // AddRecovery adopts a new recovery on this node, and returns its id.
 func (f *Fence) AddRecovery(ctx context.Context, retained topology.CommitPosition) (uint64, error) {
-	recovery, offer := &membershippb.Recovery{Id: rand.Uint64(), Retained: retained.Encode()}, f.getRecoveries()
+	recovery, offer := &membershippb.Recovery{Id: rand.Uint64(), Retained: retained.Encode(), NeedsVersionGap: true}, f.getRecoveries()
 	offer.Recoveries = append(slices.Clone(offer.Recoveries), recovery)
 	return recovery.Id, f.adoptRecoveries(ctx, offer, nil)
 }

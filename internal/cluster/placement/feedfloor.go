@@ -20,7 +20,7 @@ const maxLagVersions = 1_000_000
 // absent replica holds it back for up to maxLagVersions and the journal retention.
 func ComputeFeedFloor(clusterMap *topologypb.ClusterMap, watermarks *topologypb.Watermarks, health Health) keyspace.Version {
 	floor := watermarks.Version
-	lagLimit := watermarks.Version - min(watermarks.Version, maxLagVersions)
+	lagLimit := topology.SubtractCommits(clusterMap, watermarks.Version, maxLagVersions)
 	retention := time.Duration(clusterMap.Settings.JournalRetentionMs) * time.Millisecond
 	for _, shard := range clusterMap.Shards {
 		shardRange := topology.DecodeRange(shard.Range)

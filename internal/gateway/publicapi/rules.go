@@ -47,6 +47,7 @@ var rules = map[string]rule{
 	api.TakeTurn.GetName():       {rights: auth.RightWrite, confineRequest: adaptCheck(scope.confineTurn), mayWait: true},
 	api.EndTurn.GetName():        {rights: auth.RightWrite},
 	api.GetOutcome.GetName():     {rights: auth.RightWrite},
+	api.BeginHistory.GetName():   {rights: auth.RightRead | auth.RightWrite, confineRequest: scope.refuseRequest},
 	api.ResolveOutcome.GetName(): {rights: auth.RightWrite},
 
 	api.GetClusterStatus.GetName(): {rights: auth.RightStatus},

@@ -92,6 +92,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.DrainNode, (*Backend).DrainNode)
 	routeMethod(s, api.RemoveNode, (*Backend).RemoveNode)
 	routeMethod(s, api.RecoverCluster, (*Backend).RecoverCluster)
+	routeMethod(s, api.BeginHistory, (*Backend).beginHistory)
 	s.objects.read = routeMethod(s, api.Read, (*Backend).Read)
 	s.objects.readBody = admitEachCall(s, api.ReadBody.GetName(), routeMethod(s, api.ReadBody, (*Backend).ReadBody))
 	s.objects.uploadPart = routeMethod(s, api.UploadPart, (*Backend).UploadPart)

@@ -41,7 +41,7 @@ type Coordinator struct {
 }
 
 // NewCoordinator returns a Coordinator. checkVersion returns the store's version for 0, and
-// otherwise its argument, or InvalidArgument if that is in the future.
+// otherwise its argument, or an error if that is in the future or of another history.
 func NewCoordinator(
 	env environment.Environment, objects ObjectSource, chunks ChunkSource, checkVersion func(context.Context, uint64) (uint64, error),
 ) *Coordinator {
@@ -87,6 +87,11 @@ func (c *Coordinator) Search(ctx context.Context, request *quirev1.SearchRequest
 	// Without a minimum, this only ensures that no forced recovery has cut this node off.
 	if _, err := c.checkVersion(ctx, max(p.minVersion, keyspace.InitialVersion)); err != nil {
 		return nil, err
+	}
+	if p.token != nil {
+		if _, err := c.checkVersion(ctx, p.token.Version); err != nil {
+			return nil, err
+		}
 	}
 	s, err := newSearch(c.env, p)
 	if err != nil {

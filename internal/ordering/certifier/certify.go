@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
 )
 
@@ -103,6 +104,8 @@ func (m *Machine) decideRecord(record *decodedRecord) (verdict, error) {
 		return verdict{status: StatusInvalid}, nil
 	case record.snapshot < marks.OutcomeFloor || isIDExpired(record.id, marks.OutcomeFloor):
 		return verdict{status: StatusExpired}, nil
+	case record.snapshot < marks.LastGapEnd && topology.IsForeignVersion(m.state.Map, record.snapshot):
+		return verdict{status: StatusExpired}, nil
 	case record.isResolve:
 		return verdict{status: StatusAborted, reason: ReasonResolved}, nil
 	case record.snapshot < marks.ConflictFloor:
@@ -186,14 +189,14 @@ func (m *Machine) findOutcome(id TransactionID) (outcome Outcome, isDecided bool
 }
 
 // LookupOutcome returns the decision for id, with IsDuplicate set. Without one, the status is
-// StatusExpired for a generated id whose snapshot is below the outcome floor, else StatusUnknown.
+// StatusExpired for a generated id whose snapshot is foreign or below the outcome floor, else StatusUnknown.
 // During the replay after a restart it answers as of the last entry that the checkpoint covers.
 func (m *Machine) LookupOutcome(id TransactionID) (Outcome, error) {
 	outcome, isDecided, err := m.findOutcome(id)
 	if err != nil {
 		return Outcome{}, m.reportCorruption(err)
 	}
-	if !isDecided && isIDExpired(id, m.outcomes.GetFloors().Generated) {
+	if !isDecided && (isIDExpired(id, m.outcomes.GetFloors().Generated) || topology.IsForeignVersion(m.GetMap(), id.Snapshot)) {
 		outcome.Status = StatusExpired
 	}
 	return outcome, nil

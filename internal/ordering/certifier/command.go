@@ -49,6 +49,8 @@ func (s *state) setMap(command *certifierpb.SetMap) error {
 		return errcode.New(errcode.InvalidArgument, "%v", err)
 	}
 	s.Map, s.settings = clusterMap, resolveSettings(clusterMap)
+	s.Watermarks.LastGapEnd = topology.GetLastGapEnd(clusterMap)
+	s.Watermarks.Version = max(s.Watermarks.Version, s.Watermarks.LastGapEnd)
 	return nil
 }
 

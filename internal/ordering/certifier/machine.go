@@ -165,8 +165,8 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 	m.state.finishEntry(previousVersion)
 	m.advanceOutcomeFloors()
 	m.history.Trim(marks.ConflictFloor)
-	if len(committed) > 0 && m.config.Listener != nil {
-		m.config.Listener.Publish(Decision{LogIndex: index, FirstVersion: previousVersion + 1, Committed: committed}, entry)
+	if marks.Version > previousVersion && m.config.Listener != nil {
+		m.config.Listener.Publish(Decision{LogIndex: index, FirstVersion: marks.Version + 1 - uint64(len(committed)), Committed: committed}, entry)
 	}
 	m.publishState()
 	return result, nil

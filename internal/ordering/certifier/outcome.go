@@ -94,6 +94,7 @@ type Result struct {
 type Decision struct {
 	LogIndex, FirstVersion uint64
 	// Committed holds the indexes of the committed records. Their versions count up from FirstVersion.
+	// It is empty for a version gap, which ends at FirstVersion - 1.
 	Committed []uint32
 }
 
@@ -101,7 +102,7 @@ type Decision struct {
 type Listener interface {
 	// Reset is called by Open and RestoreSnapshot: decisions continue above version.
 	Reset(version uint64)
-	// Publish is called by Apply for each entry with a commit, also during the replay after a
+	// Publish is called by Apply for each entry that raises the version, also during the replay after a
 	// restart, and before GetVersion reflects the entry. It may retain its arguments.
 	Publish(decision Decision, entry []byte)
 }

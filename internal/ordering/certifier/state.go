@@ -138,6 +138,6 @@ func (s *state) copyWatermarks() *topologypb.Watermarks {
 		LogIndex: marks.LogIndex, Version: marks.Version, LogTimeMs: marks.LogTimeMs,
 		ConflictFloor: marks.ConflictFloor, ReadFloor: marks.ReadFloor, FeedFloor: marks.FeedFloor,
 		BundleFloor: marks.BundleFloor, LeaseFloor: marks.LeaseFloor, OutcomeFloor: marks.OutcomeFloor,
-		JournalFloor: marks.JournalFloor, Pins: marks.Pins,
+		JournalFloor: marks.JournalFloor, Pins: marks.Pins, LastGapEnd: marks.LastGapEnd,
 	}
 }

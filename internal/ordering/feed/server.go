@@ -75,8 +75,10 @@ func (s *Server) Publish(decision certifier.Decision, entry []byte) {
 	batch := newDecidedBatch(decision, entry)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.batches = append(s.batches, batch)
-	s.cachedBytes += batch.entryBytes
+	if len(batch.Committed) > 0 {
+		s.batches = append(s.batches, batch)
+		s.cachedBytes += batch.entryBytes
+	}
 	for s.cachedBytes > maxCachedEntryBytes {
 		s.evictOldest()
 	}
@@ -224,5 +226,7 @@ func (s *Server) scan(ctx context.Context, response *feedpb.FetchResponse, range
 			return nil, nil
 		}
 	}
+	// A version gap may follow the last batch.
+	response.Through = max(response.Through, version)
 	return advanced, nil
 }

@@ -63,7 +63,7 @@ func startVoter(b *testing.B, env environment.Environment, clusterMap *topologyp
 		b.Fatal(err)
 	}
 	b.Cleanup(func() { _ = log.Close() })
-	server := sequencer.NewServer(env, log, machine, feedServer, func() error { return nil })
+	server := sequencer.NewServer(env, log, machine, feedServer, func() error { return nil }, func() error { return nil })
 	b.Cleanup(server.Close)
 	// This stands for shards that are durable through every commit.
 	tasks := lifetime.NewGroup()

@@ -24,7 +24,7 @@ import (
 
 const (
 	// ConfirmationLifetime is how long a node serves versions that it knows without reaching a majority of
-	// the voters. A forced recovery waits this long, since it assigns lost versions to other commits.
+	// the voters. A forced recovery waits this long, so that no node serves a dropped commit after it.
 	ConfirmationLifetime = 5 * time.Second
 	// maxLogTimeAge is how old the log time that GetLogTime returns may be.
 	maxLogTimeAge = time.Second
@@ -53,6 +53,8 @@ type Client struct {
 	version   keyspace.Version
 	logTimeMs uint64
 	heardAt   clock.Instant
+	// lastGapEnd covers every version gap below version.
+	lastGapEnd keyspace.Version
 	// confirmedAt is the start of the latest call that a majority of the voters has confirmed.
 	confirmedAt clock.Instant
 	// nextRound is the read round that new callers join, and latestRound the last that began.
@@ -136,12 +138,16 @@ func (c *Client) GetKnownVersion() keyspace.Version {
 	return max(c.version, c.leader.view.GetState().Watermarks.Version)
 }
 
-// IsVersionConfirmed reports whether version is known to be committed, and this node has reached a
-// majority of the voters within ConfirmationLifetime.
+// IsVersionConfirmed reports whether version is known to be committed after the last version gap, and this
+// node has reached a majority of the voters within ConfirmationLifetime.
 func (c *Client) IsVersionConfirmed(version keyspace.Version) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return version <= max(c.version, c.leader.view.GetState().Watermarks.Version) && c.clock.GetAge(c.confirmedAt) < ConfirmationLifetime
+	marks := c.leader.view.GetState().Watermarks
+	if mayBeForeign(version, max(c.lastGapEnd, marks.LastGapEnd)) {
+		return false
+	}
+	return version <= max(c.version, marks.Version) && c.clock.GetAge(c.confirmedAt) < ConfirmationLifetime
 }
 
 // GetLogTime returns a log time that a leader confirmed within the last second.
@@ -189,7 +195,7 @@ func (c *Client) recordPosition(position *sequencerpb.Position, startedAt clock.
 	if startedAt.IsAfter(c.confirmedAt) {
 		c.confirmedAt = startedAt
 	}
-	c.version = max(c.version, position.GetVersion())
+	c.version, c.lastGapEnd = max(c.version, position.GetVersion()), max(c.lastGapEnd, position.GetLastGapEnd())
 	c.logTimeMs = max(c.logTimeMs, position.GetLogTimeMs())
 	c.heardAt = c.clock.ReadInstant()
 }

@@ -24,6 +24,7 @@ type Server struct {
 	machine         *certifier.Machine
 	feed            *feed.Server
 	checkMembership func() error
+	checkVersions   func() error
 	tasks           *lifetime.Group
 
 	clockMutex sync.Mutex
@@ -33,9 +34,10 @@ type Server struct {
 }
 
 // NewServer registers the sequencer's calls. checkMembership returns an error while the voter must
-// certify nothing, for example because it has not heard from a majority of all members.
-func NewServer(env environment.Environment, log *consensus.Node, machine *certifier.Machine, feedServer *feed.Server, checkMembership func() error) *Server {
-	s := &Server{log: log, machine: machine, feed: feedServer, checkMembership: checkMembership, tasks: lifetime.NewGroup()}
+// certify nothing, for example because it has not heard from a majority of all members. checkVersions
+// returns one while it must not report its version or an outcome either.
+func NewServer(env environment.Environment, log *consensus.Node, machine *certifier.Machine, feedServer *feed.Server, checkMembership, checkVersions func() error) *Server {
+	s := &Server{log: log, machine: machine, feed: feedServer, checkMembership: checkMembership, checkVersions: checkVersions, tasks: lifetime.NewGroup()}
 	certifyMethod.Handle(env.Server, s.certify)
 	commandMethod.Handle(env.Server, s.propose)
 	readPositionMethod.Handle(env.Server, s.readPosition)
@@ -56,6 +58,9 @@ func (s *Server) ApplyCommand(ctx context.Context, command *certifierpb.Command)
 
 func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
 	if err := s.checkMembership(); err != nil {
+		return nil, err
+	}
+	if err := s.checkVersions(); err != nil {
 		return nil, err
 	}
 	return s.propose(ctx, request)
@@ -116,13 +121,17 @@ func (s *Server) readPosition(ctx context.Context, request *sequencerpb.ReadPosi
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkVersions(); err != nil {
+		return nil, err
+	}
 	position := s.buildPosition(s.machine.GetVersion(), request.SummaryAfter)
 	position.Term, position.Voters = status.Term, status.Voters
 	return position, nil
 }
 
 func (s *Server) buildPosition(version, summaryAfter uint64) *sequencerpb.Position {
-	position := &sequencerpb.Position{Version: version, LogTimeMs: s.machine.GetWatermarks().LogTimeMs, SummaryAfter: version}
+	marks := s.machine.GetWatermarks()
+	position := &sequencerpb.Position{Version: version, LogTimeMs: marks.LogTimeMs, LastGapEnd: marks.LastGapEnd, SummaryAfter: version}
 	position.CommitTerm, position.CommitIndex = s.log.GetCommitPosition()
 	if summaryAfter != 0 && summaryAfter < version {
 		position.Summary, position.SummaryAfter = s.feed.SummarizeWrites(summaryAfter, version)
@@ -136,6 +145,9 @@ func (s *Server) lookupOutcome(ctx context.Context, request *sequencerpb.LookupR
 		return nil, errcode.New(errcode.InvalidArgument, "transaction id hash has %d bytes, expected %d", len(request.Hash), len(id.Hash))
 	}
 	if err := s.log.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.checkVersions(); err != nil {
 		return nil, err
 	}
 	outcome, err := s.machine.LookupOutcome(id)

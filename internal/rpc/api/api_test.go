@@ -13,7 +13,7 @@ func TestEveryRPCHasAMethod(t *testing.T) {
 		Commit.GetName(), TakeTurn.GetName(), EndTurn.GetName(),
 		GetOutcome.GetName(), ResolveOutcome.GetName(), PinSnapshot.GetName(), UnpinSnapshot.GetName(),
 		InitCluster.GetName(), GetEndpoints.GetName(), GetClusterStatus.GetName(),
-		ConfigureCluster.GetName(), DrainNode.GetName(), RemoveNode.GetName(), RecoverCluster.GetName(),
+		ConfigureCluster.GetName(), DrainNode.GetName(), RemoveNode.GetName(), RecoverCluster.GetName(), BeginHistory.GetName(),
 	}
 	var expected []string
 	services := quirev1.File_proto_quire_v1_quire_proto.Services()

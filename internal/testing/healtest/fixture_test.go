@@ -67,6 +67,8 @@ type fixture struct {
 	mutex sync.Mutex
 	// removedIndexes are the nodes that are expected to stop because they are no longer members.
 	removedIndexes []int
+	// forcedRecoveryCount is the expected number of version gaps.
+	forcedRecoveryCount int
 }
 
 // runScenario runs scenario in a bubble, and checks the history afterward.
@@ -140,7 +142,14 @@ func (f *fixture) checkHistory() {
 		}
 	}
 	f.requireNoError(f.load.Finish(f.t.Context(), addresses...))
-	report, err := history.Check(bytes.NewReader(f.output.Bytes()))
+	var versionGaps []history.VersionGap
+	for _, gap := range f.getStatus().VersionGaps {
+		versionGaps = append(versionGaps, history.VersionGap(gap))
+	}
+	if len(versionGaps) != f.forcedRecoveryCount {
+		f.t.Errorf("the cluster has the version gaps %+v after %d forced recoveries", versionGaps, f.forcedRecoveryCount)
+	}
+	report, err := history.Check(bytes.NewReader(f.output.Bytes()), versionGaps...)
 	f.requireNoError(err)
 	if f.t.Log(report); report.ViolationCount > 0 {
 		f.t.Errorf("the history has %d violations", report.ViolationCount)

@@ -139,15 +139,14 @@ func TestForcedRecoveryFencesSilentNodes(t *testing.T) {
 				f.forceRecovery(reverted, lagging)
 
 				f.Restart(unaffected)
-				if version := f.putValues(f.Connect(reverted), "new"); version != lostVersion {
-					t.Fatalf("the first commit after the recovery has version %d, expected %d again", version, lostVersion)
-				}
+				newVersion := f.putValues(f.Connect(reverted), "new")
 				for round := range 40 {
 					if round == 1 {
 						f.Heal()
 					}
 					for index := range f.GetNodeCount() {
-						f.requireValuesOrRefusal(index, lostVersion, "new")
+						f.requireVersionRefusal(index, lostVersion)
+						f.requireValuesOrRefusal(index, newVersion, "new")
 					}
 					time.Sleep(100 * time.Millisecond)
 				}
@@ -157,7 +156,7 @@ func TestForcedRecoveryFencesSilentNodes(t *testing.T) {
 					if hasFailed != isDivergent || hasFailed && !strings.Contains(fmt.Sprint(failure), "`quire cluster recover` continued from version") {
 						t.Errorf("node %d has failure %v, expected one: %v", index, failure, isDivergent)
 					}
-					if !isDivergent && !f.requireValuesOrRefusal(index, lostVersion, "new") {
+					if !isDivergent && !f.requireValuesOrRefusal(index, newVersion, "new") {
 						t.Errorf("node %d does not answer after the recovery", index)
 					}
 				}
@@ -168,7 +167,7 @@ func TestForcedRecoveryFencesSilentNodes(t *testing.T) {
 				}
 				time.Sleep(failoverTimeout)
 				for _, index := range []int{keeper, divergent} {
-					if !f.requireValuesOrRefusal(index, lostVersion, "new") {
+					if !f.requireValuesOrRefusal(index, newVersion, "new") {
 						t.Errorf("node %d does not answer after joining with an empty disk", index)
 					}
 				}

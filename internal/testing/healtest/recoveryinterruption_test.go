@@ -134,13 +134,12 @@ func TestSecondRecoveryFromOlderDiskImagesFencesTheFirst(t *testing.T) {
 		f.Restart(missing)
 		f.forceRecovery(reverted, missing)
 		f.WaitForStatus(failoverTimeout, func(*quire.ClusterStatus) bool { return true })
-		if version := f.putValues(f.Connect(reverted), "new"); version != lostVersion {
-			t.Fatalf("the first commit after the recovery has version %d, expected %d again", version, lostVersion)
-		}
+		newVersion := f.putValues(f.Connect(reverted), "new")
 		f.Heal()
 		for range 40 {
 			for index := range f.GetNodeCount() {
-				f.requireValuesOrRefusal(index, lostVersion, "new")
+				f.requireVersionRefusal(index, lostVersion)
+				f.requireValuesOrRefusal(index, newVersion, "new")
 			}
 			time.Sleep(100 * time.Millisecond)
 		}

@@ -236,8 +236,15 @@ func (r *randomRecovery) runRound(isLossy bool) (survivor int, isAvailable bool)
 	r.recoverCluster(reachable)
 
 	var probeCount atomic.Uint64
+	survivorCount := len(r.acknowledged)
 	stopProbes := r.startLoad(100*time.Millisecond, func(ctx context.Context, client *quire.Client, index int) {
 		r.probeNode(ctx, client, index, version+probeCount.Add(1)%8)
+		r.mutex.Lock()
+		newCommits := r.acknowledged[survivorCount:]
+		r.mutex.Unlock()
+		if len(newCommits) > 0 {
+			r.probeNode(ctx, client, index, newCommits[len(newCommits)-1].version)
+		}
 	})
 	stopCommits := r.startLoad(time.Second, r.commitToken)
 	r.sleepUpTo(4 * time.Second)

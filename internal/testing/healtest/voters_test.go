@@ -84,6 +84,7 @@ func TestForcedRecoveryEndsTheWaitForADeadVoter(t *testing.T) {
 			t.Errorf("a plan for other voters returned %v", err)
 		}
 		f.requireNoError(f.admin.ForceRecovery(t.Context(), plan))
+		f.forcedRecoveryCount++
 		f.requireMarker(failoverTimeout, m)
 		f.replaceNodes(2)
 	})

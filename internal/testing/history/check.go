@@ -13,9 +13,10 @@ const logTimeSlack = 2 * time.Second
 // checker is the state of one call of Check.
 type checker struct {
 	*Report
-	header   Header
-	model    *model
-	timeline timeline
+	versionGaps []VersionGap
+	header      Header
+	model       *model
+	timeline    timeline
 	// transactions is in order of first appearance, so that reports are reproducible.
 	transactions    []*transaction
 	transactionByID map[string]*transaction
@@ -32,10 +33,11 @@ type checker struct {
 }
 
 // Check verifies the history in source. It returns an error only if source is unreadable or malformed.
-func Check(source io.ReadSeeker) (*Report, error) {
+// versionGaps are those of the forced recoveries during the history, oldest first.
+func Check(source io.ReadSeeker, versionGaps ...VersionGap) (*Report, error) {
 	c := &checker{
-		Report: &Report{ReplyCounts: map[string]int{}, Violations: []Violation{}},
-		model:  newModel(), transactionByID: map[string]*transaction{}, termsByHash: map[string][]string{}, lastOperation: &Operation{line: 1},
+		Report: &Report{ReplyCounts: map[string]int{}, Violations: []Violation{}}, versionGaps: versionGaps,
+		model: newModel(), transactionByID: map[string]*transaction{}, termsByHash: map[string][]string{}, lastOperation: &Operation{line: 1},
 	}
 	var err error
 	if c.header, err = scanFile(source, c.collectOperation); err != nil {
@@ -143,7 +145,7 @@ func (c *checker) checkError(operation *Operation) {
 	case ErrorSnapshotTooOld:
 		if operation.Kind == KindSearch || operation.Kind == KindWatch {
 			// An index may lose the version of a paged answer at any time.
-			isExplained = operation.Kind == KindSearch && len(operation.Search.Pages) > 0
+			isExplained = operation.Kind == KindSearch && (len(operation.Search.Pages) > 0 || c.isForeignVersion(operation.Search.MinVersion))
 		} else if isExplained = true; !c.mayHaveExpired(operation, operation.End, c.header.SnapshotWindow) {
 			c.addViolation(RuleExpiry, operation, "snapshot %d was refused as too old within the window of %v", operation.Snapshot, c.header.SnapshotWindow)
 		}
@@ -184,5 +186,8 @@ func (c *checker) listPossibleSnapshots(request *Operation, before time.Duration
 
 // mayHaveExpired reports whether the snapshot of operation can have left window by the given time.
 func (c *checker) mayHaveExpired(operation *Operation, by, window time.Duration) bool {
+	if c.isForeignVersion(operation.Snapshot) {
+		return true
+	}
 	return by-c.timeline.getEarliestSupersession(c.getOldestSnapshot(operation))+logTimeSlack >= window
 }

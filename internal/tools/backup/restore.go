@@ -36,12 +36,18 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 		return Summary{}, err
 	}
 	r.markerKey = fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256(r.manifest.encodeManifest()))
-	// This first check only avoids a long verification before a refusal.
-	if _, err := r.checkDestination(ctx, client); err != nil {
+	// The transaction that puts the marker repeats this check.
+	isResumed, err := r.checkDestination(ctx, client)
+	if err != nil {
 		return Summary{}, err
 	}
 	if err := r.verifyFiles(ctx, r.manifest, options); err != nil {
 		return Summary{}, err
+	}
+	if !isResumed {
+		if _, err := client.BeginHistory(ctx, r.manifest.version); err != nil {
+			return Summary{}, err
+		}
 	}
 	if _, err := client.Transact(ctx, func(tx *quire.Tx) error {
 		hasMarker, err := r.checkDestination(ctx, tx)

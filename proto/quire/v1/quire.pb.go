@@ -3076,7 +3076,9 @@ type GetClusterStatusResponse struct {
 	MapEpoch uint64 `protobuf:"varint,16,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// The time for which the cluster has had a leader. It ignores wall clocks, and is not before the
 	// commit of `version`.
-	LogTimeMs     uint64 `protobuf:"varint,17,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	LogTimeMs uint64 `protobuf:"varint,17,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	// One for each restore and forced recovery, oldest first.
+	VersionGaps   []*VersionGap `protobuf:"bytes,30,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3230,6 +3232,75 @@ func (x *GetClusterStatusResponse) GetLogTimeMs() uint64 {
 	return 0
 }
 
+func (x *GetClusterStatusResponse) GetVersionGaps() []*VersionGap {
+	if x != nil {
+		return x.VersionGaps
+	}
+	return nil
+}
+
+// VersionGap is a jump of the version from last_assigned to end. The cluster refuses the versions above
+// last_shared and below end, because another history may have assigned them.
+type VersionGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastShared    uint64                 `protobuf:"varint,1,opt,name=last_shared,json=lastShared,proto3" json:"last_shared,omitempty"`
+	LastAssigned  uint64                 `protobuf:"varint,2,opt,name=last_assigned,json=lastAssigned,proto3" json:"last_assigned,omitempty"`
+	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionGap) Reset() {
+	*x = VersionGap{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionGap) ProtoMessage() {}
+
+func (x *VersionGap) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
+func (*VersionGap) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *VersionGap) GetLastShared() uint64 {
+	if x != nil {
+		return x.LastShared
+	}
+	return 0
+}
+
+func (x *VersionGap) GetLastAssigned() uint64 {
+	if x != nil {
+		return x.LastAssigned
+	}
+	return 0
+}
+
+func (x *VersionGap) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 type RepairStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Shards and blob groups with fewer usable copies than the target fault tolerance needs.
@@ -3246,7 +3317,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3329,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3342,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RepairStatus) GetDegradedShardCount() uint64 {
@@ -3335,7 +3406,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3418,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3431,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{49}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -3474,7 +3545,7 @@ type ConfigureClusterRequest struct {
 
 func (x *ConfigureClusterRequest) Reset() {
 	*x = ConfigureClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3557,7 @@ func (x *ConfigureClusterRequest) String() string {
 func (*ConfigureClusterRequest) ProtoMessage() {}
 
 func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3570,7 @@ func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{50}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ConfigureClusterRequest) GetFaultTolerance() uint32 {
@@ -3534,7 +3605,7 @@ type ConfigureClusterResponse struct {
 
 func (x *ConfigureClusterResponse) Reset() {
 	*x = ConfigureClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3617,7 @@ func (x *ConfigureClusterResponse) String() string {
 func (*ConfigureClusterResponse) ProtoMessage() {}
 
 func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3630,7 @@ func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{51}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ConfigureClusterResponse) GetTargetFaultTolerance() uint32 {
@@ -3587,7 +3658,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3670,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3683,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DrainNodeRequest) GetNodeId() uint64 {
@@ -3637,7 +3708,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3649,7 +3720,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +3733,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
 }
 
 type RemoveNodeRequest struct {
@@ -3676,7 +3747,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3688,7 +3759,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3701,7 +3772,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -3726,7 +3797,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3809,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3822,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
 }
 
 type RecoverClusterRequest struct {
@@ -3764,7 +3835,7 @@ type RecoverClusterRequest struct {
 
 func (x *RecoverClusterRequest) Reset() {
 	*x = RecoverClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3847,7 @@ func (x *RecoverClusterRequest) String() string {
 func (*RecoverClusterRequest) ProtoMessage() {}
 
 func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3860,7 @@ func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
 func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
@@ -3816,7 +3887,7 @@ type RecoverClusterResponse struct {
 
 func (x *RecoverClusterResponse) Reset() {
 	*x = RecoverClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3899,7 @@ func (x *RecoverClusterResponse) String() string {
 func (*RecoverClusterResponse) ProtoMessage() {}
 
 func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3912,7 @@ func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
 func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RecoverClusterResponse) GetLeader() uint64 {
@@ -3893,7 +3964,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +3976,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +3989,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *VoterStatus) GetId() uint64 {
@@ -3952,6 +4023,105 @@ func (x *VoterStatus) GetWaitReason() string {
 func (x *VoterStatus) GetLastLogIndex() uint64 {
 	if x != nil {
 		return x.LastLogIndex
+	}
+	return 0
+}
+
+type BeginHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random and not 0. A resend with the same id has no second effect.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The other cluster's version at which the copy was made.
+	ForeignVersion uint64 `protobuf:"varint,2,opt,name=foreign_version,json=foreignVersion,proto3" json:"foreign_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BeginHistoryRequest) Reset() {
+	*x = BeginHistoryRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginHistoryRequest) ProtoMessage() {}
+
+func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginHistoryRequest.ProtoReflect.Descriptor instead.
+func (*BeginHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *BeginHistoryRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BeginHistoryRequest) GetForeignVersion() uint64 {
+	if x != nil {
+		return x.ForeignVersion
+	}
+	return 0
+}
+
+type BeginHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first version of the new history.
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginHistoryResponse) Reset() {
+	*x = BeginHistoryResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginHistoryResponse) ProtoMessage() {}
+
+func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginHistoryResponse.ProtoReflect.Descriptor instead.
+func (*BeginHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *BeginHistoryResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -4178,7 +4348,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x11is_commit_gateway\x18\x03 \x01(\bR\x0fisCommitGateway\x12\x17\n" +
 	"\ais_down\x18\x04 \x01(\bR\x06isDown\x124\n" +
 	"\x16is_transaction_gateway\x18\x05 \x01(\bR\x14isTransactionGateway\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\x98\x05\n" +
+	"\x17GetClusterStatusRequest\"\xd1\x05\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -4199,7 +4369,14 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x06repair\x18\x0e \x01(\v2\x16.quire.v1.RepairStatusR\x06repair\x125\n" +
 	"\bsettings\x18\x0f \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12\x1b\n" +
 	"\tmap_epoch\x18\x10 \x01(\x04R\bmapEpoch\x12\x1e\n" +
-	"\vlog_time_ms\x18\x11 \x01(\x04R\tlogTimeMs\"\x93\x02\n" +
+	"\vlog_time_ms\x18\x11 \x01(\x04R\tlogTimeMs\x127\n" +
+	"\fversion_gaps\x18\x1e \x03(\v2\x14.quire.v1.VersionGapR\vversionGaps\"d\n" +
+	"\n" +
+	"VersionGap\x12\x1f\n" +
+	"\vlast_shared\x18\x01 \x01(\x04R\n" +
+	"lastShared\x12#\n" +
+	"\rlast_assigned\x18\x02 \x01(\x04R\flastAssigned\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\x93\x02\n" +
 	"\fRepairStatus\x120\n" +
 	"\x14degraded_shard_count\x18\x01 \x01(\x04R\x12degradedShardCount\x129\n" +
 	"\x19degraded_blob_group_count\x18\x02 \x01(\x04R\x16degradedBlobGroupCount\x126\n" +
@@ -4256,7 +4433,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fis_reachable\x18\x03 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vwait_reason\x18\x04 \x01(\tR\n" +
 	"waitReason\x12$\n" +
-	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex2\xe8\x06\n" +
+	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\"N\n" +
+	"\x13BeginHistoryRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
+	"\x0fforeign_version\x18\x02 \x01(\x04R\x0eforeignVersion\"0\n" +
+	"\x14BeginHistoryResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion2\xe8\x06\n" +
 	"\fStoreService\x125\n" +
 	"\x04Read\x12\x15.quire.v1.ReadRequest\x1a\x16.quire.v1.ReadResponse\x12A\n" +
 	"\bReadBody\x12\x19.quire.v1.ReadBodyRequest\x1a\x1a.quire.v1.ReadBodyResponse\x12G\n" +
@@ -4271,7 +4453,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
 	"\vPinSnapshot\x12\x1c.quire.v1.PinSnapshotRequest\x1a\x1d.quire.v1.PinSnapshotResponse\x12P\n" +
-	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xc5\x04\n" +
+	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\x94\x05\n" +
 	"\x0eClusterService\x12J\n" +
 	"\vInitCluster\x12\x1c.quire.v1.InitClusterRequest\x1a\x1d.quire.v1.InitClusterResponse\x12M\n" +
 	"\fGetEndpoints\x12\x1d.quire.v1.GetEndpointsRequest\x1a\x1e.quire.v1.GetEndpointsResponse\x12Y\n" +
@@ -4280,7 +4462,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\tDrainNode\x12\x1a.quire.v1.DrainNodeRequest\x1a\x1b.quire.v1.DrainNodeResponse\x12G\n" +
 	"\n" +
 	"RemoveNode\x12\x1b.quire.v1.RemoveNodeRequest\x1a\x1c.quire.v1.RemoveNodeResponse\x12S\n" +
-	"\x0eRecoverCluster\x12\x1f.quire.v1.RecoverClusterRequest\x1a .quire.v1.RecoverClusterResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
+	"\x0eRecoverCluster\x12\x1f.quire.v1.RecoverClusterRequest\x1a .quire.v1.RecoverClusterResponse\x12M\n" +
+	"\fBeginHistory\x12\x1d.quire.v1.BeginHistoryRequest\x1a\x1e.quire.v1.BeginHistoryResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
 var (
 	file_proto_quire_v1_quire_proto_rawDescOnce sync.Once
@@ -4294,7 +4477,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),              // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                 // 1: quire.v1.KeyRange
@@ -4344,23 +4527,26 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*Endpoint)(nil),                 // 45: quire.v1.Endpoint
 	(*GetClusterStatusRequest)(nil),  // 46: quire.v1.GetClusterStatusRequest
 	(*GetClusterStatusResponse)(nil), // 47: quire.v1.GetClusterStatusResponse
-	(*RepairStatus)(nil),             // 48: quire.v1.RepairStatus
-	(*NodeStatus)(nil),               // 49: quire.v1.NodeStatus
-	(*ConfigureClusterRequest)(nil),  // 50: quire.v1.ConfigureClusterRequest
-	(*ConfigureClusterResponse)(nil), // 51: quire.v1.ConfigureClusterResponse
-	(*DrainNodeRequest)(nil),         // 52: quire.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 53: quire.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 54: quire.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 55: quire.v1.RemoveNodeResponse
-	(*RecoverClusterRequest)(nil),    // 56: quire.v1.RecoverClusterRequest
-	(*RecoverClusterResponse)(nil),   // 57: quire.v1.RecoverClusterResponse
-	(*VoterStatus)(nil),              // 58: quire.v1.VoterStatus
-	nil,                              // 59: quire.v1.ObjectInfo.MetadataEntry
-	nil,                              // 60: quire.v1.Put.MetadataEntry
-	nil,                              // 61: quire.v1.Attributes.MetadataEntry
+	(*VersionGap)(nil),               // 48: quire.v1.VersionGap
+	(*RepairStatus)(nil),             // 49: quire.v1.RepairStatus
+	(*NodeStatus)(nil),               // 50: quire.v1.NodeStatus
+	(*ConfigureClusterRequest)(nil),  // 51: quire.v1.ConfigureClusterRequest
+	(*ConfigureClusterResponse)(nil), // 52: quire.v1.ConfigureClusterResponse
+	(*DrainNodeRequest)(nil),         // 53: quire.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 54: quire.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 55: quire.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),       // 56: quire.v1.RemoveNodeResponse
+	(*RecoverClusterRequest)(nil),    // 57: quire.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),   // 58: quire.v1.RecoverClusterResponse
+	(*VoterStatus)(nil),              // 59: quire.v1.VoterStatus
+	(*BeginHistoryRequest)(nil),      // 60: quire.v1.BeginHistoryRequest
+	(*BeginHistoryResponse)(nil),     // 61: quire.v1.BeginHistoryResponse
+	nil,                              // 62: quire.v1.ObjectInfo.MetadataEntry
+	nil,                              // 63: quire.v1.Put.MetadataEntry
+	nil,                              // 64: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	59, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	62, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -4376,9 +4562,9 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	22, // 13: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	23, // 14: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	23, // 15: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	60, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	63, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	24, // 17: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
-	61, // 18: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	64, // 18: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	25, // 19: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 20: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	27, // 21: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -4386,55 +4572,58 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	25, // 23: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
 	41, // 24: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
 	45, // 25: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
-	49, // 26: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
-	48, // 27: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
+	50, // 26: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
+	49, // 27: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
 	41, // 28: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
-	41, // 29: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	41, // 30: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	58, // 31: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
-	3,  // 32: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 33: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 34: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 35: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 36: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 37: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	28, // 38: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	30, // 39: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	32, // 40: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	34, // 41: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	36, // 42: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	38, // 43: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	40, // 44: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	43, // 45: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	46, // 46: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	50, // 47: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
-	52, // 48: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	54, // 49: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	56, // 50: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	6,  // 51: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 52: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 53: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 54: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 55: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	26, // 56: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	29, // 57: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	31, // 58: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	33, // 59: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	35, // 60: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	37, // 61: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	39, // 62: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	42, // 63: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	44, // 64: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	47, // 65: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	51, // 66: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	53, // 67: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	55, // 68: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	57, // 69: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	51, // [51:70] is the sub-list for method output_type
-	32, // [32:51] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	48, // 29: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
+	41, // 30: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	41, // 31: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
+	59, // 32: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	3,  // 33: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 34: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 35: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 36: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 37: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 38: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	28, // 39: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	30, // 40: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	32, // 41: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	34, // 42: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	36, // 43: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	38, // 44: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	40, // 45: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	43, // 46: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	46, // 47: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	51, // 48: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
+	53, // 49: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	55, // 50: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	57, // 51: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	60, // 52: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	6,  // 53: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 54: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 55: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 56: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 57: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	26, // 58: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	29, // 59: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	31, // 60: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	33, // 61: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	35, // 62: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	37, // 63: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	39, // 64: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	42, // 65: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	44, // 66: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	47, // 67: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	52, // 68: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	54, // 69: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	56, // 70: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	58, // 71: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	61, // 72: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	53, // [53:73] is the sub-list for method output_type
+	33, // [33:53] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }
@@ -4456,14 +4645,14 @@ func file_proto_quire_v1_quire_proto_init() {
 		(*Write_Copy)(nil),
 	}
 	file_proto_quire_v1_quire_proto_msgTypes[40].OneofWrappers = []any{}
-	file_proto_quire_v1_quire_proto_msgTypes[50].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

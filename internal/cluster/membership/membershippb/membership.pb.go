@@ -109,9 +109,11 @@ type Recovery struct {
 	// Random, since two runs on older disk images may retain the same log.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The last entry of the retained log, and the newest version and map epoch that it is known to produce.
-	Retained      *topologypb.CommitPosition `protobuf:"bytes,2,opt,name=retained,proto3" json:"retained,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retained *topologypb.CommitPosition `protobuf:"bytes,2,opt,name=retained,proto3" json:"retained,omitempty"`
+	// False for a recovery by release 0.2.0, which continued with the next version.
+	NeedsVersionGap bool `protobuf:"varint,3,opt,name=needs_version_gap,json=needsVersionGap,proto3" json:"needs_version_gap,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -156,6 +158,13 @@ func (x *Recovery) GetRetained() *topologypb.CommitPosition {
 		return x.Retained
 	}
 	return nil
+}
+
+func (x *Recovery) GetNeedsVersionGap() bool {
+	if x != nil {
+		return x.NeedsVersionGap
+	}
+	return false
 }
 
 // Lineage identifies the history that a node follows.
@@ -489,10 +498,11 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\n" +
 	"recoveries\x18\x04 \x03(\v2#.quire.internal.membership.RecoveryR\n" +
 	"recoveries\x12J\n" +
-	"\fmap_position\x18\x05 \x01(\v2'.quire.internal.topology.CommitPositionR\vmapPosition\"_\n" +
+	"\fmap_position\x18\x05 \x01(\v2'.quire.internal.topology.CommitPositionR\vmapPosition\"\x8b\x01\n" +
 	"\bRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12C\n" +
-	"\bretained\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\"\x83\x01\n" +
+	"\bretained\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12*\n" +
+	"\x11needs_version_gap\x18\x03 \x01(\bR\x0fneedsVersionGap\"\x83\x01\n" +
 	"\aLineage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
 	"\x03map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12'\n" +

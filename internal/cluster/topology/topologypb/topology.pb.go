@@ -108,8 +108,10 @@ type ClusterMap struct {
 	RestartMarks []*RestartMark `protobuf:"bytes,60,rep,name=restart_marks,json=restartMarks,proto3" json:"restart_marks,omitempty"`
 	// The addresses of the latest members that an operator has removed, oldest first.
 	RetiredAddresses []string `protobuf:"bytes,61,rep,name=retired_addresses,json=retiredAddresses,proto3" json:"retired_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Ascending by end.
+	VersionGaps   []*VersionGap `protobuf:"bytes,80,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -268,6 +270,87 @@ func (x *ClusterMap) GetRetiredAddresses() []string {
 	return nil
 }
 
+func (x *ClusterMap) GetVersionGaps() []*VersionGap {
+	if x != nil {
+		return x.VersionGaps
+	}
+	return nil
+}
+
+// VersionGap is the jump of the version counter at a restore or a forced recovery. Another history may have
+// assigned the versions above last_shared and below end.
+type VersionGap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id of the recovery or of the BeginHistory request.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The newest version that is known to be equal in both histories, or 0.
+	LastShared uint64 `protobuf:"varint,2,opt,name=last_shared,json=lastShared,proto3" json:"last_shared,omitempty"`
+	// The version before the jump.
+	LastAssigned uint64 `protobuf:"varint,3,opt,name=last_assigned,json=lastAssigned,proto3" json:"last_assigned,omitempty"`
+	// The version after the jump. No commit has it.
+	End           uint64 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionGap) Reset() {
+	*x = VersionGap{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionGap) ProtoMessage() {}
+
+func (x *VersionGap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
+func (*VersionGap) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VersionGap) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *VersionGap) GetLastShared() uint64 {
+	if x != nil {
+		return x.LastShared
+	}
+	return 0
+}
+
+func (x *VersionGap) GetLastAssigned() uint64 {
+	if x != nil {
+		return x.LastAssigned
+	}
+	return 0
+}
+
+func (x *VersionGap) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // RestartMark is the first change of the map after an election among voters that recovered without a leader.
 type RestartMark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -283,7 +366,7 @@ type RestartMark struct {
 
 func (x *RestartMark) Reset() {
 	*x = RestartMark{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[2]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +378,7 @@ func (x *RestartMark) String() string {
 func (*RestartMark) ProtoMessage() {}
 
 func (x *RestartMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[2]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +391,7 @@ func (x *RestartMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartMark.ProtoReflect.Descriptor instead.
 func (*RestartMark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestartMark) GetId() uint64 {
@@ -347,7 +430,7 @@ type MapEdits struct {
 
 func (x *MapEdits) Reset() {
 	*x = MapEdits{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[3]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +442,7 @@ func (x *MapEdits) String() string {
 func (*MapEdits) ProtoMessage() {}
 
 func (x *MapEdits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[3]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +455,7 @@ func (x *MapEdits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapEdits.ProtoReflect.Descriptor instead.
 func (*MapEdits) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MapEdits) GetNodes() []uint32 {
@@ -419,7 +502,7 @@ type AccessToken struct {
 
 func (x *AccessToken) Reset() {
 	*x = AccessToken{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[4]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +514,7 @@ func (x *AccessToken) String() string {
 func (*AccessToken) ProtoMessage() {}
 
 func (x *AccessToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[4]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +527,7 @@ func (x *AccessToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessToken.ProtoReflect.Descriptor instead.
 func (*AccessToken) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AccessToken) GetAccessKeyId() string {
@@ -502,7 +585,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +597,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +610,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetConflictWindowMs() uint64 {
@@ -620,7 +703,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +715,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +728,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Node) GetId() uint64 {
@@ -749,7 +832,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +844,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +857,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -878,7 +961,7 @@ type BlobGroup struct {
 
 func (x *BlobGroup) Reset() {
 	*x = BlobGroup{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +973,7 @@ func (x *BlobGroup) String() string {
 func (*BlobGroup) ProtoMessage() {}
 
 func (x *BlobGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +986,7 @@ func (x *BlobGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobGroup.ProtoReflect.Descriptor instead.
 func (*BlobGroup) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BlobGroup) GetId() uint64 {
@@ -1002,7 +1085,7 @@ type IndexPartition struct {
 
 func (x *IndexPartition) Reset() {
 	*x = IndexPartition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1097,7 @@ func (x *IndexPartition) String() string {
 func (*IndexPartition) ProtoMessage() {}
 
 func (x *IndexPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1110,7 @@ func (x *IndexPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartition.ProtoReflect.Descriptor instead.
 func (*IndexPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexPartition) GetId() uint64 {
@@ -1087,7 +1170,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1182,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1195,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pin) GetId() string {
@@ -1173,14 +1256,16 @@ type Watermarks struct {
 	// Change journals may drop the commits up to this version.
 	JournalFloor uint64 `protobuf:"varint,10,opt,name=journal_floor,json=journalFloor,proto3" json:"journal_floor,omitempty"`
 	// A summary of bounded size that covers every pin, in key order.
-	Pins          []*Pin `protobuf:"bytes,11,rep,name=pins,proto3" json:"pins,omitempty"`
+	Pins []*Pin `protobuf:"bytes,11,rep,name=pins,proto3" json:"pins,omitempty"`
+	// The end of the newest VersionGap, or 0.
+	LastGapEnd    uint64 `protobuf:"varint,15,opt,name=last_gap_end,json=lastGapEnd,proto3" json:"last_gap_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1277,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1290,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Watermarks) GetLogIndex() uint64 {
@@ -1285,6 +1370,13 @@ func (x *Watermarks) GetPins() []*Pin {
 	return nil
 }
 
+func (x *Watermarks) GetLastGapEnd() uint64 {
+	if x != nil {
+		return x.LastGapEnd
+	}
+	return 0
+}
+
 // CommitPosition states that the entries which produced version and map_epoch lie at or below
 // log_index, and were committed in term or an earlier one.
 type CommitPosition struct {
@@ -1299,7 +1391,7 @@ type CommitPosition struct {
 
 func (x *CommitPosition) Reset() {
 	*x = CommitPosition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1403,7 @@ func (x *CommitPosition) String() string {
 func (*CommitPosition) ProtoMessage() {}
 
 func (x *CommitPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1416,7 @@ func (x *CommitPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
 func (*CommitPosition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitPosition) GetVersion() uint64 {
@@ -1395,7 +1487,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1499,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1512,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -1573,7 +1665,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1677,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1690,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -1646,7 +1738,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1750,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1763,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -1697,7 +1789,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1801,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1814,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -1749,7 +1841,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1853,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1866,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -1819,7 +1911,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xcc\a\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x94\b\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -1843,8 +1935,16 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x13index_rebuild_count\x18\x15 \x01(\x04R\x11indexRebuildCount\x12I\n" +
 	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokens\x12I\n" +
 	"\rrestart_marks\x18< \x03(\v2$.quire.internal.topology.RestartMarkR\frestartMarks\x12+\n" +
-	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddressesB\x19\n" +
-	"\x17_stated_fault_tolerance\"G\n" +
+	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddresses\x12F\n" +
+	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGapsB\x19\n" +
+	"\x17_stated_fault_tolerance\"t\n" +
+	"\n" +
+	"VersionGap\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
+	"\vlast_shared\x18\x02 \x01(\x04R\n" +
+	"lastShared\x12#\n" +
+	"\rlast_assigned\x18\x03 \x01(\x04R\flastAssigned\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x04R\x03end\"G\n" +
 	"\vRestartMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1926,7 +2026,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x88\x03\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xaa\x03\n" +
 	"\n" +
 	"Watermarks\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x18\n" +
@@ -1943,7 +2043,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\routcome_floor\x18\t \x01(\x04R\foutcomeFloor\x12#\n" +
 	"\rjournal_floor\x18\n" +
 	" \x01(\x04R\fjournalFloor\x120\n" +
-	"\x04pins\x18\v \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\"x\n" +
+	"\x04pins\x18\v \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\x12 \n" +
+	"\flast_gap_end\x18\x0f \x01(\x04R\n" +
+	"lastGapEnd\"x\n" +
 	"\x0eCommitPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
@@ -2006,52 +2108,54 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
-	(*RestartMark)(nil),          // 2: quire.internal.topology.RestartMark
-	(*MapEdits)(nil),             // 3: quire.internal.topology.MapEdits
-	(*AccessToken)(nil),          // 4: quire.internal.topology.AccessToken
-	(*Settings)(nil),             // 5: quire.internal.topology.Settings
-	(*Node)(nil),                 // 6: quire.internal.topology.Node
-	(*Shard)(nil),                // 7: quire.internal.topology.Shard
-	(*BlobGroup)(nil),            // 8: quire.internal.topology.BlobGroup
-	(*IndexPartition)(nil),       // 9: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 10: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 11: quire.internal.topology.Watermarks
-	(*CommitPosition)(nil),       // 12: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 13: quire.internal.topology.NodeReport
-	(*IndexPartitionReport)(nil), // 14: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 15: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 16: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 17: quire.internal.topology.ShardReport
+	(*VersionGap)(nil),           // 2: quire.internal.topology.VersionGap
+	(*RestartMark)(nil),          // 3: quire.internal.topology.RestartMark
+	(*MapEdits)(nil),             // 4: quire.internal.topology.MapEdits
+	(*AccessToken)(nil),          // 5: quire.internal.topology.AccessToken
+	(*Settings)(nil),             // 6: quire.internal.topology.Settings
+	(*Node)(nil),                 // 7: quire.internal.topology.Node
+	(*Shard)(nil),                // 8: quire.internal.topology.Shard
+	(*BlobGroup)(nil),            // 9: quire.internal.topology.BlobGroup
+	(*IndexPartition)(nil),       // 10: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 11: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 12: quire.internal.topology.Watermarks
+	(*CommitPosition)(nil),       // 13: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 14: quire.internal.topology.NodeReport
+	(*IndexPartitionReport)(nil), // 15: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 16: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 17: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 18: quire.internal.topology.ShardReport
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
-	5,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
-	6,  // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
-	7,  // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
-	8,  // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	9,  // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
-	4,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
-	2,  // 6: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
-	0,  // 7: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
-	0,  // 8: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	9,  // 9: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
-	0,  // 10: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	10, // 11: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	0,  // 12: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	15, // 13: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	15, // 14: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	15, // 15: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	16, // 16: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	14, // 17: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	17, // 18: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
+	7,  // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
+	8,  // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
+	9,  // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
+	10, // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	5,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
+	3,  // 6: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
+	2,  // 7: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
+	0,  // 8: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
+	0,  // 9: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
+	10, // 10: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	0,  // 11: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	11, // 12: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	0,  // 13: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 14: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	16, // 15: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	16, // 16: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	17, // 17: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	15, // 18: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	18, // 19: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -2066,7 +2170,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,8 +88,10 @@ type Position struct {
 	Term   uint64   `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Voters []uint64 `protobuf:"varint,6,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// With version, these form a CommitPosition.
-	CommitTerm    uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
-	CommitIndex   uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	CommitTerm  uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// Watermarks.last_gap_end at version or later.
+	LastGapEnd    uint64 `protobuf:"varint,15,opt,name=last_gap_end,json=lastGapEnd,proto3" json:"last_gap_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +178,13 @@ func (x *Position) GetCommitTerm() uint64 {
 func (x *Position) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *Position) GetLastGapEnd() uint64 {
+	if x != nil {
+		return x.LastGapEnd
 	}
 	return 0
 }
@@ -536,7 +545,7 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"7internal/ordering/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a3internal/cluster/topology/topologypb/topology.proto\"I\n" +
 	"\x0eProposeRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12#\n" +
-	"\rsummary_after\x18\x02 \x01(\x04R\fsummaryAfter\"\xf3\x01\n" +
+	"\rsummary_after\x18\x02 \x01(\x04R\fsummaryAfter\"\x95\x02\n" +
 	"\bPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\x12#\n" +
@@ -546,7 +555,9 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\x06voters\x18\x06 \x03(\x04R\x06voters\x12\x1f\n" +
 	"\vcommit_term\x18\a \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
-	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\"\x88\x02\n" +
+	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x12 \n" +
+	"\flast_gap_end\x18\x0f \x01(\x04R\n" +
+	"lastGapEnd\"\x88\x02\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +

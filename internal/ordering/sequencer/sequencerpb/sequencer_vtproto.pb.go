@@ -55,6 +55,7 @@ func (m *Position) CloneVT() *Position {
 	r.Term = m.Term
 	r.CommitTerm = m.CommitTerm
 	r.CommitIndex = m.CommitIndex
+	r.LastGapEnd = m.LastGapEnd
 	if rhs := m.Summary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -278,6 +279,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastGapEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastGapEnd))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.CommitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
@@ -714,6 +720,9 @@ func (m *Position) SizeVT() (n int) {
 	}
 	if m.CommitIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
+	if m.LastGapEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastGapEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1194,6 +1203,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastGapEnd", wireType)
+			}
+			m.LastGapEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastGapEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2268,6 +2296,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastGapEnd", wireType)
+			}
+			m.LastGapEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastGapEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -88,6 +88,9 @@ const (
 	// ClusterServiceRecoverClusterProcedure is the fully-qualified name of the ClusterService's
 	// RecoverCluster RPC.
 	ClusterServiceRecoverClusterProcedure = "/quire.v1.ClusterService/RecoverCluster"
+	// ClusterServiceBeginHistoryProcedure is the fully-qualified name of the ClusterService's
+	// BeginHistory RPC.
+	ClusterServiceBeginHistoryProcedure = "/quire.v1.ClusterService/BeginHistory"
 )
 
 // StoreServiceClient is a client for the quire.v1.StoreService service.
@@ -537,6 +540,9 @@ type ClusterServiceClient interface {
 	// RecoverCluster describes the voters and, if asked to, makes restarted voters stop waiting for
 	// absent ones. It needs no leader.
 	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
+	// BeginHistory prepares an empty store for a copy of another cluster's objects. The version jumps to a
+	// range that the other cluster has not used, and all earlier versions are refused.
+	BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error)
 }
 
 // NewClusterServiceClient constructs a client for the quire.v1.ClusterService service. By default,
@@ -592,6 +598,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("RecoverCluster")),
 			connect.WithClientOptions(opts...),
 		),
+		beginHistory: connect.NewClient[v1.BeginHistoryRequest, v1.BeginHistoryResponse](
+			httpClient,
+			baseURL+ClusterServiceBeginHistoryProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("BeginHistory")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -604,6 +616,7 @@ type clusterServiceClient struct {
 	drainNode        *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
 	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	recoverCluster   *connect.Client[v1.RecoverClusterRequest, v1.RecoverClusterResponse]
+	beginHistory     *connect.Client[v1.BeginHistoryRequest, v1.BeginHistoryResponse]
 }
 
 // InitCluster calls quire.v1.ClusterService.InitCluster.
@@ -669,6 +682,15 @@ func (c *clusterServiceClient) RecoverCluster(ctx context.Context, req *v1.Recov
 	return nil, err
 }
 
+// BeginHistory calls quire.v1.ClusterService.BeginHistory.
+func (c *clusterServiceClient) BeginHistory(ctx context.Context, req *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error) {
+	response, err := c.beginHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterServiceHandler is an implementation of the quire.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// InitCluster makes a cluster from running nodes whose data directories are empty.
@@ -686,6 +708,9 @@ type ClusterServiceHandler interface {
 	// RecoverCluster describes the voters and, if asked to, makes restarted voters stop waiting for
 	// absent ones. It needs no leader.
 	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
+	// BeginHistory prepares an empty store for a copy of another cluster's objects. The version jumps to a
+	// range that the other cluster has not used, and all earlier versions are refused.
+	BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -737,6 +762,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("RecoverCluster")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceBeginHistoryHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceBeginHistoryProcedure,
+		svc.BeginHistory,
+		connect.WithSchema(clusterServiceMethods.ByName("BeginHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quire.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceInitClusterProcedure:
@@ -753,6 +784,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceRemoveNodeHandler.ServeHTTP(w, r)
 		case ClusterServiceRecoverClusterProcedure:
 			clusterServiceRecoverClusterHandler.ServeHTTP(w, r)
+		case ClusterServiceBeginHistoryProcedure:
+			clusterServiceBeginHistoryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -788,4 +821,8 @@ func (UnimplementedClusterServiceHandler) RemoveNode(context.Context, *v1.Remove
 
 func (UnimplementedClusterServiceHandler) RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.RecoverCluster is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.BeginHistory is not implemented"))
 }

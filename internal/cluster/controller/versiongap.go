@@ -1,0 +1,117 @@
+package controller
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+var skipVersionsMethod = transport.NewMethod[quirev1.BeginHistoryRequest, quirev1.BeginHistoryResponse]("controller.SkipVersions", transport.LaneRead)
+
+// GapGate keeps a leader from assigning or reporting versions until the map has the version gap of every
+// forced recovery that its node has adopted.
+type GapGate struct {
+	restartGate       *RestartGate
+	view              *topology.View
+	getSharedVersions func() map[uint64]keyspace.Version
+	// recordedDigest is the digest of a set of recoveries all of whose gaps are in the map.
+	recordedDigest atomic.Uint64
+}
+
+// NewGapGate returns the gate of the voter that has restartGate. A Controller opens it.
+// getSharedVersions is that of membership.Member.
+func NewGapGate(restartGate *RestartGate, view *topology.View, getSharedVersions func() map[uint64]keyspace.Version) *GapGate {
+	return &GapGate{restartGate: restartGate, view: view, getSharedVersions: getSharedVersions}
+}
+
+// CheckRecorded returns Unavailable while a gap is missing.
+func (g *GapGate) CheckRecorded() error {
+	if g.findMissingGap() == nil {
+		return nil
+	}
+	g.restartGate.markRequests.Send()
+	return errcode.New(errcode.Unavailable, "the leader has not yet skipped the versions that a forced recovery may have dropped")
+}
+
+// findMissingGap returns the Id and LastShared of a gap that the map lacks, or nil.
+func (g *GapGate) findMissingGap() *topologypb.VersionGap {
+	// A node stores a set of recoveries before it publishes the digest.
+	digest := g.view.GetState().Map.GetRecoveryDigest()
+	if digest == g.recordedDigest.Load() {
+		return nil
+	}
+	// The machine publishes an entry's map before its version.
+	clusterMap := g.restartGate.machine.GetMap()
+	hasJumped := g.restartGate.machine.GetVersion() >= topology.GetLastGapEnd(clusterMap)
+	for id, version := range g.getSharedVersions() {
+		if !hasJumped || !topology.HasVersionGap(clusterMap, id) {
+			return &topologypb.VersionGap{Id: id, LastShared: version}
+		}
+	}
+	g.recordedDigest.Store(digest)
+	return nil
+}
+
+// recordRecoveryGaps commits the gaps that are missing. The caller holds mapSlot.
+func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
+	for c.config.GapGate.findMissingGap() != nil {
+		input, err := c.readInput(ctx)
+		// An entry of an earlier leader may have added the gap meanwhile.
+		if gap := c.config.GapGate.findMissingGap(); err == nil && gap != nil {
+			err = c.proposeMap(ctx, input.Map, appendVersionGap(input, gap, gap.LastShared))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendVersionGap completes gap, and returns the next map. The other history has reached foreignVersion.
+func appendVersionGap(input placement.Input, gap *topologypb.VersionGap, foreignVersion keyspace.Version) *topologypb.ClusterMap {
+	gap.LastAssigned = input.Watermarks.Version
+	gap.End = topology.ChooseGapEnd(max(gap.LastAssigned, foreignVersion), rand.Uint64())
+	next := input.Map.CloneVT()
+	next.Epoch++
+	next.VersionGaps = append(next.VersionGaps, gap)
+	return next
+}
+
+func (c *Controller) skipVersions(ctx context.Context, request *quirev1.BeginHistoryRequest) (*quirev1.BeginHistoryResponse, error) {
+	foreignVersion := request.ForeignVersion
+	if foreignVersion > topology.MaxGapBase {
+		// The new history starts far below the other one instead, whose versions then lie in its future.
+		foreignVersion = 0
+	}
+	clusterMap, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
+		switch {
+		case topology.HasVersionGap(input.Map, request.Id):
+			return input.Map, nil
+		case input.Watermarks.Version > topology.MaxGapBase:
+			return nil, errcode.New(errcode.InvalidArgument, "the cluster is at version %d, and a history cannot begin above %d; use a new cluster",
+				input.Watermarks.Version, uint64(topology.MaxGapBase))
+		}
+		return appendVersionGap(input, &topologypb.VersionGap{Id: request.Id}, foreignVersion), nil
+	})
+	return &quirev1.BeginHistoryResponse{Version: topology.GetLastGapEnd(clusterMap)}, err
+}
+
+// SkipVersions serves BeginHistory, once the caller has found the store empty.
+func (c *Client) SkipVersions(ctx context.Context, request *quirev1.BeginHistoryRequest) (*quirev1.BeginHistoryResponse, error) {
+	return callLeader(ctx, c, true, skipVersionsMethod.Call, request)
+}
+
+func describeVersionGaps(clusterMap *topologypb.ClusterMap) (gaps []*quirev1.VersionGap) {
+	for _, gap := range clusterMap.VersionGaps {
+		gaps = append(gaps, &quirev1.VersionGap{LastShared: gap.LastShared, LastAssigned: gap.LastAssigned, End: gap.End})
+	}
+	return gaps
+}

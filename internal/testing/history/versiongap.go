@@ -1,0 +1,23 @@
+package history
+
+import "slices"
+
+// VersionGap is a jump of the cluster's version from LastAssigned to End at a forced recovery. The cluster
+// refuses the versions above LastShared and below End.
+type VersionGap struct {
+	LastShared, LastAssigned, End uint64
+}
+
+func (c *checker) isForeignVersion(version uint64) bool {
+	return slices.ContainsFunc(c.versionGaps, func(gap VersionGap) bool { return gap.LastShared < version && version < gap.End })
+}
+
+// skipVersionGaps returns the last version that follows version without a commit.
+func (c *checker) skipVersionGaps(version uint64) uint64 {
+	for _, gap := range c.versionGaps {
+		if gap.LastAssigned == version {
+			version = gap.End
+		}
+	}
+	return version
+}
