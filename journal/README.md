@@ -46,6 +46,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Bulk writes beside commits](bulk-writes.md)
 - [Uploads as unary calls](uploads.md)
 - [Repair and collection of blobs](blob-healing.md)
+- [Repair from nodes that may have lost data](repair-sources.md)
 - [Ordering garbage collection against commits](leases.md)
 - [Collecting chunks](garbage-collection.md)
 
@@ -63,6 +64,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 
 - [Placement and repair](placement.md)
 - [Full, stalled and damaged disks](disk-faults.md)
+- [Failed syncs and unreadable sectors](device-errors.md)
 - [RPC transport](transport.md)
 - [The Go heap](heap.md)
 - [Access control and plain HTTP](access-control.md)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
 // revertNode restarts a node without its items, except those of which no other node has a copy.
@@ -51,4 +52,24 @@ func TestOldImagesLoseNoItem(t *testing.T) {
 	if handoffCount == 0 {
 		t.Error("no schedule had a pending handoff")
 	}
+}
+
+func TestGroupWithAPendingHandoffIsNotRetired(t *testing.T) {
+	m := newModel(t, 1, 7, 1, new(uint32(1)))
+	m.nodes[7].isRunning = false
+	m.runSteps(3)
+	// The planner keeps one surplus group open, so the second one has the item.
+	var group *topologypb.BlobGroup
+	for range 2 {
+		group = &topologypb.BlobGroup{Id: m.input.Map.NextBlobGroupId, Epoch: 1, Members: []uint64{1, 2, 3}, WriteQuorum: 2, IsSealed: true}
+		m.input.Map.BlobGroups = append(m.input.Map.BlobGroups, group)
+		m.input.Map.NextBlobGroupId++
+	}
+	const item = -1
+	group.PendingHandoffs, m.items[group.Id] = []uint64{7}, []int{item}
+	m.nodes[7].getItems(group.Id)[item], m.revertedItems[item] = true, true
+	m.runSteps(10)
+	m.restoreNodes()
+	m.settle()
+	m.checkSettled()
 }
