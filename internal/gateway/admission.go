@@ -38,10 +38,14 @@ const (
 	maxUnreservedBytes = 64 << 10
 	// commitOperationBytes is the parsed, planned and encoded form of a write. A read takes a quarter.
 	commitOperationBytes = 768
-	maxEntryBytes        = keyspace.MaxKeyBytes + keyspace.MaxMetadataBytes + maxInlineBodyBytes
-	listedEntryBytes     = 256
+	// bundleCopyCount covers the copies that this node makes of a bundle as a gateway, a holder, a replica and an index builder.
+	bundleCopyCount  = 8
+	maxEntryBytes    = keyspace.MaxKeyBytes + keyspace.MaxMetadataBytes + maxInlineBodyBytes
+	listedEntryBytes = 256
 	// smallPageBytes exceeds almost every page of the default limit.
 	smallPageBytes = 256 << 10
+	// A result that cannot exceed maxUncountedResultBytes is charged only once its size is known.
+	maxUncountedResultBytes = 1 << 20
 )
 
 // queues divide the gateway's time. The caller of the gateway admits requests by their memory.
@@ -108,7 +112,7 @@ func reserveMemory(ctx context.Context, key string, byteCount int) error {
 // are charged with the response.
 func reserveReadMemory(ctx context.Context, request *quirev1.ReadRequest) error {
 	byteCount := len(request.Gets)*maxEntryBytes + min(len(request.Lists)*smallPageBytes, maxListedBytes)
-	if byteCount <= 4*smallPageBytes {
+	if byteCount <= maxUncountedResultBytes {
 		return nil
 	}
 	return admission.ReserveMemory(ctx, getFirstKey(request), int64(byteCount))
@@ -116,7 +120,7 @@ func reserveReadMemory(ctx context.Context, request *quirev1.ReadRequest) error 
 
 // reserveBodyMemory covers reading length bytes of a body and encoding them. Chunks are fetched whole.
 func reserveBodyMemory(ctx context.Context, key string, bodyBytes, length uint64) error {
-	return reserveMemory(ctx, key, int(min(bodyBytes, keyspace.MaxChunkBytes)+2*min(bodyBytes, length)))
+	return reserveMemory(ctx, key, int(min(bodyBytes, keyspace.MaxChunkBytes))+admission.EstimateResponseMemory(ctx, int(min(bodyBytes, length))))
 }
 
 // listWithinReservation lists a small page first, and reserves memory only if that is not enough.
@@ -134,7 +138,7 @@ func (g *Gateway) listWithinReservation(ctx context.Context, snapshot keyspace.V
 		return shard.Page{}, err
 	}
 	defer g.largePages.Release(ticket)
-	if err := admission.ReserveMemory(ctx, options.Prefix, int64(2*options.MaxBytes+options.Limit*listedEntryBytes)); err != nil {
+	if err := admission.ReserveMemory(ctx, options.Prefix, int64(admission.EstimateResponseMemory(ctx, options.MaxBytes)+options.Limit*listedEntryBytes)); err != nil {
 		return shard.Page{}, err
 	}
 	return g.shards.listPage(ctx, snapshot, options)
@@ -146,6 +150,43 @@ func getFirstWrittenKey(request *quirev1.CommitRequest) string {
 	}
 	first := request.Writes[0]
 	return cmp.Or(first.GetPut().GetKey(), first.GetDelete().GetKey(), first.GetMove().GetTo(), first.GetCopy().GetTo())
+}
+
+// estimateCommitBytes omits the descriptors that moves, copies and recursive writes add to the bundle.
+func estimateCommitBytes(request *quirev1.CommitRequest, requestBytes int) int {
+	bundleBytes, transferCount, pageBytes := requestBytes, 0, 0
+	for _, write := range request.Writes {
+		bundleBytes -= len(write.GetPut().GetBody())
+		if write.GetMove() != nil || write.GetCopy() != nil {
+			transferCount++
+		}
+	}
+	// The sources of transfers, and the pages of scans, are loaded before they can be counted.
+	if sourceBytes := min(transferCount, maxReadOperations) * maxEntryBytes; sourceBytes > maxUncountedResultBytes {
+		pageBytes = sourceBytes
+	} else if !isSmallCommit(request, requestBytes) {
+		pageBytes = 2 * smallPageBytes
+	}
+	return requestBytes + pageBytes + bundleCopyCount*bundleBytes + (len(request.Writes)+len(request.Reads)/4)*commitOperationBytes
+}
+
+// expansionMeter reserves what estimateCommitBytes omits, while a commit is planned.
+type expansionMeter struct {
+	ctx                  context.Context
+	reservedOperandBytes int
+}
+
+// reserveOperands takes the total size of the keys and descriptors that the plan has loaded or derived.
+func (m *expansionMeter) reserveOperands(operandBytes int) error {
+	addedBytes := operandBytes - m.reservedOperandBytes
+	if addedBytes <= maxUnreservedBytes {
+		return nil
+	}
+	m.reservedOperandBytes = operandBytes
+	if err := admission.ReserveMemory(m.ctx, "", int64(bundleCopyCount*addedBytes)); err != nil {
+		return cmp.Or(checkPrepareDeadline(m.ctx), err)
+	}
+	return nil
 }
 
 // commitTickets is the admission of a commit.
@@ -160,11 +201,10 @@ func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitReques
 		// The small commits of the prefix do not queue behind this one.
 		operationFlow = admission.NewClassFlow(principalName, "bulk")
 	}
-	if tickets.operations, err = g.commits.WaitForAdmission(ctx, operationFlow, int64(min(cost, maxCommitCost))); err == nil {
-		err = reserveMemory(ctx, key, requestBytes+(len(request.Writes)+len(request.Reads)/4)*commitOperationBytes)
+	if err = reserveMemory(ctx, key, estimateCommitBytes(request, requestBytes)); err == nil {
+		tickets.operations, err = g.commits.WaitForAdmission(ctx, operationFlow, int64(min(cost, maxCommitCost)))
 	}
 	if err != nil {
-		g.releaseCommit(tickets)
 		return commitTickets{}, cmp.Or(checkPrepareDeadline(ctx), err)
 	}
 	tickets.request = g.requests.AdmitAtOnce(flow, 1)

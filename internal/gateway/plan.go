@@ -45,6 +45,7 @@ type planner struct {
 	writeCount int
 	// operandBytes counts the keys and descriptors that the plan has loaded or derived.
 	operandBytes int
+	expansion    expansionMeter
 	// listing answers for the keys that it covers.
 	listing turn.Listing
 	// uncheckedKeys are destinations that the plan takes to be absent without having read them. The
@@ -58,7 +59,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	clientReadKeys := sortDistinct(append(arrays.clientReadKeys[:0], reads.keys...))
 	*p = planner{
 		shards: g.shards, snapshot: record.Snapshot, reads: reads, listing: g.turns.GetListing(attempt.turnTicket),
-		states: slices.Grow(arrays.states[:0], 2*len(writes)),
+		states: slices.Grow(arrays.states[:0], 2*len(writes)), expansion: expansionMeter{ctx: ctx},
 	}
 	timer := startStage(g.metrics.resolveSeconds)
 	if err := p.applyWrites(ctx, writes, arrays.operands[:0]); err != nil {
@@ -101,7 +102,7 @@ func (p *planner) chargeBytes(byteCount int) error {
 	if p.operandBytes += byteCount; p.operandBytes > maxOperandBytes {
 		return errcode.New(errcode.TooLarge, "the keys and descriptors of the transaction's sources take more than %d bytes", maxOperandBytes)
 	}
-	return nil
+	return p.expansion.reserveOperands(p.operandBytes)
 }
 
 func sortDistinct(keys []string) []string {

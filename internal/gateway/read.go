@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -276,7 +277,7 @@ func (g *Gateway) getObjects(ctx context.Context, snapshot keyspace.Version, get
 			}
 		}
 	}
-	if err := reserveMemory(ctx, keys[0], 2*int(attachedBytes)); err != nil {
+	if err := reserveMemory(ctx, keys[0], admission.EstimateResponseMemory(ctx, int(attachedBytes))); err != nil {
 		return nil, err
 	}
 	return results, runTasks(ctx, len(chunkedIndexes), true, func(ctx context.Context, position int) (err error) {

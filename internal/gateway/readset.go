@@ -77,7 +77,7 @@ func (r *readSet) expandListings(ctx context.Context, shards shardReader, snapsh
 
 // visitPages lists options.Range to its end.
 func visitPages(ctx context.Context, shards shardReader, snapshot keyspace.Version, options shard.ListOptions, visit func(shard.Page) error) error {
-	options.Limit, options.MaxBytes = maxListLimit, maxListedBytes
+	options.Limit, options.MaxBytes = maxListLimit, smallPageBytes
 	for {
 		page, err := shards.listPage(ctx, snapshot, options)
 		if err == nil {

@@ -37,7 +37,7 @@ type Config struct {
 	FS       vfs.FS
 	Listener net.Listener
 	Dial     func(ctx context.Context, address string) (net.Conn, error)
-	// MemoryBytes replaces the machine's memory in the budgets of the blob holder and the index builder, if set.
+	// MemoryBytes replaces the machine's memory in the budgets of requests, the blob holder and the index builder, if set.
 	MemoryBytes int64
 	// PlanNextMap replaces placement.PlanNextMap, if set.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap

@@ -65,8 +65,7 @@ func (e *endpoint) checkRequestSize(byteCount int64) error {
 // admittedCall is the context of a call on any protocol. It implements transport.AdmittedCall.
 type admittedCall struct {
 	admission.Reservation
-	endpoint       *endpoint
-	responseFactor int64
+	endpoint *endpoint
 }
 
 // admitCall checks the caller's rights and reserves memory for payloadBytes, before any are read.
@@ -79,7 +78,7 @@ func (e *endpoint) admitCall(ctx context.Context, memory *admission.Queue, paylo
 	if err := e.checkRequestSize(int64(payloadBytes)); err != nil {
 		return nil, err
 	}
-	call := &admittedCall{Reservation: admission.Reservation{Context: ctx, Queue: memory}, endpoint: e, responseFactor: framedResponseFactor}
+	call := &admittedCall{Reservation: admission.Reservation{Context: ctx, Queue: memory, ResponseFactor: framedResponseFactor}, endpoint: e}
 	return call, call.Open(admission.NewClassFlow(principal.Name, e.name), int64(callOverheadBytes+payloadBytes))
 }
 
@@ -103,7 +102,7 @@ func (c *admittedCall) reserveDecodedBytes(byteCount int64) error {
 	case byteCount > c.getMaxDecodedBytes():
 		return errcode.New(errcode.TooLarge, "the request has so many elements that it would take over %d bytes once decoded", c.getMaxDecodedBytes())
 	default:
-		return c.TryGrow(byteCount)
+		return c.Grow(c, byteCount)
 	}
 }
 
@@ -112,8 +111,8 @@ func (c *admittedCall) AdmitResponse(byteCount int) error {
 	if byteCount <= maxUnchargedBytes {
 		return nil
 	}
-	if missingBytes := c.responseFactor*int64(byteCount) - c.GetBytes(); missingBytes > 0 {
-		return c.TryGrow(missingBytes)
+	if missingBytes := int64(c.ResponseFactor*byteCount) - c.GetBytes(); missingBytes > 0 {
+		return c.Grow(c, missingBytes)
 	}
 	return nil
 }

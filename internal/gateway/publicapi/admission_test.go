@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -32,7 +33,10 @@ import (
 const commitPath = "/quire.v1.StoreService/Commit"
 
 // smallNode has the minimum budgets: 64 MiB for requests, and as much for transfers.
-var smallNode = testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = 256 << 20 }}
+var smallNode = testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) {
+	// A disk that can lose power copies the whole file at each sync.
+	config.MemoryBytes, config.FS = 256<<20, vfs.NewMem()
+}}
 
 func measureAllocatedBytes(action func()) uint64 {
 	var before, after runtime.MemStats

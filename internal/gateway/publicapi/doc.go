@@ -5,6 +5,8 @@
 //   - Each method is routed once, behind its entry in rules, and behaves the same on every protocol.
 //     The plain HTTP calls use those routed methods too. No other package checks a right or a prefix
 //     for an RPC.
+//   - A call reserves memory before its request is read, decompressed or decoded, and holds it until
+//     its response is written.
 //   - Only root may call a method that has no rule.
 //   - A plain HTTP write commits only after its whole body has arrived.
 package publicapi

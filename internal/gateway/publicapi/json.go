@@ -22,6 +22,6 @@ func getHandlerOptions() []connect.HandlerOption {
 	return []connect.HandlerOption{
 		connect.WithCodec(jsonCodec{"json"}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
-		connect.WithCompressMinBytes(64 << 10),
+		connect.WithCompressMinBytes(minCodecBytes),
 	}
 }

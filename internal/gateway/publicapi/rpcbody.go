@@ -24,9 +24,10 @@ const (
 	compressedFlag = 1
 
 	// A body is read in blocks that double from minBlockBytes, so a caller pays for what it has sent.
-	minBlockBytes   = 2 << 10
-	maxBlockBytes   = 1 << 20
-	gzipReaderBytes = 48 << 10
+	minBlockBytes = 2 << 10
+	maxBlockBytes = 1 << 20
+	// bodyMemoryFactor covers the blocks and their concatenation, and afterwards that and the decoded strings.
+	bodyMemoryFactor = 2
 
 	// The memory per byte of a response's binary encoding: its messages, its encoding and its compression.
 	binaryResponseFactor = 3
@@ -73,64 +74,68 @@ func (b *rpcBody) Read(destination []byte) (int, error) {
 }
 
 // decodeMessage reserves memory before each step that allocates it.
-func (b *rpcBody) decodeMessage(call *admittedCall, message proto.Message) error {
-	data, err := b.readMessage(call)
-	switch {
-	case err != nil:
-	case b.isJSON:
-		// Unlike Connect's codec, this refuses unknown fields: a commit with a misspelled "reads" would
-		// otherwise skip its conflict check.
-		if err = call.reserveDecodedBytes(int64(len(data)) + estimateDecodedJSONBytes(data)); err == nil {
-			err = protojson.Unmarshal(data, message)
-		}
-	default:
-		if err = call.AdmitDecoding(data); err == nil {
-			err = proto.Unmarshal(data, message)
-		}
+func (c *rpcCall) decodeMessage(message proto.Message) error {
+	data, isCompressed, err := c.body.readMessage(c.admitted)
+	if err == nil {
+		err = c.decodeData(data, isCompressed, message)
 	}
 	if _, isCoded := errors.AsType[*errcode.Error](err); err != nil && !isCoded {
-		return errcode.New(errcode.InvalidArgument, "the request is malformed or incomplete after %d bytes: %.1000v", b.receivedBytes, err)
+		return errcode.New(errcode.InvalidArgument, "the request is malformed or incomplete after %d bytes: %.1000v", c.body.receivedBytes, err)
 	}
 	return err
 }
 
-// readMessage returns the decompressed message.
-func (b *rpcBody) readMessage(call *admittedCall) ([]byte, error) {
+func (c *rpcCall) decodeData(data []byte, isCompressed bool, message proto.Message) (err error) {
+	if isCompressed || len(data) >= minCodecBytes {
+		if err := c.acquireCodecSlot(); err != nil {
+			return err
+		}
+		defer c.releaseCodecSlot()
+	}
+	if isCompressed && len(data) > 0 {
+		decompressor, err := gzip.NewReader(bytes.NewReader(data))
+		if err != nil {
+			return err
+		}
+		if data, err = readWithinReservation(c.admitted, decompressor); err != nil {
+			return err
+		}
+	}
+	if !c.body.isJSON {
+		if err = c.admitted.AdmitDecoding(data); err == nil {
+			err = proto.Unmarshal(data, message)
+		}
+	} else if err = c.admitted.reserveDecodedBytes(int64(len(data)) + estimateDecodedJSONBytes(data)); err == nil {
+		// Unlike Connect's codec, this refuses unknown fields: a commit with a misspelled "reads" would
+		// otherwise skip its conflict check.
+		err = protojson.Unmarshal(data, message)
+	}
+	return err
+}
+
+func (b *rpcBody) readMessage(call *admittedCall) (data []byte, isCompressed bool, err error) {
 	header := b.request.Header
 	size, isCompressed := b.request.ContentLength, header.Get("Content-Encoding") == "gzip"
 	if b.hasEnvelope {
 		var envelope [envelopeBytes]byte
 		if _, err := io.ReadFull(b, envelope[:]); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		size, isCompressed = int64(binary.BigEndian.Uint32(envelope[1:])), envelope[0] == compressedFlag && header.Get("Grpc-Encoding") == "gzip"
 		if envelope[0] != 0 && !isCompressed {
-			return nil, errcode.New(errcode.InvalidArgument, "the message has the flags %#x; expected 0, or 1 with Grpc-Encoding: gzip", envelope[0])
+			return nil, false, errcode.New(errcode.InvalidArgument, "the message has the flags %#x; expected 0, or 1 with Grpc-Encoding: gzip", envelope[0])
 		}
 	}
-	if err := call.endpoint.checkRequestSize(size); err != nil {
-		return nil, err
+	if err := cmp.Or(call.endpoint.checkRequestSize(size), call.Queue.CheckCost(bodyMemoryFactor*size)); err != nil {
+		return nil, false, err
 	}
-	// The limit ends an endless stream of empty compressed blocks.
-	source := io.LimitReader(b, int64(call.endpoint.maxRequestBytes)+1)
-	if isCompressed && size != 0 {
-		if err := call.TryGrow(gzipReaderBytes); err != nil {
-			return nil, err
-		}
-		var err error
-		if source, err = gzip.NewReader(source); err != nil {
-			return nil, err
-		}
+	if data, err = readWithinReservation(call, b); err == nil && b.hasEnvelope && int64(len(data)) != size {
+		err = errcode.New(errcode.InvalidArgument, "the body has %d bytes after its envelope; expected one message of %d", len(data), size)
 	}
-	data, err := readWithinReservation(call, source)
-	if err == nil && b.hasEnvelope && int64(b.receivedBytes) != envelopeBytes+size {
-		return nil, errcode.New(errcode.InvalidArgument, "the body has %d bytes after its envelope; expected one message of %d", b.receivedBytes-envelopeBytes, size)
-	}
-	return data, err
+	return data, isCompressed, err
 }
 
-// readWithinReservation is io.ReadAll. It reserves two bytes for each: the blocks and their
-// concatenation, and afterwards the concatenation and the decoded strings.
+// readWithinReservation is io.ReadAll that reserves memory for each block.
 func readWithinReservation(call *admittedCall, source io.Reader) ([]byte, error) {
 	var fullBlocks [][]byte
 	block, totalBytes := make([]byte, 0, minBlockBytes), 0
@@ -146,7 +151,7 @@ func readWithinReservation(call *admittedCall, source io.Reader) ([]byte, error)
 			return nil, err
 		case len(block) == cap(block):
 			blockBytes := min(2*len(block), maxBlockBytes)
-			if err := call.TryGrow(2 * int64(blockBytes)); err != nil {
+			if err := call.Grow(call, bodyMemoryFactor*int64(blockBytes)); err != nil {
 				return nil, err
 			}
 			fullBlocks, block = append(fullBlocks, block), make([]byte, 0, blockBytes)

@@ -8,13 +8,49 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
-// rpcCall passes a call through Connect to its handler.
+// Messages of at least minCodecBytes, and compressed ones, are decoded and encoded in a codec slot.
+const minCodecBytes = 64 << 10
+
+// rpcCall passes a call through Connect to its handler. Connect writes the response to it once that
+// is encoded and compressed, which frees the codec slot.
 type rpcCall struct {
-	admitted *admittedCall
-	body     *rpcBody
+	http.ResponseWriter
+	admitted    *admittedCall
+	body        *rpcBody
+	codecs      *admission.Queue
+	codecTicket admission.Ticket
+}
+
+func (c *rpcCall) Write(data []byte) (int, error) {
+	c.releaseCodecSlot()
+	return c.ResponseWriter.Write(data)
+}
+
+// Flush implements http.Flusher. An error means that the caller has gone.
+func (c *rpcCall) Flush() { _ = c.body.controller.Flush() }
+
+func (c *rpcCall) acquireCodecSlot() (err error) {
+	c.codecTicket, err = c.codecs.WaitForAdmission(c.admitted, admission.NewClassFlow(getPrincipalName(c.admitted), c.admitted.endpoint.name), admission.SlotCost)
+	return err
+}
+
+func (c *rpcCall) releaseCodecSlot() {
+	c.codecs.Release(c.codecTicket)
+	c.codecTicket = admission.Ticket{}
+}
+
+func (c *rpcCall) admitResponse(byteCount int) error {
+	err := c.admitted.AdmitResponse(byteCount)
+	if err == nil && byteCount >= minCodecBytes {
+		err = c.acquireCodecSlot()
+	}
+	// JSON is larger than byteCount. The server clears the deadline after each response.
+	_ = c.body.controller.SetWriteDeadline(time.Now().Add(transport.GetBodyTimeout(2 * byteCount)))
+	return err
 }
 
 type rpcCallKey struct{}
@@ -24,18 +60,15 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 	s *Server, method *endpoint, handler handlerFunc[Request, Response],
 ) http.HandlerFunc {
 	serveCall := func(ctx context.Context, request *Request) (*Response, error) {
-		call := ctx.Value(rpcCallKey{}).(rpcCall)
-		if err := call.body.decodeMessage(call.admitted, any(request).(proto.Message)); err != nil {
+		call := ctx.Value(rpcCallKey{}).(*rpcCall)
+		if err := call.decodeMessage(any(request).(proto.Message)); err != nil {
 			return nil, err
 		}
 		response, err := handler(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		responseBytes := ResponsePointer(response).SizeVT()
-		// The server clears the deadline after each response.
-		_ = call.body.controller.SetWriteDeadline(time.Now().Add(transport.GetBodyTimeout(2 * responseBytes)))
-		return response, call.admitted.AdmitResponse(responseBytes)
+		return response, call.admitResponse(ResponsePointer(response).SizeVT())
 	}
 	protocols := connect.NewUnaryHandlerSimple("/"+method.name, func(ctx context.Context, request *Request) (*Response, error) {
 		response, err := serveCall(ctx, request)
@@ -53,11 +86,13 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 		}
 		defer admitted.Release()
 		body := newRPCBody(writer, request)
-		if admitted.responseFactor = binaryResponseFactor; body.isJSON {
-			admitted.responseFactor = jsonResponseFactor
+		if admitted.ResponseFactor = binaryResponseFactor; body.isJSON {
+			admitted.ResponseFactor = jsonResponseFactor
 		}
-		emptied := request.WithContext(context.WithValue(admitted, rpcCallKey{}, rpcCall{admitted, body}))
+		call := &rpcCall{ResponseWriter: writer, admitted: admitted, body: body, codecs: s.codecs}
+		defer call.releaseCodecSlot()
+		emptied := request.WithContext(context.WithValue(admitted, rpcCallKey{}, call))
 		emptied.Body = body.getEmptyMessage()
-		protocols.ServeHTTP(writer, emptied)
+		protocols.ServeHTTP(call, emptied)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 
@@ -54,7 +55,9 @@ type Server struct {
 	objects objectServer
 	backend atomic.Pointer[Backend]
 	// memory counts the bytes of the requests in progress, on every protocol.
-	memory    *admission.Queue
+	memory *admission.Queue
+	// codecs divides the processors between large gRPC and JSON messages. Their memory bounds the waiters.
+	codecs    *admission.Queue
 	endpoints map[string]*endpoint
 }
 
@@ -73,12 +76,13 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		framed: transport.NewServer(config.Logger), mux: http.NewServeMux(), endpoints: map[string]*endpoint{},
 		memory: newMemoryQueue("request bytes", config.MemoryBytes/requestMemoryDivisor, maxRequestDelay),
+		codecs: &admission.Queue{Name: "codec slots", Capacity: admission.ComputeSlotCapacity(int64(max(1, runtime.GOMAXPROCS(0)/2)))},
 	}
 	s.objects = objectServer{
 		getBackend: s.getBackend, memory: s.memory,
 		buffers: newMemoryQueue("transfer bytes", config.MemoryBytes/transferMemoryDivisor, maxTransferDelay),
 	}
-	admissionmetrics.RegisterQueues(config.Metrics, s.memory, s.objects.buffers)
+	admissionmetrics.RegisterQueues(config.Metrics, s.memory, s.codecs, s.objects.buffers)
 	s.framed.SetAdmission(s.admitFramedCall)
 	s.mux.Handle(transport.ClientPath, s.framed)
 	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {

@@ -9,7 +9,7 @@
 //   - One flow holds at most about 4/5 of the capacity and one principal 8/9, so a newcomer does not
 //     wait for work that cannot be preempted. Only AdmitAtOnce exceeds these shares.
 //   - Under contention principals converge on equal shares, and so do the flows of one principal.
-//     The requests of one flow are admitted in order of arrival.
+//     The requests of one flow are admitted in order of arrival, after its largest growing one.
 //   - No request waits for longer than MaxDelay.
 //   - A request that does not wait takes one lock and allocates nothing.
 //

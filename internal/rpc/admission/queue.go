@@ -8,7 +8,11 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
-const expiryPeriod = 50 * time.Millisecond
+const (
+	expiryPeriod = 50 * time.Millisecond
+	// A ticket that holds under 1/largeTicketDivisor of the capacity does not keep a waiter from its room.
+	largeTicketDivisor = 256
+)
 
 // Queue limits the total cost of the work in progress. Its exported fields are set before its first use.
 type Queue struct {
@@ -64,6 +68,14 @@ func (q *Queue) GetUsage() Usage {
 // GetMaxCost returns the highest cost of one ticket. A higher one fails with TooLarge.
 func (q *Queue) GetMaxCost() int64 { return max(1, q.Capacity*3/4) }
 
+// CheckCost returns TooLarge if no ticket can hold cost.
+func (q *Queue) CheckCost(cost int64) error {
+	if cost <= q.GetMaxCost() {
+		return nil
+	}
+	return errcode.New(errcode.TooLarge, "the request needs at least %d %s; with this node's memory, the limit for one request is %d", cost, q.Name, q.GetMaxCost())
+}
+
 // AdmitAtOnce counts work that must neither wait nor fail. It requires HasExpiry.
 func (q *Queue) AdmitAtOnce(flow Flow, cost int64) Ticket {
 	q.lockAndExpire()
@@ -77,17 +89,15 @@ func (q *Queue) TryAdmit(flow Flow, cost int64) (ticket Ticket, err error) {
 	return ticket, err
 }
 
-// TryGrow adds cost to ticket, which is empty or belongs to flow. It does not wait, because
-// holders that wait for each other would deadlock. After an error the ticket is unchanged.
+// TryGrow adds cost to ticket without waiting, and moves it to flow. After an error it is unchanged.
 func (q *Queue) TryGrow(ticket *Ticket, flow Flow, cost int64) error {
 	q.lockAndExpire()
 	defer q.mutex.Unlock()
-	if err := q.checkCost(ticket.cost + cost); err != nil {
+	if err := q.CheckCost(ticket.cost + cost); err != nil {
 		return err
 	}
 	owner := q.openAccount(flow)
-	// Work in progress goes ahead of its flow's waiters, which need it to end.
-	if !q.hasRoomFor(owner, cost) || ticket.cost == 0 && owner.waiters.Len() > 0 {
+	if !q.hasRoomFor(owner, cost) || owner.waiters.Len() > 0 && q.isLarge(ticket.cost+cost) {
 		q.updateAccount(owner)
 		return q.refuseRequest("has no room for the request within the caller's share")
 	}
@@ -120,6 +130,8 @@ func (q *Queue) HasWaiters(flow Flow) bool {
 	return owner != nil && owner.waiters.Len() > 0
 }
 
+func (q *Queue) isLarge(cost int64) bool { return cost >= q.Capacity/largeTicketDivisor }
+
 func (q *Queue) lockAndExpire() {
 	if !q.HasExpiry {
 		q.mutex.Lock()
@@ -140,14 +152,6 @@ func (q *Queue) lockAndExpire() {
 // The remaining methods require q.mutex.
 
 func (q *Queue) isExpired(ticket Ticket) bool { return q.period-ticket.period >= 2 }
-
-func (q *Queue) checkCost(cost int64) error {
-	if cost <= q.GetMaxCost() {
-		return nil
-	}
-	q.refusalCount++
-	return errcode.New(errcode.TooLarge, "the request needs at least %d of the node's %s; the limit for one request is %d", cost, q.Name, q.GetMaxCost())
-}
 
 func (q *Queue) refuseRequest(reason string) error {
 	q.refusalCount++

@@ -244,6 +244,33 @@ func TestReservationCannotOutgrowTheQueue(t *testing.T) {
 	}
 }
 
+func TestGrowingRequestsDoNotStarveEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Each request needs over half of the capacity, and takes 11 ms.
+		queue := &Queue{Capacity: 1 << 20, MaxDelay: maxQueueDelay}
+		var completedCount atomic.Int64
+		var clients sync.WaitGroup
+		for range 16 {
+			clients.Go(func() {
+				for endTime := time.Now().Add(1100 * time.Millisecond); time.Now().Before(endTime); time.Sleep(time.Millisecond) {
+					reservation := &Reservation{Context: t.Context(), Queue: queue}
+					err := reservation.Open(heavyFlow, 100)
+					for step := 0; step < 10 && err == nil; step++ {
+						err = reservation.Grow(reservation, int64(30_000+step/9*400_000))
+						time.Sleep(time.Millisecond)
+					}
+					if reservation.Release(); err == nil {
+						completedCount.Add(1)
+					}
+				}
+			})
+		}
+		if clients.Wait(); completedCount.Load() < 80 || queue.GetUsage().HeldCost != 0 {
+			t.Errorf("%d requests completed, and the queue has %+v; one client alone completes 100", completedCount.Load(), queue.GetUsage())
+		}
+	})
+}
+
 func TestRandomOperationsKeepTheInvariants(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {

@@ -5,16 +5,14 @@ import (
 	"sync"
 )
 
-// A reservation may wait for more only while it holds under 1/waitingShareDivisor of the capacity.
-// Larger ones would wait for each other.
-const waitingShareDivisor = 256
-
 // Reservation is the memory of one request, from before it is read until its response has been sent.
 // It is the request's context, so that code which is about to allocate can call ReserveMemory.
 type Reservation struct {
 	context.Context
 	// Queue counts bytes, and has no expiry.
 	Queue *Queue
+	// ResponseFactor is the memory for each byte of a response's binary encoding.
+	ResponseFactor int
 
 	mutex      sync.Mutex
 	flow       Flow
@@ -39,14 +37,12 @@ func (r *Reservation) Open(flow Flow, byteCount int64) (err error) {
 	return err
 }
 
-// TryGrow adds byteCount without waiting.
-func (r *Reservation) TryGrow(byteCount int64) error {
+// Grow adds byteCount. Its errors are those of WaitForAdmission.
+func (r *Reservation) Grow(ctx context.Context, byteCount int64) error {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isReleased {
-		return context.Canceled
-	}
-	return r.Queue.TryGrow(&r.ticket, r.flow, byteCount)
+	flow, heldBytes := r.flow, r.ticket.cost
+	r.mutex.Unlock()
+	return r.addTicket(r.Queue.waitToGrow(ctx, flow, heldBytes, byteCount))
 }
 
 // GetBytes returns the reserved memory.
@@ -64,21 +60,32 @@ func (r *Reservation) Release() {
 	r.ticket, r.isReleased = Ticket{}, true
 }
 
-// ReserveMemory adds byteCount to the reservation of ctx, if it has one, and moves all of it to the
-// flow of key. The caller allocates only after a success. The errors are those of WaitForAdmission.
+// ReserveMemory adds byteCount to the reservation of ctx, if it has one. The caller allocates only after
+// a success. A reservation that is still small moves to the flow of key, and waits in order of arrival.
 func ReserveMemory(ctx context.Context, key string, byteCount int64) error {
 	r, _ := ctx.Value(reservationKey{}).(*Reservation)
 	if r == nil {
 		return nil
 	}
+	if heldBytes := r.GetBytes(); r.Queue.isLarge(heldBytes) || heldBytes+byteCount > r.Queue.GetMaxCost() {
+		return r.Grow(ctx, byteCount)
+	}
 	r.mutex.Lock()
 	r.flow.prefix = NewFlow("", key).prefix
-	flow, heldBytes := r.flow, r.ticket.cost
+	flow := r.flow
 	r.mutex.Unlock()
-	if heldBytes >= r.Queue.Capacity/waitingShareDivisor || heldBytes+byteCount > r.Queue.GetMaxCost() {
-		return r.TryGrow(byteCount)
+	return r.addTicket(r.Queue.WaitForAdmission(ctx, flow, byteCount))
+}
+
+// EstimateResponseMemory returns the memory that a response of byteCount takes on the protocol of ctx.
+func EstimateResponseMemory(ctx context.Context, byteCount int) int {
+	if r, _ := ctx.Value(reservationKey{}).(*Reservation); r != nil {
+		return max(r.ResponseFactor, 1) * byteCount
 	}
-	added, err := r.Queue.WaitForAdmission(ctx, flow, byteCount)
+	return byteCount
+}
+
+func (r *Reservation) addTicket(added Ticket, err error) error {
 	if err != nil {
 		return err
 	}

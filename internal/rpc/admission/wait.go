@@ -8,7 +8,9 @@ import (
 
 // waiter is a queued request. The queue's mutex guards it until done is closed.
 type waiter struct {
-	cost     int64
+	cost int64
+	// heldCost is what the request holds already, if it is growing.
+	heldCost int64
 	queuedAt time.Time
 	deadline time.Time // zero if the caller has none
 	flow     *account
@@ -32,6 +34,51 @@ func (q *Queue) WaitForAdmission(ctx context.Context, flow Flow, cost int64) (Ti
 	if queued == nil {
 		return ticket, err
 	}
+	return q.waitInQueue(ctx, queued)
+}
+
+// waitToGrow admits cost for a request that holds heldCost. If all such requests waited they would
+// deadlock, and if none did they could all fail for ever. So only the largest of a flow waits, ahead of the rest.
+func (q *Queue) waitToGrow(ctx context.Context, flow Flow, heldCost, cost int64) (Ticket, error) {
+	ticket, queued, err := q.growOrEnqueue(flow, heldCost, cost)
+	if queued == nil {
+		return ticket, err
+	}
+	return q.waitInQueue(ctx, queued)
+}
+
+func (q *Queue) growOrEnqueue(flow Flow, heldCost, cost int64) (Ticket, *waiter, error) {
+	const reason = "needs its room for a larger request of the caller"
+	q.lockAndExpire()
+	defer q.mutex.Unlock()
+	if err := q.CheckCost(heldCost + cost); err != nil {
+		return Ticket{}, nil, err
+	}
+	owner := q.openAccount(flow)
+	var rival *waiter
+	if owner.waiters.Len() > 0 && owner.getFirstWaiter().heldCost > 0 {
+		rival = owner.getFirstWaiter()
+	}
+	switch hasRoom := q.hasRoomFor(owner, cost); {
+	case rival != nil && rival.heldCost >= heldCost && (!hasRoom || q.isLarge(heldCost+cost)):
+		return Ticket{}, nil, q.refuseRequest(reason)
+	case hasRoom:
+		return q.issueTicket(owner, cost), nil, nil
+	}
+	queued := &waiter{cost: cost, heldCost: heldCost, queuedAt: time.Now(), flow: owner, done: make(chan struct{})}
+	queued.element, owner.advancedAt = owner.waiters.PushFront(queued), queued.queuedAt
+	q.waiterCount++
+	q.updateAccount(owner)
+	if rival != nil {
+		rival.err = q.refuseRequest(reason)
+		q.removeWaiter(rival)
+		close(rival.done)
+	}
+	return Ticket{}, queued, nil
+}
+
+func (q *Queue) waitInQueue(ctx context.Context, queued *waiter) (Ticket, error) {
+	var err error
 	var timeout <-chan time.Time
 	if q.MaxDelay > 0 {
 		timer := time.NewTimer(q.MaxDelay)
@@ -61,7 +108,7 @@ func (q *Queue) WaitForAdmission(ctx context.Context, flow Flow, cost int64) (Ti
 func (q *Queue) admitOrEnqueue(ctx context.Context, flow Flow, cost int64) (Ticket, *waiter, error) {
 	q.lockAndExpire()
 	defer q.mutex.Unlock()
-	if err := q.checkCost(cost); err != nil {
+	if err := q.CheckCost(cost); err != nil {
 		return Ticket{}, nil, err
 	}
 	owner := q.openAccount(flow)
