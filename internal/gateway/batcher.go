@@ -110,6 +110,9 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 	if item.bundle == nil {
 		queue = &b.withoutBundles
 	}
+	if certifier.EncodedRecord(item.record).IsBulk() {
+		byteCount = max(byteCount, maxBatchBytes+1)
+	}
 	b.mutex.Lock()
 	batch := queue.open
 	isOwner := batch == nil || batch.byteCount+byteCount > maxBatchBytes

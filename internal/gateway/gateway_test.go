@@ -182,6 +182,30 @@ func TestListingDependencyIgnoresExistingSubtreesOnly(t *testing.T) {
 	})
 }
 
+func TestReadSetAtTheLimitIsCertified(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		request := newRequest(newPut("result", ""))
+		addRead := func() {
+			prefix := fmt.Sprintf("d/%06d/", len(request.Reads))
+			request.Reads = append(request.Reads, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Prefix{Prefix: prefix}})
+		}
+		for range keyspace.MaxReadCount {
+			addRead()
+		}
+		request.Snapshot = f.commitWrites(newPut("d/123456.txt", "")) - 1
+		if response := f.decideRequest(0, request); !response.Outcome.Committed {
+			f.Errorf("after a write between the ranges the outcome is %v, expected a commit", response.Outcome)
+		}
+		f.commitWrites(newPut("d/123456/a", ""))
+		if response := f.decideRequest(1, request); string(response.ConflictRange.GetStart()) != "d/123456/" {
+			f.Errorf("after a write into a range the response is %v, expected a conflict on that range", response)
+		}
+		addRead()
+		_, err := api.Commit.Call(f.Context(), f.peers[2], request)
+		f.expectCode(err, errcode.TooLarge, "250001 keys and ranges")
+	})
+}
+
 func TestResendReturnsTheFirstOutcome(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		request := newRequest(newMove(&quirev1.Transfer{From: "a", To: "b"}))

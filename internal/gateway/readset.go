@@ -56,13 +56,14 @@ func (r *readSet) addDependency(message *quirev1.ReadDependency) error {
 
 // expandListings repeats each listing at the snapshot to learn its gaps and witnesses.
 func (r *readSet) expandListings(ctx context.Context, shards shardReader, snapshot keyspace.Version) error {
+	firstWitnessIndex := len(r.keys)
 	for _, prefix := range r.listedPrefixes {
 		var witnesses []string
 		options := shard.ListOptions{Range: keyspace.NewPrefixRange(prefix), Prefix: prefix, IsDelimited: true}
 		err := visitPages(ctx, shards, snapshot, options, func(page shard.Page) error {
 			witnesses = append(witnesses, page.Witnesses...)
-			if len(r.keys)+len(witnesses) > keyspace.MaxRecordBytes/4 {
-				return errcode.New(errcode.TooLarge, "listing %q has too many child prefixes for a record of %d bytes", prefix, keyspace.MaxRecordBytes)
+			if readCount := len(r.keys) - firstWitnessIndex + len(witnesses); readCount > keyspace.MaxReadCount {
+				return newReadLimitError(readCount)
 			}
 			return nil
 		})
@@ -73,6 +74,11 @@ func (r *readSet) expandListings(ctx context.Context, shards shardReader, snapsh
 		r.ranges = append(r.ranges, keyspace.GetListingGaps(prefix, options.Range, witnesses)...)
 	}
 	return nil
+}
+
+func newReadLimitError(readCount int) error {
+	return errcode.New(errcode.TooLarge, "the transaction depends on at least %d keys and ranges; the limit is %d, so depend on a prefix that covers them",
+		readCount, keyspace.MaxReadCount)
 }
 
 // visitPages lists options.Range to its end.

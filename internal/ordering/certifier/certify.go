@@ -3,7 +3,6 @@ package certifier
 import (
 	"fmt"
 
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
 )
@@ -60,10 +59,10 @@ func (m *Machine) prefetchRecords(records []decodedRecord) {
 	var outcomeKeys [decodeAheadCount]outcomestore.Key
 	for index := range records {
 		record := &records[index]
-		m.history.QueuePrefetch(&record.writeList)
+		m.history.inline.QueuePrefetch(&record.writeList)
 		outcomeKeys[index] = outcomestore.NewKey(record.id.Snapshot, record.id.Hash)
 	}
-	m.history.Prefetch()
+	m.history.inline.Prefetch()
 	m.outcomes.Prefetch(outcomeKeys[:len(records)])
 }
 
@@ -125,13 +124,20 @@ func isIDExpired(id TransactionID, outcomeFloor uint64) bool {
 
 // findConflict returns a verdict's conflictIndex, or -1.
 func (m *Machine) findConflict(record *decodedRecord) int {
+	if record.precheck.conflictNumber != 0 {
+		return int(record.precheck.conflictNumber) - 1
+	}
+	if record.large != nil {
+		cleanVersion := max(record.snapshot, record.precheck.cleanVersion)
+		return record.large.findConflict(func(start, end []byte) bool { return m.history.isIndexedRangeWritten(start, end, cleanVersion) })
+	}
 	rangeCount := len(record.rangeBounds) / 2
 	for index := range rangeCount {
-		if m.history.IsRangeWritten(record.rangeBounds[2*index], record.rangeBounds[2*index+1], record.snapshot) {
+		if m.history.isRangeWritten(record.rangeBounds[2*index], record.rangeBounds[2*index+1], record.snapshot) {
 			return index
 		}
 	}
-	if index := m.history.FindWrittenKey(record.readList, record.snapshot); index >= 0 {
+	if index := m.history.findWrittenKey(record); index >= 0 {
 		return rangeCount + index
 	}
 	return -1
@@ -140,7 +146,11 @@ func (m *Machine) findConflict(record *decodedRecord) int {
 func (m *Machine) commitRecord(record *decodedRecord) {
 	m.state.Watermarks.Version++
 	m.state.WrittenKeyCount += uint64(len(record.writeKeys))
-	m.history.Add(&record.writeList, m.state.Watermarks.Version)
+	m.history.addRecord(record, m.state.Watermarks.Version)
+	if record.large != nil {
+		m.state.WrittenKeyCount += uint64(record.large.getWriteCount())
+		m.deferredSignal.Send()
+	}
 }
 
 // fillOutcome is called after commitRecord, if v commits.
@@ -154,16 +164,8 @@ func (m *Machine) fillOutcome(outcome *Outcome, record *decodedRecord, v verdict
 	case v.status == StatusAborted:
 		outcome.WritesDigest = record.writesDigest
 	}
-	if v.isDuplicate || v.reason != ReasonConflict {
-		return nil
-	}
-	switch index, rangeCount := v.conflictIndex, uint64(len(record.rangeBounds)/2); {
-	case index < rangeCount:
-		outcome.ConflictRange = keyspace.Range{Start: string(record.rangeBounds[2*index]), End: string(record.rangeBounds[2*index+1])}
-	case index-rangeCount < uint64(len(record.readKeys)):
-		outcome.ConflictKey = string(record.readKeys[index-rangeCount])
-	default:
-		return fmt.Errorf("stored verdict names read item %d, which the record lacks: %w", index, ErrCorrupt)
+	if !v.isDuplicate && v.reason == ReasonConflict && !record.describeConflict(outcome, v.conflictIndex) {
+		return fmt.Errorf("stored verdict names read item %d, which the record lacks: %w", v.conflictIndex, ErrCorrupt)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@
 //   - Log time moves only by the increments in entries. No decision reads a clock.
 //   - The entries above the checkpoint index hold every commit above the conflict floor and the
 //     feed floor, so a checkpoint contains no conflict history.
+//   - The work of Apply for one record is bounded: see largerecord.go.
 //
 // machine.go applies entries, prepare.go decodes large ones in advance, certify.go decides records,
 // state.go, command.go and pin.go derive the watermarks, schedule.go picks the checkpoint index, and

@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,12 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
-	"github.com/palisade-docs/quire/internal/ordering/certifier/conflict"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
@@ -46,10 +47,16 @@ type Machine struct {
 	outcomes     *outcomestore.Store
 	checkpointer *checkpointer
 	preparer     preparer
+	// bulkSlot is held from the precheck of a bulk record until its proposal ends.
+	bulkSlot *semaphore.Weighted
+	// sharedHistory is history, for background work. deferredSignal wakes the insertion of its deferred commits.
+	sharedHistory  atomic.Pointer[writeHistory]
+	deferredSignal lifetime.Signal
+	tasks          *lifetime.Group
 
 	// These fields belong to the caller of Apply.
 	state    state
-	history  *conflict.History
+	history  *writeHistory
 	verdicts verdictLog
 	schedule checkpointSchedule
 	decoded  [decodeAheadCount]decodedRecord
@@ -75,23 +82,30 @@ func Open(config Config) (*Machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open certifier in %s: %w", config.Directory, err)
 	}
-	m := &Machine{config: config, metrics: newMetrics(config.Metrics), outcomes: outcomes, preparer: preparer{tasks: lifetime.NewGroup()}}
+	m := &Machine{config: config, metrics: newMetrics(config.Metrics), outcomes: outcomes, tasks: lifetime.NewGroup()}
+	m.preparer.tasks, m.bulkSlot, m.deferredSignal = m.tasks, semaphore.NewWeighted(1), lifetime.NewSignal()
 	m.checkpointer = newCheckpointer(config, outcomes, m.metrics, m.fail)
 	m.checkpointer.publish(message.Watermarks.LogIndex, checkpoint)
 	m.resetState(checkpoint, message)
+	m.tasks.Start(func(ctx context.Context) {
+		for m.deferredSignal.Wait(ctx) {
+			m.sharedHistory.Load().drainDeferred(ctx)
+		}
+	})
 	return m, nil
 }
 
 // Close stops any checkpoint in progress and closes the files.
 func (m *Machine) Close() error {
-	m.preparer.tasks.Stop()
+	m.tasks.Stop()
 	m.checkpointer.stop()
 	return m.outcomes.Close()
 }
 
 // resetState moves the machine to the checkpoint index, whose state is message.
 func (m *Machine) resetState(checkpoint *certifierpb.Checkpoint, message *certifierpb.State) {
-	m.state, m.history = newState(message, checkpoint.Pins), conflict.NewHistory()
+	m.state, m.history = newState(message, checkpoint.Pins), newWriteHistory(message.Watermarks.Version)
+	m.sharedHistory.Store(m.history)
 	m.verdicts = verdictLog{replay: checkpoint.Verdicts}
 	m.schedule = newCheckpointSchedule(m.captureCandidate(), message.Watermarks.LogTimeMs)
 	m.recovered.index, m.recovered.version = checkpoint.DecidedIndex, checkpoint.DecidedVersion
@@ -123,14 +137,17 @@ func (m *Machine) Apply(index uint64, entry []byte) (any, error) {
 		return nil, *failure
 	}
 	startTime := time.Now()
+	m.history.mutex.Lock()
 	result, err := m.applyEntry(index, entry)
+	historyBytes := m.history.getMemoryBytes()
+	m.history.mutex.Unlock()
 	if err != nil {
 		err = fmt.Errorf("certify entry %d: %w", index, err)
 		m.failure.CompareAndSwap(nil, &err)
 		return nil, err
 	}
 	m.scheduleCheckpoint()
-	m.metrics.observeEntry(result, m.history.GetMemoryBytes(), time.Since(startTime))
+	m.metrics.observeEntry(result, historyBytes, time.Since(startTime))
 	return result, nil
 }
 
@@ -164,7 +181,7 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 
 	m.state.finishEntry(previousVersion)
 	m.advanceOutcomeFloors()
-	m.history.Trim(marks.ConflictFloor)
+	m.history.trimBelow(marks.ConflictFloor)
 	if marks.Version > previousVersion && m.config.Listener != nil {
 		m.config.Listener.Publish(Decision{LogIndex: index, FirstVersion: marks.Version + 1 - uint64(len(committed)), Committed: committed}, entry)
 	}

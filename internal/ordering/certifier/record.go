@@ -12,7 +12,9 @@ import (
 
 // An encoded record is:
 //
-//	flags, id hash, snapshot
+//	flags
+//	precheck                    if flagIsLarge (see precheck.go)
+//	id hash, snapshot
 //	id snapshot                 if flagOtherIDSnapshot
 //	(a resolve record ends here)
 //	oldest lease epoch          if flagHasUploads
@@ -30,7 +32,13 @@ const (
 	flagOtherIDSnapshot
 	// flagHasCopies selects the encoding of write keys. Release 0.1.0 wrote records without it.
 	flagHasCopies
+	// flagIsLarge marks more than maxInlineReadCount reads, or flagIsBulk.
+	flagIsLarge
+	// flagIsBulk marks more than maxInlineKeyCount reads, or as many writes.
+	flagIsBulk
 	flagLimit
+
+	precheckOffset = 1
 )
 
 // Record is what the log holds of a transaction.
@@ -105,7 +113,11 @@ func appendRecordHeader(buffer []byte, record *Record) []byte {
 	} else if record.ID.Snapshot != 0 {
 		flags |= flagOtherIDSnapshot
 	}
-	buffer = binary.AppendUvarint(append(append(buffer, flags), record.ID.Hash[:]...), record.Snapshot)
+	flags |= getSizeFlags(record)
+	if buffer = append(buffer, flags); flags&flagIsLarge != 0 {
+		buffer = appendPrecheck(buffer, precheck{})
+	}
+	buffer = binary.AppendUvarint(append(buffer, record.ID.Hash[:]...), record.Snapshot)
 	if flags&flagOtherIDSnapshot != 0 {
 		buffer = binary.AppendUvarint(buffer, record.ID.Snapshot)
 	}
@@ -116,6 +128,18 @@ func appendRecordHeader(buffer []byte, record *Record) []byte {
 		buffer = binary.AppendUvarint(buffer, record.OldestLeaseEpoch)
 	}
 	return append(append(buffer, record.BundleHash[:]...), record.WritesDigest[:]...)
+}
+
+func getSizeFlags(record *Record) byte {
+	switch readCount := len(record.ReadKeys) + len(record.ReadRanges); {
+	case record.IsResolve:
+		return 0
+	case max(readCount, len(record.WriteKeys)) > maxInlineKeyCount:
+		return flagIsLarge | flagIsBulk
+	case readCount > maxInlineReadCount:
+		return flagIsLarge
+	}
+	return 0
 }
 
 // appendBasedKey encodes key against previous or the next write key, whichever shares more.
@@ -135,6 +159,8 @@ type recordHeader struct {
 	id                               TransactionID
 	snapshot                         uint64
 	isResolve, hasUploads, hasCopies bool
+	isLarge                          bool
+	precheck                         precheck
 	oldestLeaseEpoch                 uint64
 	bundleHash                       object.BundleHash
 	writesDigest                     [8]byte
@@ -146,6 +172,9 @@ func (h *recordHeader) decode(reader *codec.Reader) {
 		reader.Fail()
 	}
 	*h = recordHeader{isResolve: flags&flagIsResolve != 0, hasUploads: flags&flagHasUploads != 0, hasCopies: flags&flagHasCopies != 0}
+	if h.isLarge = flags&flagIsLarge != 0; h.isLarge {
+		h.precheck = readPrecheck(reader)
+	}
 	copy(h.id.Hash[:], reader.ReadFixed(len(h.id.Hash)))
 	h.snapshot = reader.ReadUvarint()
 	if flags&flagOtherIDSnapshot != 0 {
@@ -166,6 +195,11 @@ func (h *recordHeader) decode(reader *codec.Reader) {
 // EncodedRecord is a record as AppendRecord wrote it. Its methods are exact for a record that
 // committed, and safe for any bytes.
 type EncodedRecord []byte
+
+func (r EncodedRecord) isLarge() bool { return len(r) > 0 && r[0]&flagIsLarge != 0 }
+
+// IsBulk reports whether the record may wait for others in PrecheckBatch, so that it should be a batch of its own.
+func (r EncodedRecord) IsBulk() bool { return r.isLarge() && r[0]&flagIsBulk != 0 }
 
 // GetBundleHash returns the hash of the record's bundle.
 func (r EncodedRecord) GetBundleHash() object.BundleHash {

@@ -33,6 +33,17 @@ func collectWriteKeys(record EncodedRecord) []string {
 	return keys
 }
 
+func (d *decodedRecord) listWriteKeys() []string {
+	keys := convertToStrings(d.writeKeys)
+	if d.large != nil {
+		cursor := d.large.newCursor(sectionWriteKeys)
+		for index := range d.large.getWriteCount() {
+			keys = append(keys, string(cursor.seekKey(index)))
+		}
+	}
+	return keys
+}
+
 func TestRecordRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		record := newModel().generateRecord(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
@@ -77,7 +88,7 @@ func TestMovedNamesAreStoredOnce(t *testing.T) {
 		encoded := EncodedRecord(AppendRecord([]byte("prefix"), &record)[len("prefix"):])
 		var decoded decodedRecord
 		decoded.decode(encoded)
-		if !slices.Equal(convertToStrings(decoded.writeKeys), record.WriteKeys) || !slices.Equal(collectWriteKeys(encoded), record.WriteKeys) {
+		if !slices.Equal(decoded.listWriteKeys(), record.WriteKeys) || !slices.Equal(collectWriteKeys(encoded), record.WriteKeys) {
 			t.Fatalf("the keys of %d moves changed in the round trip", fileCount)
 		}
 		if deleteBytes := len(AppendRecord(nil, &Record{WriteKeys: sortDistinct(sources)})); len(encoded) > deleteBytes*5/4 {
@@ -138,6 +149,8 @@ func FuzzApply(f *testing.F) {
 		f.Add(encodeCommand(100, generateCommand(random, &topologypb.Watermarks{Version: 1}, 1, true)))
 	}
 	f.Add(encodeRecords(100, Record{Snapshot: 1, WriteKeys: []string{"a/first-note.md", "b/first-note.md"}}))
+	keys := generateSparseKeys(random, 3*restartInterval, "-note.md")
+	f.Add(encodeRecords(100, Record{Snapshot: 1, ReadKeys: keys[9:], WriteKeys: keys[:99], ReadRanges: []keyspace.Range{{Start: keys[0], End: keys[1]}}}))
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		voter, control := newTestVoter(t, nil), newTestVoter(t, nil)
 		voter.commitWrite("a/b")
@@ -149,8 +162,8 @@ func FuzzApply(f *testing.F) {
 			record.GetBundleHash()
 			var decoded decodedRecord
 			decoded.decode(record)
-			if keys := collectWriteKeys(record); result.Outcomes[index].Status == StatusCommitted && !slices.Equal(keys, convertToStrings(decoded.writeKeys)) {
-				t.Fatalf("VisitWriteKeys gave %q, expected %q", keys, decoded.writeKeys)
+			if keys := collectWriteKeys(record); result.Outcomes[index].Status == StatusCommitted && !slices.Equal(keys, decoded.listWriteKeys()) {
+				t.Fatalf("VisitWriteKeys gave %q, expected %q", keys, decoded.listWriteKeys())
 			}
 		}
 		control.applyNext(encodeCommand(voter.GetWatermarks().LogTimeMs, &certifierpb.Tick{}))

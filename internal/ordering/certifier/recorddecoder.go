@@ -19,6 +19,8 @@ type decodedRecord struct {
 	// isMalformed makes the other fields meaningless.
 	isMalformed bool
 	recordHeader
+	// large has the keys of a record with flagIsLarge. The following lists are then empty.
+	large     *largeRecord
 	writeKeys [][]byte
 	// readKeys holds the read keys that are also written, then the others.
 	readKeys [][]byte
@@ -35,11 +37,16 @@ func (d *decodedRecord) decode(encoded EncodedRecord) {
 	reader := codec.NewReader(encoded)
 	d.recordHeader.decode(&reader)
 	d.writeKeys, d.readKeys, d.rangeBounds, d.keyBytes = d.writeKeys[:0], d.readKeys[:0], d.rangeBounds[:0], d.keyBytes[:0]
-	if !d.isResolve {
+	d.large = nil
+	if d.isLarge && !d.isResolve {
+		d.large = indexLargeRecord(encoded, &d.recordHeader, &reader)
+	}
+	hasKeyLists := !d.isLarge && !d.isResolve
+	if hasKeyLists {
 		d.decodeWriteKeys(encoded, &reader)
 	}
 	writtenReadCount := len(d.readKeys)
-	if !d.isResolve {
+	if hasKeyLists {
 		d.decodeReads(&reader)
 	}
 	d.writeList.Assign(d.writeKeys)
@@ -107,9 +114,26 @@ func (d *decodedRecord) appendKey(reader *codec.Reader, previous []byte, sharedL
 	return d.keyBytes[offset:]
 }
 
+// describeConflict sets the key or the range of outcome from a verdict's conflictIndex. It returns false
+// if the record has no such item.
+func (d *decodedRecord) describeConflict(outcome *Outcome, index uint64) bool {
+	switch rangeCount := uint64(len(d.rangeBounds) / 2); {
+	case d.large != nil:
+		return d.large.describeConflict(outcome, index)
+	case index < rangeCount:
+		outcome.ConflictRange = keyspace.Range{Start: string(d.rangeBounds[2*index]), End: string(d.rangeBounds[2*index+1])}
+	case index-rangeCount < uint64(len(d.readKeys)):
+		outcome.ConflictKey = string(d.readKeys[index-rangeCount])
+	default:
+		return false
+	}
+	return true
+}
+
 // releaseLargeBuffers frees the buffers that an unusually large record left behind.
 func (d *decodedRecord) releaseLargeBuffers() {
 	const sliceHeaderBytes = 24
+	d.large = nil
 	if cap(d.keyBytes)+sliceHeaderBytes*(cap(d.writeKeys)+cap(d.readKeys)+cap(d.rangeBounds)) > maxRetainedBytes {
 		*d = decodedRecord{}
 	}

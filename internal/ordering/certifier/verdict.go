@@ -16,7 +16,7 @@ type verdict struct {
 	version      uint64
 	writesDigest [8]byte
 	// conflictIndex is the overwritten item of a new conflict. It counts the record's ranges and
-	// then its read keys.
+	// then its read keys, or the items of all sections of a large record.
 	conflictIndex uint64
 }
 

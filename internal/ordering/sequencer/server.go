@@ -63,7 +63,12 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 	if err := s.checkVersions(); err != nil {
 		return nil, err
 	}
-	return s.propose(ctx, request)
+	var response *sequencerpb.ProposeResponse
+	err := s.machine.PrecheckBatch(ctx, request.Body, func(body []byte) (err error) {
+		response, err = s.propose(ctx, &sequencerpb.ProposeRequest{Body: body, SummaryAfter: request.SummaryAfter})
+		return err
+	})
+	return response, err
 }
 
 func (s *Server) propose(ctx context.Context, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {

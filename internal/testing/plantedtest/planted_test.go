@@ -70,7 +70,7 @@ var defects = []defect{
 	},
 	{
 		"skip_range_check",
-		"ordering/certifier/certify.go", "if m.history.IsRangeWritten(", "if false && m.history.IsRangeWritten(",
+		"ordering/certifier/certify.go", "if m.history.isRangeWritten(", "if false && m.history.isRangeWritten(",
 		"testing/faulttest", "TestRandomFaults/^nodes=3,", `read_set: line`,
 	},
 	{

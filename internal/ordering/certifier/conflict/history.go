@@ -41,8 +41,8 @@ func NewHistory() *History {
 	return &History{limits: limits{generationKeyCount: 4 << 20, pendingCount: 4096, scanCount: 256}}
 }
 
-// Add records that keys were written at version, which is above every earlier version. Keys have at
-// most keyspace.MaxKeyBytes bytes.
+// Add records that keys were written at version, which is at or above every earlier version. Keys have
+// at most keyspace.MaxKeyBytes bytes.
 func (h *History) Add(keys *KeyList, version keyspace.Version) {
 	for _, group := range keys.groups {
 		h.getActiveGeneration(version).addGroup(group.folder, group.keys, version)
@@ -99,6 +99,15 @@ func (h *History) IsRangeWritten(start, end []byte, snapshot keyspace.Version) b
 		}
 	}
 	return false
+}
+
+// IsIndexedRangeWritten is IsRangeWritten for a caller that checks many ranges in the same folders. It
+// moves their names to the tree once, instead of scanning them in each check.
+func (h *History) IsIndexedRangeWritten(start, end []byte, snapshot keyspace.Version) bool {
+	scanCount := h.limits.scanCount
+	h.limits.scanCount = 0
+	defer func() { h.limits.scanCount = scanCount }()
+	return h.IsRangeWritten(start, end, snapshot)
 }
 
 // findEnclosingFolder returns a folder path that every key in the non-empty range [start, end)
