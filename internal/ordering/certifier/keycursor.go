@@ -6,7 +6,7 @@ import (
 )
 
 // restartInterval is the number of keys for which a keySection holds one in decoded form.
-const restartInterval = 64
+const restartInterval = 128
 
 type sectionKind uint8
 

@@ -13,11 +13,11 @@ import (
 //   - Its keys are not expanded: one pass validates them and builds a sparse index.
 //   - The leader checks its reads before it proposes it (precheck.go), so the serial stage checks them
 //     only against the commits that came in between (readcheck.go).
-//   - If it has more than maxInlineKeyCount writes, they enter the conflict history in the background
-//     (writehistory.go).
+//   - If it has flagIsBulk, its writes enter the conflict history in the background (writehistory.go).
 const (
-	maxInlineReadCount = 64
-	maxInlineKeyCount  = 2048
+	maxInlineReadCount   = 64
+	maxInlineKeyCount    = 2048
+	maxInlineFolderCount = 4096
 )
 
 // largeRecord is the keys of a record with flagIsLarge. It is immutable and aliases the log entry.

@@ -65,14 +65,15 @@ func listLargeRecordShapes() []largeRecordShape {
 		{name: "writes/folder-each", writeKeys: keyPattern{format: nested.format, count: writeCount}},
 		{name: "writes/deep", writeKeys: keyPattern{format: "%06d" + strings.Repeat("/d", 16), count: writeCount}},
 		{name: "writes/long", writeKeys: keyPattern{format: longPrefix + "/%06d/a", count: writeCount}},
+		{name: "writes/few-deep", writeKeys: keyPattern{format: "%06d" + strings.Repeat("/d", 16), count: maxInlineKeyCount}},
 		{
 			name: "all-limits", readPrefixes: keyPattern{format: longPrefix + "/%06d.a", count: readCount},
 			writeKeys: keyPattern{format: longPrefix + "/%06d/a", count: writeCount},
 		},
 		{
 			name: "largest-inline", readKeys: keyPattern{format: nested.format, count: maxInlineReadCount},
-			writeKeys:   keyPattern{format: "%06d" + strings.Repeat("/d", 16), count: maxInlineKeyCount},
-			newerWrites: keyPattern{format: busy.format, count: 4000 * maxInlineReadCount, period: maxInlineReadCount}, writesPerCommit: 100,
+			writeKeys:   keyPattern{format: "%06d" + strings.Repeat("/d", 16), count: maxInlineFolderCount / 16},
+			newerWrites: keyPattern{format: busy.format, count: 1000 * maxInlineReadCount, period: maxInlineReadCount}, writesPerCommit: 100,
 		},
 	}
 }

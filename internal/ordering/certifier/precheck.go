@@ -53,7 +53,7 @@ func (m *Machine) PrecheckBatch(ctx context.Context, body []byte, propose func(b
 		waitContext, cancel := context.WithTimeout(ctx, bulkWaitTimeout)
 		defer cancel()
 		if m.bulkSlot.Acquire(waitContext, 1) != nil {
-			return errcode.New(errcode.Overloaded, "other transactions of more than %d reads or writes occupied the leader for %v", maxInlineKeyCount, bulkWaitTimeout)
+			return errcode.New(errcode.Overloaded, "other bulk transactions occupied the leader for %v", bulkWaitTimeout)
 		}
 		defer m.bulkSlot.Release(1)
 		m.sharedHistory.Load().drainDeferred(ctx)

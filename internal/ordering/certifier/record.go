@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/conflict"
 )
 
 // An encoded record is:
@@ -34,7 +35,7 @@ const (
 	flagHasCopies
 	// flagIsLarge marks more than maxInlineReadCount reads, or flagIsBulk.
 	flagIsLarge
-	// flagIsBulk marks more than maxInlineKeyCount reads, or as many writes.
+	// flagIsBulk marks more than maxInlineKeyCount reads or writes, or writes to more than maxInlineFolderCount folders.
 	flagIsBulk
 	flagLimit
 
@@ -134,7 +135,7 @@ func getSizeFlags(record *Record) byte {
 	switch readCount := len(record.ReadKeys) + len(record.ReadRanges); {
 	case record.IsResolve:
 		return 0
-	case max(readCount, len(record.WriteKeys)) > maxInlineKeyCount:
+	case max(readCount, len(record.WriteKeys)) > maxInlineKeyCount || conflict.ExceedsFolderCount(record.WriteKeys, maxInlineFolderCount):
 		return flagIsLarge | flagIsBulk
 	case readCount > maxInlineReadCount:
 		return flagIsLarge

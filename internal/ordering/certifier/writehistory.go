@@ -57,7 +57,7 @@ func (h *writeHistory) addRecord(record *decodedRecord, version keyspace.Version
 		return
 	}
 	cursor := record.large.newCursor(sectionWriteKeys)
-	if record.large.getWriteCount() <= maxInlineKeyCount {
+	if !record.large.encoded.IsBulk() {
 		for hasMore := true; hasMore; {
 			hasMore = h.insertKeys(h.inline, cursor, version)
 		}

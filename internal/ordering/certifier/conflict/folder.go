@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"strings"
 	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -144,6 +145,19 @@ func (t *folderTable) insertFolder(inserted hashedPath) folderID {
 		f.parent = t.insertFolder(inserted.getParent())
 	}
 	return id
+}
+
+// ExceedsFolderCount reports whether sortedKeys may lie in more than maxCount folders, ancestors included.
+func ExceedsFolderCount(sortedKeys []string, maxCount int) bool {
+	if len(sortedKeys)*maxFolderDepth <= maxCount {
+		return false
+	}
+	folderCount, previous := 0, ""
+	for _, key := range sortedKeys {
+		folderCount += min(maxFolderDepth, strings.Count(key[keyspace.GetCommonPrefixLength(previous, key):], string(keyspace.Delimiter)))
+		previous = key
+	}
+	return folderCount > maxCount
 }
 
 // trimName returns key through its last delimiter.

@@ -38,7 +38,7 @@ type History struct {
 
 // NewHistory returns an empty History.
 func NewHistory() *History {
-	return &History{limits: limits{generationKeyCount: 4 << 20, pendingCount: 4096, scanCount: 256}}
+	return &History{limits: limits{generationKeyCount: 4 << 20, pendingCount: 1024, scanCount: 256}}
 }
 
 // Add records that keys were written at version, which is at or above every earlier version. Keys have
