@@ -189,7 +189,7 @@ func TestReadSetAtTheLimitIsCertified(t *testing.T) {
 			prefix := fmt.Sprintf("d/%06d/", len(request.Reads))
 			request.Reads = append(request.Reads, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Prefix{Prefix: prefix}})
 		}
-		for range keyspace.MaxReadCount {
+		for range keyspace.MaxReadCount / 2 {
 			addRead()
 		}
 		request.Snapshot = f.commitWrites(newPut("d/123456.txt", "")) - 1
@@ -202,7 +202,7 @@ func TestReadSetAtTheLimitIsCertified(t *testing.T) {
 		}
 		addRead()
 		_, err := api.Commit.Call(f.Context(), f.peers[2], request)
-		f.expectCode(err, errcode.TooLarge, "250001 keys and ranges")
+		f.expectCode(err, errcode.TooLarge, "320002 reads")
 	})
 }
 

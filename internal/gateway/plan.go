@@ -74,7 +74,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	written := slices.DeleteFunc(p.states, func(state keyState) bool { return !state.isWritten })
 	slices.SortFunc(written, func(a, b keyState) int { return strings.Compare(a.key, b.key) })
 	record.ReadKeys, record.ReadRanges = sortDistinct(reads.keys), keyspace.NewRangeSet(reads.ranges...)
-	if readCount := len(record.ReadKeys) + len(record.ReadRanges); readCount > keyspace.MaxReadCount {
+	if readCount := len(record.ReadKeys) + 2*len(record.ReadRanges); readCount > keyspace.MaxReadCount {
 		return nil, newReadLimitError(readCount)
 	}
 	record.WriteKeys = slices.Grow(arrays.writeKeys[:0], len(written))

@@ -77,7 +77,7 @@ func (r *readSet) expandListings(ctx context.Context, shards shardReader, snapsh
 }
 
 func newReadLimitError(readCount int) error {
-	return errcode.New(errcode.TooLarge, "the transaction depends on at least %d keys and ranges; the limit is %d, so depend on a prefix that covers them",
+	return errcode.New(errcode.TooLarge, "the transaction has at least %d reads, where a range counts as two; the limit is %d, so depend on a prefix that covers them",
 		readCount, keyspace.MaxReadCount)
 }
 

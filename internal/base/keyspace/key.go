@@ -36,7 +36,7 @@ const (
 	MaxKeyBytes            = 1024
 	MaxTransactionIDBytes  = 128
 	MaxWriteCount          = 100_000
-	MaxReadCount           = 250_000
+	MaxReadCount           = 320_000 // A range counts as two reads.
 	MaxRecursiveWriteCount = 1000
 	MaxMetadataBytes       = 8 << 10
 	MaxContentTypeBytes    = 256

@@ -20,7 +20,7 @@ import (
 )
 
 // largeRecordShape is a record that commits although newerWrites, in commits of writesPerCommit keys,
-// follow its snapshot.
+// follow its snapshot. It has half of readPrefixes, since a range counts as two reads.
 type largeRecordShape struct {
 	name                              string
 	readKeys, readPrefixes, writeKeys keyPattern
@@ -81,7 +81,7 @@ func listLargeRecordShapes() []largeRecordShape {
 func (s largeRecordShape) buildRecord() Record {
 	record := newGeneratedRecord(keyspace.InitialVersion, 0)
 	record.ReadKeys, record.WriteKeys = sortDistinct(s.readKeys.generateKeys()), sortDistinct(s.writeKeys.generateKeys())
-	for _, prefix := range s.readPrefixes.generateKeys() {
+	for _, prefix := range s.readPrefixes.generateKeys()[:s.readPrefixes.count/2] {
 		record.ReadRanges = append(record.ReadRanges, keyspace.NewPrefixRange(prefix))
 	}
 	return record
