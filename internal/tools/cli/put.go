@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
 )
 
 type putFlags struct {
@@ -65,7 +66,7 @@ func (inv *invocation) uploadBody(ctx context.Context, client *quire.Client, key
 		display, _ := inv.startProgress()
 		defer display.Stop()
 		display.StartPhase("Uploading", 0, totalBytes)
-		body = io.TeeReader(body, display.NewWriter(ctx))
+		body = io.TeeReader(filetree.DetectModification(body), display.NewWriter(ctx))
 	}
 	return client.PutStream(ctx, key, body, options...)
 }

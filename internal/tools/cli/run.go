@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
 )
 
@@ -164,7 +165,7 @@ func (inv *invocation) openStdin(ctx context.Context) io.ReadCloser {
 	stop := context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
 	go func() {
 		defer stop()
-		_, err := io.Copy(writer, inv.stdin)
+		_, err := io.Copy(writer, filetree.DetectModification(inv.stdin))
 		writer.CloseWithError(err)
 	}()
 	return reader

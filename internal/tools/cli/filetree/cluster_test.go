@@ -62,7 +62,7 @@ func TestImportRefusesAFileRewrittenWithTheSameSize(t *testing.T) {
 			inspected := inspectFile(path, "key", 0)
 			requireNoError(t, os.WriteFile(path, bytes.Repeat([]byte{1}, size), 0o666))
 			_, err := importer{client: client, progress: &progress.Counters{}}.importBatch(t.Context(), []entry{inspected})
-			if _, statErr := client.Stat(t.Context(), "key"); err == nil || !strings.Contains(err.Error(), "changed during the import") || !errors.Is(statErr, quire.ErrNotFound) {
+			if _, statErr := client.Stat(t.Context(), "key"); err == nil || !strings.Contains(err.Error(), "changed while it was read") || !errors.Is(statErr, quire.ErrNotFound) {
 				t.Errorf("size %d: import error %v and stat error %v, expected a reported change and no object", size, err, statErr)
 			}
 		}

@@ -102,19 +102,9 @@ func readSmallFile(e entry) ([]byte, error) {
 		return nil, err
 	}
 	if int64(readBytes) != e.size {
-		return nil, fmt.Errorf("%q changed during the import: its size is no longer %d bytes", e.path, e.size)
+		return nil, fmt.Errorf("%q changed while it was read: its size is no longer %d bytes", e.path, e.size)
 	}
 	return body[:readBytes], checkUnmodified(file, e)
-}
-
-// checkUnmodified fails if file was written since the inspection of e. The bytes read could then mix
-// two of its versions.
-func checkUnmodified(file *os.File, e entry) error {
-	info, err := file.Stat()
-	if err == nil && !info.ModTime().Equal(e.modificationTime) {
-		return fmt.Errorf("%q changed during the import: its modification time is %v, expected %v", e.path, info.ModTime(), e.modificationTime)
-	}
-	return err
 }
 
 func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.ReadResults) (Summary, error) {

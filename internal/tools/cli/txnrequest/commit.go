@@ -81,7 +81,7 @@ func uploadFile(ctx context.Context, client *quire.Client, path string) (*quire.
 		return nil, err
 	}
 	defer file.Close()
-	return client.Upload(ctx, file)
+	return client.Upload(ctx, filetree.DetectModification(file))
 }
 
 func (w Write) addTo(tx *quire.Tx, upload *quire.Upload) {
