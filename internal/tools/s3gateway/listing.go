@@ -129,11 +129,7 @@ func (l *listResult) addPage(query *listQuery, page *quire.Listing, keyOffset in
 		} else {
 			key, prefixes = prefixes[0][keyOffset:], prefixes[1:]
 		}
-		if key < start {
-			continue
-		}
-		if index := strings.Index(key, internalDirectory); index >= 0 {
-			start = getPrefixEnd(key[:index+len(internalDirectory)])
+		if key < start || info != nil && isUploadState(info) {
 			continue
 		}
 		if l.countItems() == query.limit {

@@ -150,3 +150,26 @@ func TestListingsOfManyKeys(t *testing.T) {
 	f.requireNoError(err)
 	f.requireEqual("page without URL encoding", []any{len(page.Contents), *page.Contents[0].Key}, []any{1000, "0-<&>0000"})
 }
+
+func TestKeysNamedLikeUploadStateAreOrdinaryObjects(t *testing.T) {
+	f := startFixture(t)
+	keys := []string{".quire-s3/parts/x/00001", ".quire-s3/uploads/x", "home/.quire-s3/config", "my.quire-s3/a"}
+	for _, key := range keys {
+		_, err := f.native.Put(f.ctx, bucket+"/"+key, []byte(key))
+		f.requireNoError(err)
+	}
+	for _, query := range []listQuery{{}, {delimiter: "/"}, {prefix: "home/", delimiter: "/"}, {delimiter: "s3"}} {
+		page, err := f.client.ListObjectsV2(f.ctx, &s3.ListObjectsV2Input{Bucket: new(bucket), Prefix: &query.prefix, Delimiter: &query.delimiter})
+		f.requireNoError(err)
+		f.requireEqual(fmt.Sprintf("item count of %+v", query), len(page.Contents)+len(page.CommonPrefixes), len(computeListing(keys, query)))
+	}
+	uploads, err := f.client.ListMultipartUploads(f.ctx, &s3.ListMultipartUploadsInput{Bucket: new(bucket)})
+	f.requireNoError(err)
+	f.requireEqual("upload count", len(uploads.Uploads), 0)
+	_, err = f.client.AbortMultipartUpload(f.ctx, &s3.AbortMultipartUploadInput{Bucket: new(bucket), Key: new("key"), UploadId: new("x")})
+	f.requireCode(err, "NoSuchUpload")
+	for _, key := range keys {
+		f.requireBody(newGetInput(key), []byte(key))
+		f.putObject(key, nil)
+	}
+}

@@ -210,6 +210,9 @@ func TestUploadOfRelease010IsListedAndCompleted(t *testing.T) {
 	uploads, err := f.client.ListMultipartUploads(f.ctx, &s3.ListMultipartUploadsInput{Bucket: new(bucket)})
 	f.requireNoError(err)
 	f.requireEqual("upload count", len(uploads.Uploads), 1)
+	page, err := f.client.ListObjectsV2(f.ctx, &s3.ListObjectsV2Input{Bucket: new(bucket)})
+	f.requireNoError(err)
+	f.requireEqual("object count", len(page.Contents), 0)
 	completion.UploadId = uploads.Uploads[0].UploadId
 	f.completeUpload(completion)
 	f.requireBody(newGetInput("key"), []byte("part"))

@@ -58,8 +58,6 @@ func TestKeysAreNotNormalized(t *testing.T) {
 	}
 	_, err := f.client.PutObject(f.ctx, newPutInput(strings.Repeat("k", 1020), nil))
 	f.requireCode(err, "KeyTooLongError")
-	_, err = f.client.PutObject(f.ctx, newPutInput(".quire-s3/uploads/x", nil))
-	f.requireCode(err, "InvalidArgument")
 }
 
 func TestRanges(t *testing.T) {

@@ -153,8 +153,6 @@ func validateObjectName(bucket, key string) error {
 		return newInvalidArgumentError("The key %q is empty or is not UTF-8.", key)
 	case len(key) > maxBytes:
 		return s3err.GetKeyTooLongErr(int64(len(key)), int64(maxBytes))
-	case strings.Contains(key, internalDirectory):
-		return newInvalidArgumentError("A key that contains %q is reserved for multipart uploads.", internalDirectory)
 	}
 	return nil
 }
