@@ -27,6 +27,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 
 - [Consensus: threads, log and snapshots](consensus.md)
 - [Voter recovery](voter-recovery.md)
+- [Disk images from before a membership change](old-configurations.md)
+- [Suspends and machine snapshots](suspend.md)
 - [Conflict history](conflict-history.md)
 - [Outcomes](outcomes.md)
 - [Certifier checkpoints](checkpoints.md)

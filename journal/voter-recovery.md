@@ -60,7 +60,7 @@ that it is needed with 5 voters and 2 rollbacks.
 
 ## Membership
 
-The model has a fixed configuration; only the random fault simulation combines rollbacks with membership
+This model has a fixed configuration; old-configurations.md has the one with membership
 changes. "Every other voter" means the voters of the newest committed configuration in any answer, and
 of every later uncommitted one. The newest alone is not enough: if {A, B, C} -> {A, B} is only in A's log,
 B could roll back and hear from A alone while C holds a commit. The commit of a configuration is synced,
@@ -81,8 +81,8 @@ so that a removed dead voter is not waited for after a power loss.
 - With 3 voters, one dead and another restarted, the cluster waits. `ForceRecovery` is the override.
   It skips 1,000 terms so that no term is reused. A voter that later returns with dropped entries that it
   knows as committed stops with an error.
-- An image from a time when the node was the only voter is not detected, even if the cluster has grown
-  since. A damaged log is different: the known peers are stored until the repair is complete.
+- An image from a time when the node was the only voter needs more than this rule; see
+  old-configurations.md. A damaged log is different: the known peers are stored until the repair is complete.
 
 ## Wrong guesses
 
@@ -154,4 +154,4 @@ restarted voter was admitted, and by the rule above the two survivors then wait 
 | Wait for a new heartbeat of every member | Not built. It adds 200 to 500 ms to every status |
 | The leader queries the other voters if it has found no other problem | Chosen. One round trip, or 1 s while a voter is silent but not yet down |
 
-With the query, 320 of 320 repetitions passed. A node that is no voter still counts as up for 2 s after it stops.
+With the query, 320 of 320 repetitions passed. old-configurations.md extends the query to all nodes.

@@ -2,6 +2,11 @@ package clock
 
 import "time"
 
+// MaxInactiveDuration is the longest gap in its own execution after which a node trusts its memory. A
+// suspend, a pause and a forward step of the wall clock all look like a revert to a machine snapshot.
+// A lower limit would turn more stalls into a wait for a voter that is down.
+const MaxInactiveDuration = 5 * time.Second
+
 // Clock reads the wall clock. The nil Clock reads that of the operating system.
 type Clock func() time.Time
 

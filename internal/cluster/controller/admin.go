@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -36,8 +37,19 @@ func (c *Controller) drainNode(ctx context.Context, request *quirev1.DrainNodeRe
 }
 
 func (c *Controller) removeNode(ctx context.Context, request *quirev1.RemoveNodeRequest) (*quirev1.RemoveNodeResponse, error) {
-	_, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
+	clusterMap, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
 		return placement.RemoveNode(input, request.NodeId, request.Force)
 	})
-	return &quirev1.RemoveNodeResponse{}, err
+	if err != nil {
+		return nil, err
+	}
+	// After a power loss the voters would wait for the removed node, unless one of them has stored this map.
+	for state := c.config.View.GetState(); state.Map.Epoch < clusterMap.Epoch && request.NodeId != c.config.NodeID; state = c.config.View.GetState() {
+		select {
+		case <-state.Superseded:
+		case <-ctx.Done():
+			return nil, errcode.New(errcode.OutcomeUnknown, "node %d is removed, but the leader has not stored the map of epoch %d", request.NodeId, clusterMap.Epoch)
+		}
+	}
+	return &quirev1.RemoveNodeResponse{}, nil
 }

@@ -88,17 +88,22 @@ func (d *Discovery) listPendingSeeds(clusterMap *topology.Map) []string {
 	// Other voters would know of a later promotion of a member. A sole voter can ask only the member.
 	isSoleVoter := len(clusterMap.GetVoterIDs()) == 1
 	return slices.DeleteFunc(slices.Clone(d.member.config.Seeds), func(seed string) bool {
-		isMember := hasMemberAt(clusterMap.ClusterMap, seed)
-		wasMember := slices.Contains(clusterMap.RetiredAddresses, seed) || hasMemberAt(d.member.getIdentity().InitialMap, seed)
-		if isMember && isSoleVoter || !isMember && !wasMember {
+		member := findMemberAt(clusterMap.ClusterMap, seed)
+		wasMember := slices.Contains(clusterMap.RetiredAddresses, seed) || findMemberAt(d.member.getIdentity().InitialMap, seed) != nil
+		if member != nil && !member.IsDraining && isSoleVoter || member == nil && !wasMember {
 			return !d.probes[seed].answeredAt.Before(d.recoveryStart)
 		}
 		return !d.probes[seed].completedAt.Before(d.recoveryStart)
 	})
 }
 
-func hasMemberAt(clusterMap *topologypb.ClusterMap, address string) bool {
-	return slices.ContainsFunc(clusterMap.Nodes, func(node *topologypb.Node) bool { return node.Address == address })
+func findMemberAt(clusterMap *topologypb.ClusterMap, address string) *topologypb.Node {
+	for _, node := range clusterMap.Nodes {
+		if node.Address == address {
+			return node
+		}
+	}
+	return nil
 }
 
 func (d *Discovery) startProbes(isLeader, hasHeardLeader bool) {
@@ -108,7 +113,7 @@ func (d *Discovery) startProbes(isLeader, hasHeardLeader bool) {
 	addresses := d.listPendingSeeds(state.Map)
 	if len(seeds) > 0 {
 		// Even a node with a leader may have diverged from the cluster of a seed that it does not know.
-		if seed := seeds[rand.IntN(len(seeds))]; !hasHeardLeader || isLeader && !hasMemberAt(state.Map.ClusterMap, seed) {
+		if seed := seeds[rand.IntN(len(seeds))]; !hasHeardLeader || isLeader && findMemberAt(state.Map.ClusterMap, seed) == nil {
 			addresses = append(addresses, seed)
 		}
 	}

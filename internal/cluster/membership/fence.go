@@ -116,7 +116,7 @@ func (f *Fence) pollRandomMember(ctx context.Context) {
 	target := transport.Target{Address: nodes[rand.IntN(len(nodes))].Address}
 	// The map of an old disk image may have none of the current members.
 	if seeds := f.member.config.Seeds; len(seeds) > 0 {
-		if seed := seeds[rand.IntN(len(seeds))]; !hasMemberAt(f.member.getIdentity().Map, seed) && rand.IntN(2) == 0 {
+		if seed := seeds[rand.IntN(len(seeds))]; findMemberAt(f.member.getIdentity().Map, seed) == nil && rand.IntN(2) == 0 {
 			target.Address = seed
 		}
 	}

@@ -61,6 +61,7 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 	h.registerHandlers()
 	h.startGroups(env.View.GetState().Map)
 	h.tasks.Start(h.followView)
+	h.tasks.Start(h.detectSuspends)
 	h.tasks.Start(h.maintainChunks)
 	h.tasks.Start(h.scrubPeriodically)
 	return h, nil

@@ -18,7 +18,7 @@ func TestReturningLeaderCatchesUpWithoutRepeatedEntries(t *testing.T) {
 	runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
 		c.waitForLeader()
 		c.Network.SetDelay(1500*time.Microsecond, 200*time.Microsecond)
-		c.readDelay = 20*time.Microsecond
+		c.readDelay = 20 * time.Microsecond
 		c.cutPower(1, 2, 3)
 		c.restartNodes(1, 2, 3)
 		c.commitValues(1, 0)

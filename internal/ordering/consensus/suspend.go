@@ -1,17 +1,12 @@
 package consensus
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
+
+	"github.com/palisade-docs/quire/internal/base/clock"
 )
 
-// maxInactiveDuration is the longest gap in its own execution after which a node trusts its memory. A
-// suspend, a pause and a forward step of the wall clock all look like a revert to a machine snapshot.
-// A lower limit would turn more stalls into a wait for a voter that is down.
-const maxInactiveDuration = 5 * time.Second
-
-// detectSuspend restarts the recovery if the node has not run for maxInactiveDuration. It precedes every input.
+// detectSuspend restarts the recovery if the node has not run for clock.MaxInactiveDuration. It precedes every input.
 func (n *Node) detectSuspend() {
 	now := n.config.Clock.ReadInstant()
 	gap := now.Sub(*n.activeAt.Load())
@@ -19,7 +14,7 @@ func (n *Node) detectSuspend() {
 		// GetCurrentStatus must not see the new time with the old status.
 		defer n.activeAt.Store(new(now))
 	}
-	if gap <= maxInactiveDuration {
+	if gap <= clock.MaxInactiveDuration {
 		return
 	}
 	n.config.Logger.Warn("the process was suspended or the wall clock stepped forward; the voter recovers as after a restart", "gap", gap)
@@ -35,7 +30,7 @@ func (n *Node) detectSuspend() {
 // GetCurrentStatus is GetStatus for a caller that counts the node toward a quorum. It never returns a
 // status from before a suspend.
 func (n *Node) GetCurrentStatus() Status {
-	if n.config.Clock.GetAge(*n.activeAt.Load()) > maxInactiveDuration {
+	if n.config.Clock.GetAge(*n.activeAt.Load()) > clock.MaxInactiveDuration {
 		n.runLocked(func() {})
 	}
 	return n.GetStatus()

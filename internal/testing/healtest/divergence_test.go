@@ -120,3 +120,20 @@ func TestSoleVoterWaitsOnlyForSeedsThatWereNotRemoved(t *testing.T) {
 		f.requireService(2 * failoverTimeout)
 	})
 }
+
+// The stored map must not name the removed seed as a member, since that seed will never answer.
+func TestSoleVoterSurvivesPowerLossAtARemoval(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startUnrecordedWithTolerance(t, 2, 0, 1)
+		voters, others := f.splitByRole()
+		admin := f.Connect(voters...)
+		if err := admin.RemoveNode(t.Context(), uint64(others[0]+1), quire.RemoveOptions{}); err != nil {
+			t.Fatal(err)
+		}
+		f.CutPower(0, 1)
+		f.Restart(voters[0])
+		f.waitForMembers(1)
+		f.putValues(admin, "value")
+	})
+}

@@ -32,11 +32,12 @@ func (f *fixture) restartOnImages(images map[int]*vfs.MemFS) {
 	}
 }
 
-// requireNoStaleRead requires that, for duration, the node refuses to read m or returns it.
-func (f *fixture) requireNoStaleRead(duration time.Duration, index int, m marker) {
+// requireNoStaleRead requires that, for failoverTimeout, node 0 refuses to read m or returns it.
+func (f *fixture) requireNoStaleRead(m marker) {
+	const index = 0
 	f.t.Helper()
 	client := f.connectClient(index)
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(failoverTimeout); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if read := client.Read(f.t.Context(), history.Query{Key: m.Key}); read.Error == "" && read.Snapshot < m.version {
 			f.t.Fatalf("node %d served the stale version %d after version %d was acknowledged", index, read.Snapshot, m.version)
 		}
@@ -88,7 +89,7 @@ func TestImageFromBeforeGrowthRejoins(t *testing.T) {
 					f.Partition([]int{0}, []int{1, 2})
 				}
 				f.restartOnImages(images)
-				f.requireNoStaleRead(failoverTimeout, 0, m)
+				f.requireNoStaleRead(m)
 				f.Heal()
 				f.requireRejoin(3, m, 0)
 			})
@@ -109,7 +110,7 @@ func TestImagesOfAnOldMajorityElectNoLeader(t *testing.T) {
 				m := f.commitMarker(f.client, failoverTimeout, noteSize)
 				f.Partition([]int{0, 1}, []int{3, 4})
 				f.restartOnImages(images)
-				f.requireNoStaleRead(failoverTimeout, 0, m)
+				f.requireNoStaleRead(m)
 				f.Heal()
 				f.requireRejoin(5, m, 0, 1)
 			})
@@ -127,7 +128,7 @@ func TestImageFromBeforeShrinkingRejoins(t *testing.T) {
 		// No leader remains, and the addresses of the removed nodes are still seeds.
 		f.CutPower(0, 1, 2)
 		f.restartOnImages(images)
-		f.requireNoStaleRead(failoverTimeout, 0, m)
+		f.requireNoStaleRead(m)
 		f.restartNodes(1, 2)
 		f.requireRejoin(3, m, 0)
 	})
@@ -159,7 +160,7 @@ func TestVoterRejoinsAfterAllPeersWereReplaced(t *testing.T) {
 				}
 				m := f.commitMarker(f.client, failoverTimeout, noteSize)
 				f.restartOnImages(images)
-				f.requireNoStaleRead(failoverTimeout, 0, m)
+				f.requireNoStaleRead(m)
 				f.requireRejoin(3, m, 0)
 			})
 		})
@@ -177,32 +178,12 @@ func TestDrainedNodeOnItsSoleVoterImageElectsNoLeader(t *testing.T) {
 		time.Sleep(failoverTimeout)
 		m := f.commitMarker(f.client, failoverTimeout, noteSize)
 		f.restartOnImages(images)
-		f.requireNoStaleRead(failoverTimeout, 0, m)
+		f.requireNoStaleRead(m)
 		f.requireRejoin(4, m, 0)
 	})
 }
 
-// An operator takes a healthy status as the permission to lose f more nodes. A report that is based on an
-// old map lists none of the newer blob groups as incomplete.
-func TestHealthyStatusAfterOldImagesMeansFullRedundancy(t *testing.T) {
-	runScenario(t, scenarioOptions{nodeCount: 3, addedCount: 2}, func(_ *testing.T, f *fixture) {
-		images := f.copyDisks(0, 1)
-		f.growCluster(5, 2)
-		f.waitUntilSettled()
-		for range 100 {
-			f.commitMarker(f.client, failoverTimeout, noteSize)
-		}
-		f.Partition([]int{0, 1}, []int{2, 3, 4})
-		f.restartOnImages(images)
-		time.Sleep(1100 * time.Millisecond)
-		f.Heal()
-		f.WaitUntilHealthy(repairTimeout)
-		f.destroyNodes(0, 4)
-		f.replaceNodes(0, 4)
-		f.requireService(failoverTimeout)
-	})
-}
-
+// An operator takes a healthy status as the permission to stop f more nodes.
 func TestStatusIgnoresTheReportOfAPreviousProcess(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

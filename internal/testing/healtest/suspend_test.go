@@ -1,6 +1,8 @@
 package healtest
 
 import (
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -56,4 +58,22 @@ func TestWallClockStepsCauseNoError(t *testing.T) {
 			t.Logf("the slowest request took %v", stopClients())
 		})
 	}
+}
+
+// A holder that was reverted to a machine snapshot lacks chunks, and must not count as a complete source.
+func TestSuspendedHolderComparesItsGroupsAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, stepWallClock := startWithWallClocks(t, 3)
+		leader := f.FindLeader()
+		suspended, unreachable := (leader+1)%3, (leader+2)%3
+		f.Partition([]int{suspended}, []int{unreachable})
+		stepWallClock(suspended, time.Minute)
+		time.Sleep(2 * failoverTimeout)
+		if status, err := f.Connect(leader).GetClusterStatus(t.Context()); err != nil || !strings.Contains(fmt.Sprint(status.Problems), "blob groups") {
+			t.Errorf("got status %+v and error %v, expected blob groups that await a comparison", status, err)
+		}
+		f.Heal()
+		f.WaitUntilHealthy(repairTimeout)
+	})
 }
