@@ -30,7 +30,9 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Disk images from before a membership change](old-configurations.md)
 - [Suspends and machine snapshots](suspend.md)
 - [Conflict history](conflict-history.md)
+- [Large records in the serial stage](large-records.md)
 - [Outcomes](outcomes.md)
+- [Pins for 100,000 open snapshots](pins.md)
 - [Certifier checkpoints](checkpoints.md)
 - [The segmented log](wal-format.md)
 

@@ -15,8 +15,25 @@ is at or above the outcome floor. The record's snapshot is at most that version.
 snapshot is below the floor and the resend gets `outcome_expired`. The floor never passes the current version, so an
 idle cluster keeps its latest aborts. Files are dropped later, and that timing changes no answer.
 
-A generated id that arrives with another snapshot expires by the older of the two. A chosen id can run again after
-retention, with a new snapshot.
+A generated id that arrives with another snapshot expires by the older of the two.
+
+## Chosen ids never expire
+
+That argument needs the snapshot. A chosen id that was resent without one, and every repeated idempotency key, got a fresh
+snapshot and committed again after the retention. `TestCallerIDsOutliveTheOutcomeRetention` showed both.
+
+| Option | Verdict |
+|---|---|
+| Refuse an id without a snapshot | It breaks `quire txn` scripts, and does nothing for keys, whose snapshot is always fresh |
+| Keep only the ids that came without a snapshot | The Go client supplies a snapshot itself, so the server cannot tell them apart |
+| Keep only commits | A key tries ids in order. If the abort of its first id expires, that id commits beside the second |
+| Keep the outcome of every chosen id | Chosen. By `TestDiskCosts`, each costs a voter 30 bytes of disk; its filter takes 2 bytes of memory |
+
+Runs that pass the outcome floor are rewritten without their generated ids, and merged until each is over twice the size of the next.
+
+The upgrade needed care. Voters drop expired outcomes at different times, so making all stored ones visible would let them
+disagree on whether an id is a duplicate. Chosen ids have their own floor, which follows the outcome floor in log entries of
+format 1 and stops at the first entry of format 2. An id that had expired by then can still run once more.
 
 ## Storage
 

@@ -34,7 +34,7 @@ func registerInitFlags(set *pflag.FlagSet) *initFlags {
 	flags.windows = []windowFlag{
 		{"conflict-window", &options.ConflictWindow, defaults.ConflictWindowMs, "oldest snapshot, as a `DURATION`, from which a transaction can commit"},
 		{"read-window", &options.ReadWindow, defaults.ReadWindowMs, "oldest unpinned snapshot, as a `DURATION`, that can be read"},
-		{"outcome-retention", &options.OutcomeRetention, defaults.OutcomeRetentionMs, "`DURATION` for which transaction outcomes are kept"},
+		{"outcome-retention", &options.OutcomeRetention, defaults.OutcomeRetentionMs, "`DURATION` for which the outcomes of generated ids are kept"},
 		{"journal-retention", &options.JournalRetention, defaults.JournalRetentionMs, "`DURATION` for which change journals are kept"},
 		{"upload-lease", &options.UploadLease, defaults.UploadLeaseMs, "`DURATION` after which an upload that is not renewed expires"},
 		{"repair-delay", &options.RepairDelay, defaults.RepairDelayMs, "`DURATION` for which a node may be down before its data moves to other nodes"},
