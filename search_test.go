@@ -53,8 +53,8 @@ func TestIdleWatchIsNotHedged(t *testing.T) {
 				t.Errorf("the watch ended with %v, expected the deadline", err)
 			}
 		}
-		if count := requestCount.Load(); count < 2 || count > 12 {
-			t.Errorf("the watch sent %d requests in %v, expected one for the start and one every 2 s", count, duration)
+		if count := requestCount.Load(); count < 2 || count > 4 {
+			t.Errorf("the watch sent %d requests in %v, expected one for the start, a short poll and up to two long ones", count, duration)
 		}
 	})
 }

@@ -5,13 +5,18 @@ import (
 	"iter"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// watchPollWait is the wait of one request. It bounds the delay from a replica that stalls silently.
-const watchPollWait = 2 * time.Second
+const (
+	// watchPollWait is the wait of a request with hedging and failover, and the interval of progress events.
+	watchPollWait = 2 * time.Second
+	// maxIdlePollWait bounds the wait of a request that follows an empty response.
+	maxIdlePollWait = 30 * time.Second
+)
 
 // WatchOption modifies Watch.
 type WatchOption func(*watchOptions)
@@ -57,17 +62,18 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 	return func(yield func(WatchEvent, error) bool) {
 		settings := applyOptions(options)
 		var call routing.Options
+		isIdle := false
 		for after, yielded := settings.after, Version(0); ; {
 			// The start is fixed by a request that does not wait, so that a failover cannot skip a commit.
 			if after != 0 {
 				call.ServerWait = watchPollWait
 			}
-			request := &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: uint64(call.ServerWait.Milliseconds())}
-			response, err := sendRequest(ctx, c, &call, api.Watch.Call, request)
+			response, err := c.pollChanges(ctx, &call, prefix, after, isIdle)
 			if err != nil {
 				yield(WatchEvent{}, err)
 				return
 			}
+			isIdle = after != 0 && len(response.Transactions) == 0 && !settings.hasProgressEvents
 			for _, transaction := range response.Transactions {
 				if yielded = transaction.Version; !yield(convertTransaction(transaction), nil) {
 					return
@@ -80,6 +86,24 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 			}
 		}
 	}
+}
+
+// pollChanges sends one request of a watch. That of an idle watch first goes to the last gateway without
+// hedging, whose timer would wake each watch five times a second. The connection detects a silent gateway.
+func (c *Client) pollChanges(ctx context.Context, call *routing.Options, prefix string, after Version, isIdle bool) (*quirev1.WatchResponse, error) {
+	newRequest := func(wait time.Duration) *quirev1.WatchRequest {
+		return &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: uint64(wait.Milliseconds())}
+	}
+	if isIdle && call.Gateway.IsUsable() {
+		wait := lifetime.AddJitter(maxIdlePollWait)
+		pollContext, cancel := context.WithTimeout(ctx, wait+watchPollWait)
+		response, err := api.Watch.Call(pollContext, call.Gateway.GetPeer(), newRequest(wait))
+		cancel()
+		if err == nil {
+			return response, nil
+		}
+	}
+	return sendRequest(ctx, c, call, api.Watch.Call, newRequest(call.ServerWait))
 }
 
 func convertTransaction(transaction *quirev1.WatchedTransaction) WatchEvent {

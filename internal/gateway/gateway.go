@@ -38,8 +38,6 @@ type Gateway struct {
 	queues
 	turns *turn.Table
 	homes atomic.Pointer[homeList]
-	// watchCount counts the calls of Watch in progress.
-	watchCount atomic.Int32
 }
 
 // New returns a Gateway and registers the calls of other gateways. It starts no goroutine that outlives a call.

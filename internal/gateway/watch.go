@@ -13,8 +13,10 @@ import (
 
 const (
 	maxWatchWaitMs = 30_000
-	// maxWatchCount leaves half of a connection's concurrent calls to other requests.
-	maxWatchCount = 4096
+	// A wait of over minWatchWaitMs ends after the journal retention divided by watchRetentionDivisor, so that
+	// the position of a call that fails is still retained.
+	minWatchWaitMs        = 2000
+	watchRetentionDivisor = 10
 	// maxWatchBytes ends a response after the transaction that reaches it.
 	maxWatchBytes = 512 << 10
 )
@@ -23,10 +25,6 @@ const (
 func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
 	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
 		return nil, err
-	}
-	defer g.watchCount.Add(-1)
-	if g.watchCount.Add(1) > maxWatchCount {
-		return nil, errcode.New(errcode.Overloaded, "the gateway has reached its limit of %d concurrent watches", maxWatchCount)
 	}
 	after, err := g.ChooseSnapshot(ctx, request.After)
 	if errcode.Has(err, errcode.SnapshotTooOld) {
@@ -39,8 +37,10 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 	if request.After == 0 && request.MaxWaitMs == 0 {
 		return &quirev1.WatchResponse{Through: after}, nil
 	}
+	retentionMs := g.config.View.GetState().Map.Settings.GetJournalRetentionMs()
+	waitMs := min(request.MaxWaitMs, maxWatchWaitMs, max(minWatchWaitMs, retentionMs/watchRetentionDivisor))
 	changes, err := g.config.Shards.ReadChanges(ctx, keyspace.NewPrefixRange(request.Prefix), after, shard.ChangeOptions{
-		MaxWait: time.Duration(min(request.MaxWaitMs, maxWatchWaitMs)) * time.Millisecond, MaxBytes: maxWatchBytes,
+		MaxWait: time.Duration(waitMs) * time.Millisecond, MaxBytes: maxWatchBytes,
 	})
 	if err != nil {
 		return nil, err

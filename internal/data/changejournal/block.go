@@ -10,8 +10,8 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
-// Blocks of format version 1 have no Position and no Huffman coding.
-const blockFormatVersion = 2
+// Blocks of format version 1 have no Position and no Huffman coding. Version 3 added the filter.
+const blockFormatVersion = 3
 
 // Block holds every commit in (After, Through] that writes into Ranges, restricted to Ranges.
 type Block struct {
@@ -22,12 +22,18 @@ type Block struct {
 	Position topology.CommitPosition
 	// Bundles is nil, or has for each commit nil or the encoding of its mutations, to save that work.
 	Bundles [][]byte
+
+	// filter aliases the record from which the block was decoded.
+	filter prefixFilter
 }
 
 // blockEncoder reuses its buffers between blocks.
 type blockEncoder struct {
 	header, plain []byte
 	compressor    compressor
+	filterBuilder filterBuilder
+	// filter is that of the last block.
+	filter prefixFilter
 }
 
 // encode returns the two parts of the record of block. They are valid until the next call.
@@ -44,7 +50,8 @@ func (e *blockEncoder) encode(block Block) (header, body []byte) {
 		header = codec.AppendKey(codec.AppendKey(header, previous, keyRange.Start), keyRange.Start, keyRange.End)
 		previous = keyRange.End
 	}
-	e.header, body = e.compressor.compressBody(header, e.plain)
+	e.filter = e.filterBuilder.buildFilter(block.Commits, len(e.plain))
+	e.header, body = e.compressor.compressBody(codec.AppendBytes(header, e.filter), e.plain)
 	return e.header, body
 }
 
@@ -66,6 +73,9 @@ func decodeHeader(record []byte) (block Block, body []byte, err error) {
 		start := string(bound)
 		bound = reader.ReadKey(bound)
 		block.Ranges = append(block.Ranges, keyspace.Range{Start: start, End: string(bound)})
+	}
+	if version >= 3 {
+		block.filter = reader.ReadBytes()
 	}
 	return block, reader.GetRemaining(), reader.Err()
 }

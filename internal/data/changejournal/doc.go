@@ -4,6 +4,9 @@
 // Append only adds to memory. Flush encodes the pending commits as compressed blocks and writes
 // them to a wal.Log, so none of that work is on the path from a commit to its first read.
 //
+// Each block has a filter of its key prefixes, so Read decodes few blocks that do not write into its
+// range. A Subscription waits for a range, and only a commit in that range wakes it.
+//
 // Invariants:
 //   - A block holds every commit in (after, through] that writes into the block's ranges, and only
 //     the mutations in those ranges. A commit is never split between blocks.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
@@ -47,6 +49,7 @@ type Config struct {
 type storedBlock struct {
 	through  keyspace.Version
 	position wal.Position
+	filter   prefixFilter
 }
 
 // commitDetail is what the journal keeps beside a commit in memory, so that it visits its mutations once.
@@ -58,9 +61,12 @@ type commitDetail struct {
 // Journal is one node's change journal. The caller serializes calls of Append, and calls of Flush,
 // Sync and Trim. Restart and Close exclude both groups. The other methods are safe at any time.
 type Journal struct {
-	config  Config
-	log     *wal.Log
-	encoder blockEncoder
+	config   Config
+	log      *wal.Log
+	encoder  blockEncoder
+	notifier notifier
+	// decodeSlots bounds the processors and the memory of concurrent reads of stored blocks.
+	decodeSlots chan struct{}
 
 	mutex sync.Mutex
 	// The journal has no gap from oldest to through.
@@ -105,7 +111,8 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 	if config.Observed == nil {
 		config.Observed = new(topology.PositionTracker)
 	}
-	j := &Journal{config: config}
+	j := &Journal{config: config, decodeSlots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4))}
+	j.notifier.signal = lifetime.NewSignal()
 	j.resetIndex(0)
 	options := wal.Options{
 		FS: config.FS, Directory: config.Directory, SegmentBytes: int(min(maxSegmentBytes, config.MaxBytes/8)), Recycle: true,
@@ -126,7 +133,7 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 			j.resetIndex(block.After)
 		}
 		j.extendCoverage(block)
-		j.indexBlock(block.Through, position, hasCommits(body))
+		j.indexBlock(block, position, hasCommits(body))
 		j.recentAfter = block.Through
 		if block.Through <= replayAfter {
 			return nil
@@ -169,6 +176,7 @@ func (j *Journal) setRanges(ranges keyspace.RangeSet) {
 		Update(added, func(keyspace.Version) keyspace.Version { return j.through }).
 		Update(removed, func(keyspace.Version) keyspace.Version { return notCovered })
 	j.ranges = ranges
+	j.notifier.announceChange()
 }
 
 func (j *Journal) extendCoverage(block Block) {
@@ -176,11 +184,11 @@ func (j *Journal) extendCoverage(block Block) {
 	j.through = block.Through
 }
 
-func (j *Journal) indexBlock(through keyspace.Version, position wal.Position, hasCommits bool) {
+func (j *Journal) indexBlock(block Block, position wal.Position, hasCommits bool) {
 	if hasCommits {
-		j.stored = append(j.stored, storedBlock{through: through, position: position})
+		j.stored = append(j.stored, storedBlock{through: block.Through, position: position, filter: slices.Clone(block.filter)})
 	}
-	j.writtenThrough, j.segmentEnds[position.Segment] = through, through
+	j.writtenThrough, j.segmentEnds[position.Segment] = block.Through, block.Through
 }
 
 // GetThrough returns the version after which the next block must start.
@@ -267,6 +275,7 @@ func (j *Journal) Append(block Block) error {
 	j.pending[len(j.pending)-1].Through = block.Through
 	j.recent = append(j.recent, block.Commits...)
 	j.extendCoverage(block)
+	j.notifier.announceChange()
 	return nil
 }
 
@@ -295,6 +304,7 @@ func (j *Journal) Flush() error {
 		if err != nil {
 			return err
 		}
+		block.filter = j.encoder.filter
 		j.markWritten(block, position, byteCount)
 	}
 	if cap(j.encoder.plain) > 4*blockBytes {
@@ -306,7 +316,7 @@ func (j *Journal) Flush() error {
 func (j *Journal) markWritten(block Block, position wal.Position, byteCount int) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.indexBlock(block.Through, position, len(block.Commits) > 0)
+	j.indexBlock(block, position, len(block.Commits) > 0)
 	j.pendingBytes -= byteCount
 	// Append may have extended the block while it was being written.
 	if j.pending[0].After = block.Through; j.pending[0].Through == block.Through {
@@ -383,9 +393,13 @@ func (j *Journal) findStoredAfter(version keyspace.Version) int {
 // Restart removes all blocks, so that the next one starts after version. The store must have a
 // checkpoint that needs none of them.
 func (j *Journal) Restart(version keyspace.Version) error {
+	j.notifier.mutex.Lock()
+	j.notifier.wakeGroupsOutside(nil)
+	j.notifier.isActive.Store(false)
 	j.mutex.Lock()
 	j.resetIndex(version)
 	j.mutex.Unlock()
+	j.notifier.mutex.Unlock()
 	segment, err := j.log.Rotate()
 	if err != nil {
 		return err

@@ -243,9 +243,9 @@ func FuzzDecodeBlock(f *testing.F) {
 	})
 }
 
-// BenchmarkEncodeBlock encodes folder transactions: six moves with random names and hashes, and a
+// newFolderBlock returns folder transactions: six moves with random names and hashes, and a
 // manifest that lists names.
-func BenchmarkEncodeBlock(b *testing.B) {
+func newFolderBlock() Block {
 	const commitCount = 128
 	g := storetest.NewGenerator(1)
 	block := Block{Through: commitCount, Ranges: allKeys}
@@ -269,12 +269,19 @@ func BenchmarkEncodeBlock(b *testing.B) {
 		commit.Mutations = append(commit.Mutations, object.Mutation{Key: "tenant-17/projects/manifest", Descriptor: manifest})
 		block.Commits = append(block.Commits, commit)
 	}
+	return block
+}
+
+func BenchmarkEncodeBlock(b *testing.B) {
+	block := newFolderBlock()
+	commitCount := float64(len(block.Commits))
 	var encoder blockEncoder
 	var body []byte
 	for b.Loop() {
 		_, body = encoder.encode(block)
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*commitCount), "ns/commit")
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/commitCount, "ns/commit")
 	b.ReportMetric(float64(len(encoder.plain))/commitCount, "plain-B/commit")
 	b.ReportMetric(float64(len(body))/commitCount, "compressed-B/commit")
+	b.ReportMetric(float64(len(encoder.filter))/commitCount, "filter-B/commit")
 }

@@ -34,15 +34,30 @@ func (j *Journal) Read(keyRange keyspace.Range, after keyspace.Version, maxBytes
 		return Page{}, err
 	}
 	builder := pageBuilder{page: Page{Through: after}, keyRange: keyRange, remainingBytes: maxBytes}
-	for index := 0; index < len(stored) && builder.page.Through < recentAfter; index++ {
-		if index == maxBlocksPerRead {
+	var prefixes [][]byte
+	if len(stored) > 0 {
+		prefixes = listRangePrefixes(keyRange)
+	}
+	readCount := 0
+	for _, block := range stored {
+		var commits []object.Commit
+		switch {
+		case !block.filter.containsAll(prefixes):
+		case builder.page.Through >= recentAfter && len(prefixes) == 0:
+			// No further block can be skipped, and one call may share the commits instead of copying them.
+			builder.addCommits(recent, through)
 			return builder.page, nil
+		case builder.page.Through >= recentAfter:
+			commits, _ = SplitCommits(recent, block.through)
+		case readCount == maxBlocksPerRead:
+			return builder.page, nil
+		default:
+			readCount++
+			if commits, err = j.readBlock(block, keyRange); err != nil {
+				return Page{}, j.handleReadError(err, block, keyRange, after)
+			}
 		}
-		commits, err := j.readBlock(stored[index])
-		if err != nil {
-			return Page{}, j.handleReadError(err, stored[index], keyRange, after)
-		}
-		if !builder.addCommits(commits, stored[index].through) {
+		if !builder.addCommits(commits, block.through) {
 			return builder.page, nil
 		}
 	}
@@ -68,7 +83,10 @@ func NewTruncatedError(keyRange keyspace.Range, after, oldest keyspace.Version) 
 	return err
 }
 
-func (j *Journal) readBlock(block storedBlock) ([]object.Commit, error) {
+// readBlock returns the commits of block, restricted to keyRange.
+func (j *Journal) readBlock(block storedBlock, keyRange keyspace.Range) ([]object.Commit, error) {
+	j.decodeSlots <- struct{}{}
+	defer func() { <-j.decodeSlots }()
 	record, err := j.log.Read(block.position)
 	if err != nil {
 		return nil, err
@@ -77,7 +95,27 @@ func (j *Journal) readBlock(block storedBlock) ([]object.Commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodeBody(body)
+	commits, err := decodeBody(body)
+	if err != nil {
+		return nil, err
+	}
+	return restrictCommits(commits, keyRange)
+}
+
+// restrictCommits removes, in place, the mutations outside keyRange. If those are most of the bytes, it
+// returns a copy, so that a page does not retain whole blocks.
+func restrictCommits(commits []object.Commit, keyRange keyspace.Range) ([]object.Commit, error) {
+	kept, keptBytes, totalBytes := commits[:0], 0, 0
+	for _, commit := range commits {
+		totalBytes += GetCommitBytes(commit)
+		if commit.Mutations = ClipMutations(commit.Mutations, keyRange); len(commit.Mutations) > 0 {
+			kept, keptBytes = append(kept, commit), keptBytes+GetCommitBytes(commit)
+		}
+	}
+	if 2*keptBytes >= totalBytes {
+		return kept, nil
+	}
+	return DecodeCommits(AppendCommits(nil, kept))
 }
 
 // handleReadError truncates the journal past a damaged block, and returns the error for the reader.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 )
 
@@ -15,7 +16,9 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 		return changejournal.Page{}, r.newNotHeldError(keyRange)
 	}
 	deadline, knownVersion := time.Now().Add(options.MaxWait), r.env.View.GetState().Watermarks.Version
-	isUrgent := options.AwaitedVersion > after
+	isUrgent, stallCount := options.AwaitedVersion > after, r.stallCount.Load()
+	var subscription *changejournal.Subscription
+	defer func() { subscription.Close() }()
 	// waitedVersion is the version without which the answer would hide that the replica is stalled.
 	for waitedVersion := after; ; {
 		if err := r.waitForVersion(ctx, waitedVersion); err != nil {
@@ -26,16 +29,40 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 			return page, err
 		}
 		after = page.Through
-		if r.progress.waitForVersion(ctx, after+1, time.Until(deadline), isUrgent) && time.Now().Before(deadline) {
-			continue
-		}
-		if waitedVersion < knownVersion && r.progress.getApplied() < knownVersion {
+		timeout, hasStalled := time.Until(deadline), r.stallCount.Load() != stallCount
+		switch canWait := timeout > 0 && ctx.Err() == nil && !hasStalled; {
+		case canWait && isUrgent:
+			r.progress.waitForVersion(ctx, after+1, timeout, true)
+		case canWait:
+			if subscription == nil {
+				subscription = r.journal.Subscribe(keyRange)
+			}
+			var isWoken bool
+			if after, isWoken = subscription.WaitForCommit(ctx, after, timeout); isWoken {
+				subscription.Close()
+				subscription = nil
+			}
+		case !hasStalled && waitedVersion < knownVersion && r.progress.getApplied() < knownVersion:
 			waitedVersion = knownVersion
-			continue
-		}
-		if r.isStalled.Load() {
+		case hasStalled || r.isStalled.Load():
 			return page, errcode.New(errcode.Unavailable, "node %d cannot advance past version %d", r.env.NodeID, after)
+		default:
+			return page, nil
 		}
-		return page, nil
+	}
+}
+
+// detectStalls fails the long polls whenever the replica has been stalled or behind for versionTimeout,
+// so that their callers turn to another replica however long they were prepared to wait.
+func (r *Replica) detectStalls(ctx context.Context) {
+	for {
+		knownVersion, applied, wasStalled := r.env.View.GetState().Watermarks.Version, r.progress.getApplied(), r.isStalled.Load()
+		if !lifetime.Sleep(ctx, versionTimeout) {
+			return
+		}
+		if r.progress.getApplied() == applied && (applied < knownVersion || wasStalled && r.isStalled.Load()) {
+			r.stallCount.Add(1)
+			r.journal.WakeSubscriptions()
+		}
 	}
 }

@@ -97,6 +97,8 @@ type Replica struct {
 	feedFloor atomic.Uint64
 	// isStalled is set while the feed or the bundle source fails.
 	isStalled atomic.Bool
+	// stallCount rises whenever detectStalls fails the long polls.
+	stallCount atomic.Uint64
 	// isDamaged is set from the detection of corruption in the store until its reset.
 	isDamaged atomic.Bool
 
@@ -135,6 +137,8 @@ func OpenReplica(env environment.Environment, directory string, feed Feed, bundl
 	r.startTask(r.runReconciliation)
 	r.startTask(r.runBackfills)
 	r.tasks.Start(r.measureShards)
+	r.tasks.Start(r.journal.RunNotifier)
+	r.tasks.Start(r.detectStalls)
 	return r, nil
 }
 

@@ -19,7 +19,7 @@ var (
 	getMethod     = transport.NewMethod[shardpb.GetRequest, shardpb.GetResponse]("shard.Get", transport.LaneRead)
 	listMethod    = transport.NewMethod[shardpb.ListRequest, shardpb.ListResponse]("shard.List", transport.LaneRead)
 	probeMethod   = transport.NewMethod[shardpb.ProbeRequest, shardpb.ProbeResponse]("shard.Probe", transport.LaneRead)
-	changesMethod = transport.NewMethod[shardpb.ChangesRequest, shardpb.ChangesResponse]("shard.ReadChanges", transport.LaneBulk)
+	changesMethod = transport.NewMethod[shardpb.ChangesRequest, shardpb.ChangesResponse]("shard.ReadChanges", transport.LaneBulk).AsLongPoll()
 	exportMethod  = transport.NewMethod[shardpb.ExportRequest, shardpb.ExportResponse]("shard.Export", transport.LaneBulk)
 )
 

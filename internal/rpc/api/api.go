@@ -53,7 +53,7 @@ var (
 // The methods of SearchService. Search and Watch use the bulk lane, because their responses may be large.
 var (
 	Search         = transport.NewMethod[quirev1.SearchRequest, quirev1.SearchResponse](searchService+"Search", transport.LaneBulk)
-	Watch          = transport.NewMethod[quirev1.WatchRequest, quirev1.WatchResponse](searchService+"Watch", transport.LaneBulk)
+	Watch          = transport.NewMethod[quirev1.WatchRequest, quirev1.WatchResponse](searchService+"Watch", transport.LaneBulk).AsLongPoll()
 	GetIndexStatus = transport.NewMethod[quirev1.GetIndexStatusRequest, quirev1.GetIndexStatusResponse](searchService+"GetIndexStatus", transport.LaneRead)
 	DropIndexes    = transport.NewMethod[quirev1.DropIndexesRequest, quirev1.DropIndexesResponse](searchService+"DropIndexes", transport.LaneRead)
 	RebuildIndexes = transport.NewMethod[quirev1.RebuildIndexesRequest, quirev1.RebuildIndexesResponse](searchService+"RebuildIndexes", transport.LaneRead)

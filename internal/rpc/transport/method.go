@@ -39,9 +39,10 @@ type MessagePointer[T any] interface {
 }
 
 type methodInfo struct {
-	name string
-	id   uint32
-	lane Lane
+	name       string
+	id         uint32
+	lane       Lane
+	isLongPoll bool
 }
 
 // Method is one RPC: its name, its lane and its message types.
@@ -91,6 +92,7 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) register(
 		name:       m.info.name,
 		methodID:   m.info.id,
 		isInOrder:  isInOrder,
+		isLongPoll: m.info.isLongPoll,
 		newRequest: func() Message { return RequestPointer(new(Request)) },
 		invoke: func(ctx context.Context, request Message) (Message, error) {
 			response, err := handler(ctx, request.(RequestPointer))
@@ -148,6 +150,7 @@ type registration struct {
 	name       string
 	methodID   uint32
 	isInOrder  bool
+	isLongPoll bool
 	newRequest func() Message
 	invoke     func(ctx context.Context, request Message) (Message, error)
 }

@@ -23,10 +23,11 @@ type Server struct {
 	logger *slog.Logger
 	admit  AdmitFunc // nil if callers are trusted
 	// ctx ends when the server closes.
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers [laneCount]workerPool
-	readers sync.WaitGroup
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   [laneCount]workerPool
+	longPolls workerPool
+	readers   sync.WaitGroup
 
 	// identity and registrations are immutable values, replaced under mutex and read without it.
 	identity      atomic.Pointer[identity]
@@ -41,7 +42,7 @@ func NewServer(logger *slog.Logger) *Server {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	server := &Server{logger: logger, connections: map[*serverConnection]struct{}{}}
+	server := &Server{longPolls: workerPool{maxHandlerCount: maxLongPollCount}, logger: logger, connections: map[*serverConnection]struct{}{}}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.identity.Store(&identity{})
 	server.registrations.Store(&map[uint32]*registration{})
@@ -74,6 +75,7 @@ func (s *Server) Close() {
 		connection.close()
 	}
 	s.readers.Wait()
+	s.longPolls.close()
 	for lane := range s.workers {
 		s.workers[lane].close()
 	}

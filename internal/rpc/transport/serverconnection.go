@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -29,6 +30,8 @@ type serverConnection struct {
 	queue    *sendQueue
 	// valueContext never ends, so that deriving a call's context from it takes no shared lock.
 	valueContext context.Context
+	// longPollCount is the number of calls that startLongPoll runs.
+	longPollCount atomic.Int32
 
 	// Owned by the reader goroutine.
 	lastFrameCount   uint64    // the queue's frame count at the last receive
@@ -155,7 +158,9 @@ func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.Canc
 	handler, err := c.server.findRegistration(request.methodID)
 	switch {
 	case err != nil:
-	case callCount > maxCallsPerConnection:
+	case handler.isLongPoll:
+		err = c.startLongPoll(ctx, handler, callID, payload)
+	case callCount-int(c.longPollCount.Load()) > maxCallsPerConnection:
 		err = errcode.New(errcode.Overloaded, "the connection has reached its limit of %d concurrent calls", maxCallsPerConnection)
 	case handler.isInOrder:
 		c.runCall(ctx, handler, callID, payload)

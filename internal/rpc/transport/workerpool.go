@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -25,7 +26,9 @@ type task struct {
 // workerPool runs the handlers of one lane on reused goroutines, whose stacks are already grown.
 // It has no queue: a task starts at once or is refused. The zero value is ready for use.
 type workerPool struct {
-	goroutines sync.WaitGroup
+	// maxHandlerCount replaces maxHandlersPerLane unless it is 0.
+	maxHandlerCount int
+	goroutines      sync.WaitGroup
 
 	mutex        sync.Mutex
 	runningCount int
@@ -65,9 +68,9 @@ func (p *workerPool) checkAdmissionLocked() error {
 	if p.isClosed {
 		return errServerClosed
 	}
-	if p.runningCount >= maxHandlersPerLane || p.runningBytes >= maxRequestBytesPerLane {
+	if limit := cmp.Or(p.maxHandlerCount, maxHandlersPerLane); p.runningCount >= limit || p.runningBytes >= maxRequestBytesPerLane {
 		return errcode.New(errcode.Overloaded, "the lane is running %d handlers with %d request bytes; the limits are %d and %d",
-			p.runningCount, p.runningBytes, maxHandlersPerLane, maxRequestBytesPerLane)
+			p.runningCount, p.runningBytes, limit, maxRequestBytesPerLane)
 	}
 	return nil
 }
