@@ -67,8 +67,13 @@ type NodeStatus struct {
 	Host           string   `json:"host"`
 	Zone           string   `json:"zone"`
 	AppliedVersion Version  `json:"applied_version"`
-	CPUSeconds     float64  `json:"cpu_seconds"`
-	DiskWriteBytes uint64   `json:"disk_write_bytes"`
+	// These count the commits that the node's voter and its shard replica have yet to apply. Each is 0
+	// without that role, and for a node that has not reported to the leader.
+	VoterLagCommits   uint64 `json:"voter_lag_commits"`
+	ReplicaLagCommits uint64 `json:"replica_lag_commits"`
+
+	CPUSeconds     float64 `json:"cpu_seconds"`
+	DiskWriteBytes uint64  `json:"disk_write_bytes"`
 	// LogBytes counts the bytes of the Raft entries that the node has appended.
 	LogBytes      uint64 `json:"log_bytes"`
 	ResidentBytes uint64 `json:"resident_bytes"`
@@ -119,6 +124,8 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 			Host:                node.Host,
 			Zone:                node.Zone,
 			AppliedVersion:      node.AppliedVersion,
+			VoterLagCommits:     node.VoterLagCommits,
+			ReplicaLagCommits:   node.ReplicaLagCommits,
 			CPUSeconds:          node.CpuSeconds,
 			DiskWriteBytes:      node.DiskWriteBytes,
 			LogBytes:            node.LogBytes,

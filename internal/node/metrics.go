@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,6 +60,7 @@ var (
 	faultToleranceDescription    = prometheus.NewDesc("quire_cluster_fault_tolerance", "Node failures that the placement is meant to tolerate.", nil, nil)
 	toleratedFailuresDescription = prometheus.NewDesc("quire_cluster_tolerated_failures", "Further node failures tolerated now. Negative if data is unavailable.", nil, nil)
 	problemCountDescription      = prometheus.NewDesc("quire_cluster_problems", "Reasons that the cluster is not healthy.", nil, nil)
+	lagDescription               = prometheus.NewDesc("quire_cluster_node_lag_commits", "Commits that a member's voter or shard replica has yet to apply.", []string{"node", "role"}, nil)
 )
 
 // clusterCollector exports the cluster status on the leader, and nothing on other nodes.
@@ -67,7 +70,7 @@ type clusterCollector struct {
 }
 
 func (clusterCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{nodeCountDescription, faultToleranceDescription, toleratedFailuresDescription, problemCountDescription} {
+	for _, description := range []*prometheus.Desc{nodeCountDescription, faultToleranceDescription, toleratedFailuresDescription, problemCountDescription, lagDescription} {
 		descriptions <- description
 	}
 }
@@ -86,6 +89,11 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	nodeCounts := map[string]float64{"up": 0, "down": 0, "draining": 0, "drained": 0}
 	for _, member := range status.Nodes {
 		nodeCounts[member.State]++
+		for role, commitCount := range map[string]uint64{"voter": member.VoterLagCommits, "shard": member.ReplicaLagCommits} {
+			if slices.Contains(member.Roles, role) {
+				metrics <- prometheus.MustNewConstMetric(lagDescription, prometheus.GaugeValue, float64(commitCount), strconv.FormatUint(member.Id, 10), role)
+			}
+		}
 	}
 	for state, count := range nodeCounts {
 		metrics <- prometheus.MustNewConstMetric(nodeCountDescription, prometheus.GaugeValue, count, state)

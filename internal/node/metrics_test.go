@@ -27,7 +27,10 @@ func TestEveryMetricOfTheAlertRulesExists(t *testing.T) {
 			t.Errorf("the node has no series that matches %s", selector[0])
 		}
 	}
-	for _, expected := range []string{"quire_node_is_leader 1", `quire_cluster_nodes{state="up"} 1`, "quire_node_logged_errors_total 0"} {
+	for _, expected := range []string{
+		"quire_node_is_leader 1", `quire_cluster_nodes{state="up"} 1`, "quire_node_logged_errors_total 0",
+		`quire_cluster_node_lag_commits{node="1",role="voter"} 0`, `quire_cluster_node_lag_commits{node="1",role="shard"} 0`,
+	} {
 		if !strings.Contains(exposition, "\n"+expected+"\n") {
 			t.Errorf("the metrics lack the line %q", expected)
 		}

@@ -17,7 +17,7 @@ func newRegistry() *prometheus.Registry {
 // fillResourceUsage sets the counters of report that the platform provides.
 func (n *Node) fillResourceUsage(report *topologypb.NodeReport) {
 	if voter := n.voter.Load(); voter != nil {
-		report.LogBytes = voter.log.GetStatus().AppendedBytes
+		report.LogBytes, report.VoterVersion = voter.log.GetStatus().AppendedBytes, voter.machine.GetVersion()
 	}
 	usage := n.disk.GetUsage()
 	report.DiskFreeBytes, report.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes

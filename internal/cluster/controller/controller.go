@@ -51,6 +51,7 @@ type Controller struct {
 	mapSlot chan struct{}
 	// nextPlanTime is the earliest time of the next call of the planner. It belongs to the passes.
 	nextPlanTime time.Time
+	lag          lagMonitor
 }
 
 // Start registers the controller's calls and starts its passes.
@@ -85,13 +86,16 @@ func (c *Controller) runPass(ctx context.Context) error {
 	if c.config.Heartbeats.CheckMajority() != nil {
 		c.nextPlanTime = time.Now().Add(settleDelay)
 	}
+	c.lag.recordVersion(c.config.Machine.GetVersion(), time.Now())
 	if !c.config.Log.IsLeader() {
+		c.lag.loggedIDs = nil
 		// The list may be out of date by the time that this voter leads again.
 		c.config.Log.SetDesiredVoters(nil)
 		return nil
 	}
 	var floorCommand *certifierpb.Command
 	_, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
+		c.lag.logChanges(c.config.Logger, input)
 		next := input.Map
 		if !time.Now().Before(c.nextPlanTime) {
 			if next = c.config.PlanNextMap(input); next != input.Map {
@@ -123,7 +127,7 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 	}
 	for id, observation := range c.config.Heartbeats.ObserveMembers(input.Map) {
 		input.Health[id] = placement.NodeHealth{
-			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report,
+			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report, ArrivalVersion: observation.ArrivalVersion,
 			HeldRanges: topology.DecodeRangeSet(observation.Report.GetHeldRanges()),
 		}
 	}

@@ -29,6 +29,7 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		}
 		assessment.AddOutdatedReports(heartbeat.ListOutdatedReports(ctx, c.config.Peers, reports))
 	}
+	assessment.AddLaggingVoters(input, c.lag.listLaggingVoters(input), maxVoterLag)
 	shards, groups := assessment.Shards, assessment.Groups
 	response := &quirev1.GetClusterStatusResponse{
 		ClusterId:            clusterMap.ClusterId,
@@ -54,7 +55,9 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		},
 	}
 	for _, node := range clusterMap.Nodes {
-		response.Nodes = append(response.Nodes, describeNode(node, input.Health[node.Id], assessment.Assignments[node.Id], slices.Contains(input.RaftVoters, node.Id)))
+		status := describeNode(node, input.Health[node.Id], assessment.Assignments[node.Id], slices.Contains(input.RaftVoters, node.Id))
+		status.VoterLagCommits, status.ReplicaLagCommits = countLagCommits(input, node.Id)
+		response.Nodes = append(response.Nodes, status)
 	}
 	return response, nil
 }

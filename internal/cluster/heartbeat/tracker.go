@@ -56,14 +56,17 @@ type Observation struct {
 	Report *topologypb.NodeReport
 	// Silence is the time since that report, or else since the voter learned of the member.
 	Silence time.Duration
+	// ArrivalVersion is the version that the voter had applied when Report arrived.
+	ArrivalVersion uint64
 }
 
 // IsUp reports whether the member has reported recently.
 func (o Observation) IsUp() bool { return o.Report != nil && o.Silence < silenceLimit }
 
 type lastBeat struct {
-	report *topologypb.NodeReport
-	at     time.Time
+	report         *topologypb.NodeReport
+	at             time.Time
+	arrivalVersion uint64
 }
 
 // Tracker is a voter's side of the heartbeats.
@@ -102,7 +105,7 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	report.Shards = cmp.Or(report.Shards, t.beats[report.NodeId].report.GetShards())
-	t.beats[report.NodeId] = lastBeat{report: report, at: time.Now()}
+	t.beats[report.NodeId] = lastBeat{report: report, at: time.Now(), arrivalVersion: response.Position.GetVersion()}
 	if response.IsLeader {
 		t.countLiveness()
 		response.DownNodes, response.FullNodes = t.downNodes, t.fullNodes
@@ -117,7 +120,7 @@ func (t *Tracker) observeMember(id topology.NodeID, now time.Time) Observation {
 		beat.at = now
 		t.beats[id] = beat
 	}
-	return Observation{Report: beat.report, Silence: now.Sub(beat.at)}
+	return Observation{Report: beat.report, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion}
 }
 
 // countLiveness requires the mutex.

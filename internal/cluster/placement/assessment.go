@@ -77,6 +77,15 @@ func (a *Assessment) AddUnreadyVoters(unreadyIDs []topology.NodeID, voterCount i
 	}
 }
 
+// AddLaggingVoters records that the voters laggingIDs, which are up, are more than maxLag behind the leader.
+func (a *Assessment) AddLaggingVoters(input Input, laggingIDs []topology.NodeID, maxLag time.Duration) {
+	if len(laggingIDs) > 0 {
+		a.addProblem("voters %v are more than %v behind the leader; check their disks, processors and network", laggingIDs, maxLag)
+		currentCount := input.Health.countUp(input.RaftVoters) - len(laggingIDs)
+		a.ToleratedFailures = min(a.ToleratedFailures, max(0, currentCount-len(input.RaftVoters)/2-1))
+	}
+}
+
 // AddOutdatedReports records that the nodes ids may lack data that their reports claim.
 func (a *Assessment) AddOutdatedReports(ids []topology.NodeID) {
 	if len(ids) > 0 {

@@ -15,6 +15,8 @@ type NodeHealth struct {
 	Silence time.Duration
 	// Report is the member's last report. It is nil only if the member is not up.
 	Report *topologypb.NodeReport
+	// ArrivalVersion is the version that the leader had applied when Report arrived.
+	ArrivalVersion keyspace.Version
 	// HeldRanges is Report.HeldRanges, decoded.
 	HeldRanges keyspace.RangeSet
 }

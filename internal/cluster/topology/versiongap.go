@@ -60,5 +60,16 @@ func SubtractCommits(clusterMap *topologypb.ClusterMap, version keyspace.Version
 	return version - min(version, commitCount)
 }
 
+// CountCommits returns the number of versions in (after, through] that no gap has skipped.
+func CountCommits(clusterMap *topologypb.ClusterMap, after, through keyspace.Version) uint64 {
+	commitCount := through - min(after, through)
+	for _, gap := range clusterMap.GetVersionGaps() {
+		if start, end := max(after, gap.LastAssigned), min(through, gap.End); start < end {
+			commitCount -= end - start
+		}
+	}
+	return commitCount
+}
+
 // GetRecoveryDigest returns a digest of the forced recoveries that the node has adopted, or 0 for none.
 func (m *Map) GetRecoveryDigest() uint64 { return m.recoveryDigest }

@@ -56,10 +56,11 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus) error {
 	for _, notice := range status.Notices {
 		fmt.Fprintf(table, "Notice:\t%s\n", escapeText(notice))
 	}
-	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tSHARDS\tGROUPS\tROLES")
+	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tVOTER-LAG\tREPLICA-LAG\tSHARDS\tGROUPS\tROLES")
 	for _, node := range status.Nodes {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
-			escapeText(node.Host), escapeText(node.Zone), node.AppliedVersion, node.ShardCount, node.BlobGroupCount, strings.Join(node.Roles, ","))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
+			escapeText(node.Host), escapeText(node.Zone), node.AppliedVersion, node.VoterLagCommits, node.ReplicaLagCommits,
+			node.ShardCount, node.BlobGroupCount, strings.Join(node.Roles, ","))
 	}
 	return table.Flush()
 }

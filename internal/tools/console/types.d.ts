@@ -10,6 +10,8 @@ export interface NodeStatus {
   host?: string;
   zone?: string;
   applied_version?: Uint64;
+  voter_lag_commits?: Uint64;
+  replica_lag_commits?: Uint64;
   resident_bytes?: Uint64;
   shard_count?: Uint64;
   blob_group_count?: Uint64;

@@ -3400,8 +3400,11 @@ type NodeStatus struct {
 	ShardCount          uint64 `protobuf:"varint,12,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	BlobGroupCount      uint64 `protobuf:"varint,13,opt,name=blob_group_count,json=blobGroupCount,proto3" json:"blob_group_count,omitempty"`
 	IndexPartitionCount uint64 `protobuf:"varint,14,opt,name=index_partition_count,json=indexPartitionCount,proto3" json:"index_partition_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The commits that the node's voter and its shard replica have yet to apply. 0 without that role.
+	VoterLagCommits   uint64 `protobuf:"varint,15,opt,name=voter_lag_commits,json=voterLagCommits,proto3" json:"voter_lag_commits,omitempty"`
+	ReplicaLagCommits uint64 `protobuf:"varint,16,opt,name=replica_lag_commits,json=replicaLagCommits,proto3" json:"replica_lag_commits,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -3528,6 +3531,20 @@ func (x *NodeStatus) GetBlobGroupCount() uint64 {
 func (x *NodeStatus) GetIndexPartitionCount() uint64 {
 	if x != nil {
 		return x.IndexPartitionCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetVoterLagCommits() uint64 {
+	if x != nil {
+		return x.VoterLagCommits
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReplicaLagCommits() uint64 {
+	if x != nil {
+		return x.ReplicaLagCommits
 	}
 	return 0
 }
@@ -4383,7 +4400,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x17unavailable_shard_count\x18\x03 \x01(\x04R\x15unavailableShardCount\x12?\n" +
 	"\x1cunavailable_blob_group_count\x18\x04 \x01(\x04R\x19unavailableBlobGroupCount\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x05 \x01(\x04R\tmoveCount\"\xc3\x03\n" +
+	"move_count\x18\x05 \x01(\x04R\tmoveCount\"\x9f\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
@@ -4402,7 +4419,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\vshard_count\x18\f \x01(\x04R\n" +
 	"shardCount\x12(\n" +
 	"\x10blob_group_count\x18\r \x01(\x04R\x0eblobGroupCount\x122\n" +
-	"\x15index_partition_count\x18\x0e \x01(\x04R\x13indexPartitionCount\"\xd1\x01\n" +
+	"\x15index_partition_count\x18\x0e \x01(\x04R\x13indexPartitionCount\x12*\n" +
+	"\x11voter_lag_commits\x18\x0f \x01(\x04R\x0fvoterLagCommits\x12.\n" +
+	"\x13replica_lag_commits\x18\x10 \x01(\x04R\x11replicaLagCommits\"\xd1\x01\n" +
 	"\x17ConfigureClusterRequest\x12,\n" +
 	"\x0ffault_tolerance\x18\x01 \x01(\rH\x00R\x0efaultTolerance\x88\x01\x01\x12=\n" +
 	"\x1buse_default_fault_tolerance\x18\x02 \x01(\bR\x18useDefaultFaultTolerance\x125\n" +

@@ -1271,6 +1271,8 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.ShardCount = m.ShardCount
 	r.BlobGroupCount = m.BlobGroupCount
 	r.IndexPartitionCount = m.IndexPartitionCount
+	r.VoterLagCommits = m.VoterLagCommits
+	r.ReplicaLagCommits = m.ReplicaLagCommits
 	if rhs := m.Roles; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -4547,6 +4549,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicaLagCommits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaLagCommits))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.VoterLagCommits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoterLagCommits))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.IndexPartitionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexPartitionCount))
 		i--
@@ -6439,6 +6453,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.IndexPartitionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexPartitionCount))
+	}
+	if m.VoterLagCommits != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VoterLagCommits))
+	}
+	if m.ReplicaLagCommits != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicaLagCommits))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14283,6 +14303,44 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IndexPartitionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterLagCommits", wireType)
+			}
+			m.VoterLagCommits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoterLagCommits |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaLagCommits", wireType)
+			}
+			m.ReplicaLagCommits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaLagCommits |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -23276,6 +23334,44 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IndexPartitionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterLagCommits", wireType)
+			}
+			m.VoterLagCommits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoterLagCommits |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaLagCommits", wireType)
+			}
+			m.ReplicaLagCommits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaLagCommits |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

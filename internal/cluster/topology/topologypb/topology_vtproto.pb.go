@@ -474,6 +474,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Incarnation = m.Incarnation
 	r.AppliedVersion = m.AppliedVersion
 	r.DurableVersion = m.DurableVersion
+	r.VoterVersion = m.VoterVersion
 	r.CpuSeconds = m.CpuSeconds
 	r.DiskWriteBytes = m.DiskWriteBytes
 	r.LogBytes = m.LogBytes
@@ -2038,6 +2039,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.VoterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoterVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.EmptyGroups) > 0 {
 		for iNdEx := len(m.EmptyGroups) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EmptyGroups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2985,6 +2993,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.VoterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoterVersion))
 	}
 	if len(m.IndexPartitions) > 0 {
 		for _, e := range m.IndexPartitions {
@@ -7263,6 +7274,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterVersion", wireType)
+			}
+			m.VoterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoterVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexPartitions", wireType)
@@ -12167,6 +12197,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterVersion", wireType)
+			}
+			m.VoterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoterVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexPartitions", wireType)

@@ -17,6 +17,13 @@ function getRank(node) {
   return node.state === "down" ? 0 : node.state !== "up" ? 1 : node.roles?.includes("voter") ? 2 : 3;
 }
 
+/** Shows the larger lag of the node's voter and replica. @param {NodeStatus} node */
+function createLag(node) {
+  const title = `Commits to apply: ${formatCount(node.voter_lag_commits)} as a voter, ${formatCount(node.replica_lag_commits)} as a replica`;
+  const commitCount = Math.max(Number(node.voter_lag_commits ?? 0), Number(node.replica_lag_commits ?? 0));
+  return createElement("span", { title }, formatCount(commitCount));
+}
+
 export class NodeList {
   /** @type {ClusterStatus | undefined} */
   #status;
@@ -52,13 +59,14 @@ export class NodeList {
       (node.roles ?? []).map((role) => (role === "voter" && node.id === leader ? "leader" : role)).join(", "),
       formatCount(node.shard_count),
       node.state === "down" ? "–" : formatCount(node.applied_version),
+      createLag(node),
       node.state === "down" ? "–" : formatBytes(node.resident_bytes),
     ]);
     const focusedId = document.activeElement?.closest(".node")?.id;
     this.#content.replaceChildren(
       createBlock("zones", ...zones.map((zone) => this.#createZone(zone, nodes.filter((node) => node.zone === zone), new Set(matches)))),
       rows.length
-        ? createTable([["Id"], ["State"], ["Address"], ["Roles"], ["Shards", "number"], ["Version", "number"], ["Memory", "number"]], rows)
+        ? createTable([["Id"], ["State"], ["Address"], ["Roles"], ["Shards", "number"], ["Version", "number"], ["Lag", "number"], ["Memory", "number"]], rows)
         : createPlaceholder("No node matches"),
       rows.length && rows.length < nodes.length ? createElement("p", { className: "muted" }, `${rows.length} of ${nodes.length} nodes. Select a node or use the filter.`) : "",
     );
