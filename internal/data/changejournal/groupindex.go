@@ -58,9 +58,8 @@ func (x *groupIndex) removeGroup(group *waiterGroup) {
 	}
 }
 
-// visitMatches calls remove for each group whose range has a key of the sorted mutations. remove must
-// call removeGroup.
-func (x *groupIndex) visitMatches(mutations []object.Mutation, remove func(*waiterGroup)) {
+// visitMatches calls visit, which may remove it, for each group whose range has a key of the sorted mutations.
+func (x *groupIndex) visitMatches(mutations []object.Mutation, visit func(*waiterGroup)) {
 	for keyIndex := 0; keyIndex < len(mutations) && len(x.lengths) > 0; keyIndex++ {
 		// The prefixes through sharedLength were looked up for an earlier key.
 		key, sharedLength := mutations[keyIndex].Key, -1
@@ -71,7 +70,7 @@ func (x *groupIndex) visitMatches(mutations []object.Mutation, remove func(*wait
 		for index := end - 1; index >= 0 && x.lengths[index].byteCount > sharedLength; index-- {
 			for _, group := range slices.Backward(x.byPrefix[key[:x.lengths[index].byteCount]]) {
 				if len(ClipMutations(mutations[keyIndex:], group.keyRange)) > 0 {
-					remove(group)
+					visit(group)
 				}
 			}
 		}

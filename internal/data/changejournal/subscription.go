@@ -27,7 +27,9 @@ type notifier struct {
 
 // waiterGroup holds the subscriptions of one range. It leaves the index when it is woken.
 type waiterGroup struct {
-	keyRange        keyspace.Range
+	keyRange keyspace.Range
+	// start is that of the first subscription.
+	start           keyspace.Version
 	subscriberCount int
 	woken           chan struct{}
 	isWoken         bool
@@ -56,7 +58,9 @@ func (j *Journal) Subscribe(keyRange keyspace.Range) *Subscription {
 	}
 	j.mutex.Unlock()
 	group := n.groups.getOrAddGroup(keyRange)
-	group.subscriberCount++
+	if group.subscriberCount++; group.start == 0 {
+		group.start = start
+	}
 	if !ranges.Covers(keyRange) {
 		n.wakeGroup(group, 0)
 	}
@@ -120,7 +124,11 @@ func (j *Journal) matchAppendedCommits() {
 	}
 	_, commits := SplitCommits(recent, n.through)
 	for _, commit := range commits {
-		n.groups.visitMatches(commit.Mutations, func(group *waiterGroup) { n.wakeGroup(group, commit.Version-1) })
+		n.groups.visitMatches(commit.Mutations, func(group *waiterGroup) {
+			if commit.Version > group.start {
+				n.wakeGroup(group, commit.Version-1)
+			}
+		})
 	}
 	n.through, n.ranges = through, ranges
 	n.isActive.Store(len(n.groups.byPrefix) > 0)
