@@ -44,6 +44,10 @@ type TokenOptions struct {
 	Rights []Right
 	// Description tells operators what the token is for. It has at most 128 bytes.
 	Description string
+	// Replaces is the access key id of a token with the same prefix, whose transaction ids and idempotency
+	// keys the new one shares. That token may be revoked, or of the cluster that this one was restored from.
+	// It stays valid until it is revoked.
+	Replaces string
 }
 
 // Token is a revocable credential. Formatting or logging one omits its Secret.
@@ -83,7 +87,7 @@ func convertToken(message *quirev1.Token) Token {
 // CreateToken returns a new token, which every node accepts at once. Like the other token calls, it
 // requires the root credential.
 func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, error) {
-	request := &quirev1.CreateTokenRequest{RequestId: rand.Text(), Prefix: options.Prefix, Description: options.Description}
+	request := &quirev1.CreateTokenRequest{RequestId: rand.Text(), Prefix: options.Prefix, Description: options.Description, Replaces: options.Replaces}
 	if !options.NoObjects {
 		request.Rights = append(request.Rights, string(RightRead))
 		if !options.ReadOnly {

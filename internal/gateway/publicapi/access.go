@@ -58,7 +58,7 @@ func guardHandler[Request, Response any](s *Server, methodName string, handler h
 		if err != nil {
 			return nil, err
 		}
-		validity, err := backend.CheckToken(ctx, principal.Name)
+		validity, err := backend.CheckToken(ctx, principal.AccessKeyID)
 		if err != nil {
 			return nil, err
 		}
@@ -72,7 +72,7 @@ func guardHandler[Request, Response any](s *Server, methodName string, handler h
 		defer cancel()
 		defer context.AfterFunc(validity, cancel)()
 		response, err := handler(callCtx, request)
-		if _, err := backend.CheckToken(ctx, principal.Name); err != nil {
+		if _, err := backend.CheckToken(ctx, principal.AccessKeyID); err != nil {
 			return nil, err
 		}
 		return response, err

@@ -3,6 +3,7 @@ package tokenregistry
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -51,15 +52,18 @@ func (l Leader) fetchTokens(ctx context.Context, request *tokenregistrypb.FetchR
 }
 
 // addToken chooses the access key id, so a request that is delayed past the revocation of its token
-// cannot make that token's secret valid again.
+// cannot make that token's secret valid again. The id in request, if any, is that of the token to replace.
 func (l Leader) addToken(ctx context.Context, request *topologypb.AccessToken) (*topologypb.AccessToken, error) {
-	token := request.CloneVT()
+	token, replacedName := request.CloneVT(), auth.GetPrincipalName(request.AccessKeyId)
 	_, err := l.ChangeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
 		for _, existing := range current.AccessTokens {
+			if auth.GetPrincipalName(existing.AccessKeyId) == replacedName && existing.Prefix != token.Prefix {
+				return nil, errcode.New(errcode.InvalidArgument, "a replacement of token %s must have its prefix %q, not %q", existing.AccessKeyId, existing.Prefix, token.Prefix)
+			}
 			if existing.RequestId != token.RequestId {
 				continue
 			}
-			if token.AccessKeyId = existing.AccessKeyId; !proto.Equal(token, existing) {
+			if token.AccessKeyId = existing.AccessKeyId; !proto.Equal(token, existing) || !strings.HasPrefix(existing.AccessKeyId, replacedName) {
 				return nil, errcode.New(errcode.AlreadyExists, "request_id %q created token %s with other parameters", token.RequestId, existing.AccessKeyId)
 			}
 			return current, nil
@@ -67,7 +71,9 @@ func (l Leader) addToken(ctx context.Context, request *topologypb.AccessToken) (
 		if len(current.AccessTokens) >= MaxTokenCount {
 			return nil, errcode.New(errcode.TooLarge, "the cluster has reached its limit of %d tokens; revoke one first", MaxTokenCount)
 		}
-		token.AccessKeyId = auth.GenerateAccessKeyID()
+		if token.AccessKeyId = auth.GenerateAccessKeyID(); replacedName != "" {
+			token.AccessKeyId = auth.GenerateReplacementID(request.AccessKeyId)
+		}
 		next := current.CloneVT()
 		next.Epoch++
 		next.AccessTokens = append(next.AccessTokens, token)

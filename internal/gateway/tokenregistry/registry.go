@@ -85,7 +85,7 @@ func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Princi
 	if err != nil {
 		return auth.Principal{}, err
 	}
-	return auth.Principal{Name: found.token.AccessKeyId, Prefix: found.token.Prefix, Rights: auth.Rights(found.token.Rights)}, nil
+	return auth.Principal{Name: auth.GetPrincipalName(accessKeyID), AccessKeyID: accessKeyID, Prefix: found.token.Prefix, Rights: auth.Rights(found.token.Rights)}, nil
 }
 
 // CheckToken returns a context that ends when the token is revoked. It fails with Unauthenticated if

@@ -30,8 +30,12 @@ func (r *Registry) CreateToken(ctx context.Context, request *quirev1.CreateToken
 	if keyspace.IsHidden(request.Prefix) {
 		return nil, errcode.New(errcode.InvalidArgument, "prefix %q is not valid UTF-8", request.Prefix)
 	}
+	if request.Replaces != "" && !auth.IsAccessKeyID(request.Replaces) {
+		return nil, newMalformedIDError(errcode.InvalidArgument, "replaces")
+	}
 	token := &topologypb.AccessToken{
-		Prefix: request.Prefix, Rights: uint32(rights), Description: request.Description, RequestId: cmp.Or(request.RequestId, rand.Text()),
+		AccessKeyId: request.Replaces,
+		Prefix:      request.Prefix, Rights: uint32(rights), Description: request.Description, RequestId: cmp.Or(request.RequestId, rand.Text()),
 	}
 	created, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*topologypb.AccessToken, error) {
 		return addMethod.Call(ctx, peer, token)
@@ -100,10 +104,14 @@ func (r *Registry) RevokeToken(ctx context.Context, request *quirev1.RevokeToken
 	return &quirev1.RevokeTokenResponse{}, nil
 }
 
-// newNotFoundError does not quote a malformed id, which may be a secret passed by mistake.
+// newMalformedIDError does not quote the value, which may be a secret passed by mistake.
+func newMalformedIDError(code errcode.Code, parameter string) error {
+	return errcode.New(code, `%s does not have the form of an access key id: "QK" and 18 or 30 capital letters or digits`, parameter)
+}
+
 func newNotFoundError(accessKeyID string) error {
 	if !auth.IsAccessKeyID(accessKeyID) {
-		return errcode.New(errcode.NotFound, `access_key_id does not have the form of an access key id: "QK" and 18 capital letters or digits`)
+		return newMalformedIDError(errcode.NotFound, "access_key_id")
 	}
 	return errcode.New(errcode.NotFound, "token %s does not exist or has been revoked", accessKeyID)
 }

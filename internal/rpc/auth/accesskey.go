@@ -11,19 +11,34 @@ import (
 // An access key id is "QK" and 18 base32 digits, which has the length that S3 tools expect. A
 // secret is the id, "_" and an HMAC of the id, so it is a complete bearer credential, and a node can
 // reject a forged one without asking the leader.
+//
+// The id of a replacement is that of the first token and 12 more digits. It thus names its principal
+// also after a revocation, and in a restored cluster.
 const (
-	accessKeyIDPrefix  = "QK"
-	accessKeyIDLength  = 20
-	secretSeparator    = "_"
-	authenticatorBytes = 20
+	accessKeyIDPrefix   = "QK"
+	accessKeyIDLength   = 20
+	replacementIDLength = 32
+	secretSeparator     = "_"
+	authenticatorBytes  = 20
 )
 
 // GenerateAccessKeyID returns a new random access key id.
 func GenerateAccessKeyID() string { return (accessKeyIDPrefix + rand.Text())[:accessKeyIDLength] }
 
+// GenerateReplacementID returns a new random access key id with the principal of replacedID.
+func GenerateReplacementID(replacedID string) string {
+	return (GetPrincipalName(replacedID) + rand.Text())[:replacementIDLength]
+}
+
+// GetPrincipalName returns the name that a token shares with all of its replacements.
+func GetPrincipalName(accessKeyID string) string {
+	return accessKeyID[:min(len(accessKeyID), accessKeyIDLength)]
+}
+
 // IsAccessKeyID reports whether text has the form of an access key id, and so is not a secret.
 func IsAccessKeyID(text string) bool {
-	return len(text) == accessKeyIDLength && strings.HasPrefix(text, accessKeyIDPrefix) && strings.Trim(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
+	return (len(text) == accessKeyIDLength || len(text) == replacementIDLength) &&
+		strings.HasPrefix(text, accessKeyIDPrefix) && strings.Trim(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
 }
 
 // ExtractAccessKeyID returns the unverified access key id in secret, or "" if it has none.

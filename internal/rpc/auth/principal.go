@@ -11,8 +11,10 @@ import (
 
 // Principal is an authenticated caller. The zero value has no rights.
 type Principal struct {
-	// Name is "root" or an access key id. Transaction ids, pin ids and uploads are scoped to it.
+	// Name is "root" or the result of GetPrincipalName. Transaction ids, pin ids and uploads are scoped to it.
 	Name string
+	// AccessKeyID identifies the caller's token. It is empty for root.
+	AccessKeyID string
 	// Prefix starts every key that the caller may reach.
 	Prefix string
 	Rights Rights
@@ -30,9 +32,9 @@ func (p Principal) CheckRights(required Rights) error {
 	case p.Rights.Has(required):
 		return nil
 	case required.Has(RightRoot):
-		return errcode.New(errcode.PermissionDenied, "this call requires the root credential, and the caller has token %s", p.Name)
+		return errcode.New(errcode.PermissionDenied, "this call requires the root credential, and the caller has token %s", p.AccessKeyID)
 	default:
-		return errcode.New(errcode.PermissionDenied, "this call requires the rights %v, and token %s has %v", required.GetNames(), p.Name, p.Rights.GetNames())
+		return errcode.New(errcode.PermissionDenied, "this call requires the rights %v, and token %s has %v", required.GetNames(), p.AccessKeyID, p.Rights.GetNames())
 	}
 }
 

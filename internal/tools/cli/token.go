@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -9,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
 func (inv *invocation) newTokenCommand() *cobra.Command {
@@ -26,7 +29,8 @@ func (inv *invocation) newTokenCreateCommand() *cobra.Command {
 Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 tools need both values.`,
 		Example: `  quire token create --prefix acme/
   quire token create --read-only --allow status,metrics --description console
-  quire token create --no-objects --allow metrics --description prometheus`,
+  quire token create --no-objects --allow metrics --description prometheus
+  quire token create --replaces ACCESS_KEY_ID`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Prefix, "prefix", "", "limit the token to the keys that start with `PREFIX`")
@@ -34,10 +38,14 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 	flags.BoolVar(&options.NoObjects, "no-objects", false, "allow neither reads nor writes")
 	flags.StringSliceVar(&rights, "allow", nil, "grant cluster-wide `RIGHTS` too: status, metrics, pprof, admin")
 	flags.StringVar(&options.Description, "description", "", "`TEXT` that says what the token is for")
+	flags.StringVar(&options.Replaces, "replaces", "", "share the transaction ids and idempotency keys of token `ID`, and default to its settings")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("prefix") && options.Prefix == "" {
 			// An unset shell variable must not grant every key.
 			return newUsageError("--prefix is empty; omit it to create a token for every key")
+		}
+		if flags.Changed("replaces") && options.Replaces == "" {
+			return newUsageError("--replaces is empty; expected an access key id")
 		}
 		for _, right := range rights {
 			options.Rights = append(options.Rights, quire.Right(right))
@@ -45,6 +53,9 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 		return nil
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
+		if err := inv.inheritTokenOptions(ctx, client, &options, flags.Changed("read-only") || flags.Changed("no-objects") || flags.Changed("allow")); err != nil {
+			return err
+		}
 		token, err := client.CreateToken(ctx, options)
 		if err != nil {
 			return err
@@ -55,6 +66,23 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 		return inv.printResult(token, "access_key_id: %s\nsecret:        %s", token.AccessKeyID, token.Secret)
 	})
 	return command
+}
+
+// inheritTokenOptions fills the unstated options from the token that options replaces, if that is valid.
+func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Client, options *quire.TokenOptions, hasStatedRights bool) error {
+	if !auth.IsAccessKeyID(options.Replaces) {
+		return nil
+	}
+	replaced, err := client.LookupToken(ctx, options.Replaces)
+	if errors.Is(err, quire.ErrNotFound) {
+		fmt.Fprintf(inv.stderr, "Token %s is revoked or unknown here, so the flags alone set the prefix and the rights.\n", options.Replaces)
+		return nil
+	}
+	options.Prefix, options.Description = cmp.Or(options.Prefix, replaced.Prefix), cmp.Or(options.Description, replaced.Description)
+	if !hasStatedRights {
+		options.NoObjects, options.Rights = true, replaced.Rights
+	}
+	return err
 }
 
 func (inv *invocation) newTokenListCommand() *cobra.Command {

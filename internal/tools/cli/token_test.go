@@ -2,8 +2,11 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/palisade-docs/quire"
 )
 
 func TestTokenLifecycle(t *testing.T) {
@@ -28,4 +31,40 @@ func TestTokenLifecycle(t *testing.T) {
 	runCommand(t, "token", "revoke", token.AccessKeyID, "--json").requireError(4, "not_found", token.AccessKeyID)
 	runCommand(t, "token", "create", "--allow", "everything", "--json").requireError(4, "invalid_argument", "metrics")
 	runCommand(t, "token", "create", "--prefix", "").requireExitCode(2)
+}
+
+func TestResendUnderAReplacementTokenCommitsOnce(t *testing.T) {
+	prefix := getNamespace(t) + "/"
+	createToken := func(flags ...string) (token quire.Token) {
+		created := runCommand(t, append([]string{"token", "create", "--json"}, flags...)...).requireExitCode(0)
+		requireNoError(t, json.Unmarshal([]byte(created.stdout), &token))
+		return token
+	}
+	sendRequest := func(token quire.Token) commandResult {
+		t.Setenv("QUIRE_TOKEN", token.Secret)
+		defer t.Setenv("QUIRE_TOKEN", "")
+		return runCommandWithInput(t, `{"id": "order-1", "writes": [{"op": "put", "key": "`+prefix+`a", "text": "a"}]}`, "txn", "--json")
+	}
+	getCommitVersion := func(token quire.Token) uint64 { return sendRequest(token).requireExitCode(0).decodeJSON().Version }
+
+	first := createToken("--prefix", prefix, "--description", "billing")
+	version := getCommitVersion(first)
+	second := createToken("--replaces", first.AccessKeyID)
+	requireEqual(t, "inherited prefix and description", second.Prefix+second.Description, prefix+"billing")
+	requireEqual(t, "version under the replacement", getCommitVersion(second), version)
+
+	runJSON(t, "token", "revoke", second.AccessKeyID)
+	third := createToken("--replaces", second.AccessKeyID, "--prefix", prefix)
+	runJSON(t, "token", "revoke", first.AccessKeyID)
+	requireEqual(t, "version under the replacement of a revoked replacement", getCommitVersion(third), version)
+	requireEqual(t, "an unrelated token has its own ids", getCommitVersion(createToken("--prefix", prefix)) > version, true)
+	for _, revoked := range []quire.Token{first, second} {
+		waitUntil(t, "the revoked token is refused", func() bool { return sendRequest(revoked).exitCode != 0 })
+	}
+
+	reader := createToken("--read-only", "--allow", "metrics")
+	requireEqual(t, "inherited rights", fmt.Sprint(createToken("--replaces", reader.AccessKeyID).Rights), fmt.Sprint(reader.Rights))
+	runCommand(t, "token", "create", "--replaces", third.AccessKeyID, "--prefix", "other/", "--json").requireError(4, "invalid_argument", prefix)
+	refused := runCommand(t, "token", "create", "--replaces", third.Secret).requireExitCode(4)
+	requireEqual(t, "the error has the secret", strings.Contains(refused.stderr, third.Secret), false)
 }

@@ -110,7 +110,10 @@ type CreateTokenRequest struct {
 	// At least one. write requires read. A token with a prefix can have only read and write.
 	Rights []string `protobuf:"bytes,3,rep,name=rights,proto3" json:"rights,omitempty"`
 	// Up to 128 bytes.
-	Description   string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	Description string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	// Optional: the access key id of a token whose transaction ids, pins and uploads the new one shares. That
+	// token may be revoked, or of the cluster that this one was restored from. It is not revoked by this call.
+	Replaces      string `protobuf:"bytes,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +172,13 @@ func (x *CreateTokenRequest) GetRights() []string {
 func (x *CreateTokenRequest) GetDescription() string {
 	if x != nil {
 		return x.Description
+	}
+	return ""
+}
+
+func (x *CreateTokenRequest) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
 	}
 	return ""
 }
@@ -476,13 +486,14 @@ const file_proto_quire_v1_token_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06rights\x18\x04 \x03(\tR\x06rights\x12 \n" +
-	"\vdescription\x18\x05 \x01(\tR\vdescription\"\x85\x01\n" +
+	"\vdescription\x18\x05 \x01(\tR\vdescription\"\xa1\x01\n" +
 	"\x12CreateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06rights\x18\x03 \x03(\tR\x06rights\x12 \n" +
-	"\vdescription\x18\x04 \x01(\tR\vdescription\"<\n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x1a\n" +
+	"\breplaces\x18\x05 \x01(\tR\breplaces\"<\n" +
 	"\x13CreateTokenResponse\x12%\n" +
 	"\x05token\x18\x01 \x01(\v2\x0f.quire.v1.TokenR\x05token\"\x13\n" +
 	"\x11ListTokensRequest\"=\n" +
