@@ -80,6 +80,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Client costs: decoding listings and buffering streams](client-costs.md)
 - [Import and export](cli-import-export.md)
 - [Backup format and resumption](backup.md)
+- [What a backup update may delete](backup-retention.md)
+- [Versions of another history](version-gaps.md)
 - [S3 gateway](s3-gateway.md)
 - [Validators that detect changes](validators.md)
 - [Input that was accepted and ignored](ignored-input.md)

@@ -21,7 +21,7 @@ out the same. A changed pack takes its bodies from the saved packs that overlap 
 moved to a distant key is read again, and small duplicates in different packs are stored twice.
 
 The same mechanism gives `--replace`. It is not the default, because `backup` typed for `restore` against a new, empty
-cluster would destroy the only copy.
+cluster would destroy the only copy. That was not enough: see [backup-retention.md](backup-retention.md).
 
 A restore records itself as a marker key in the cluster. A file in the backup directory would fail on read-only media
 and would not tell the cluster's users that objects are missing. Each transaction reads the marker and its own keys and

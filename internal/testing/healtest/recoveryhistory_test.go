@@ -2,7 +2,9 @@ package healtest
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +22,9 @@ func (f *unrecordedFixture) requireError(operation string, err, expected error) 
 }
 
 func (f *unrecordedFixture) readFirstEvent(client *quire.Client, after quire.Version) (event quire.WatchEvent, err error) {
-	for event, err = range client.Watch(f.t.Context(), "", quire.AfterVersion(after)) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
+	defer cancel()
+	for event, err = range client.Watch(ctx, "", quire.AfterVersion(after)) {
 		break
 	}
 	return event, err
@@ -90,4 +94,46 @@ func TestForcedRecoveryRefusesReferencesToTheDroppedHistory(t *testing.T) {
 			t.Errorf("the watch after retained version %d returned version %d and the error %v, expected version %d", retainedVersion, event.Version, err, newVersion)
 		}
 	})
+}
+
+// The leader crashes with an entry that no follower has, and the next leader assigns its version to another
+// commit. A recovery from the first leader's log then commits that entry.
+func TestForcedRecoveryRefusesAVersionThatBothHistoriesAssigned(t *testing.T) {
+	t.Parallel()
+	const networkDelay = 10 * time.Millisecond
+	forkCount := 0
+	for hopCount := range time.Duration(9) {
+		synctest.Test(t, func(t *testing.T) {
+			f := startUnrecorded(t, 3, 1)
+			f.Network.SetDelay(networkDelay, 0)
+			leader := f.FindLeader()
+			reverted, missing, client := (leader+1)%3, (leader+2)%3, f.Connect(leader)
+			f.putValues(client, "old")
+			time.Sleep(3 * time.Second)
+			var commit sync.WaitGroup
+			commit.Go(func() { _, _ = client.Put(t.Context(), "uncommitted", nil) }) // The crash may interrupt it.
+			time.Sleep(hopCount*networkDelay + networkDelay/2)
+			oldDisk := f.CopyDisk(reverted)
+			f.isolateNodes(leader)
+			f.Kill(leader)
+			commit.Wait()
+			lostVersion := f.putValues(f.Connect(reverted, missing), "lost")
+
+			f.CutPower(reverted, missing)
+			f.Heal()
+			f.ReplaceDisk(reverted, oldDisk)
+			f.Restart(reverted)
+			f.Restart(leader)
+			f.forceRecovery(leader, reverted)
+			f.putValues(client, "new")
+			if info, err := client.Stat(t.Context(), "uncommitted"); err == nil && info.Version == lostVersion {
+				forkCount++
+			}
+			_, err := f.readFirstEvent(client, lostVersion)
+			f.requireError("the watch", err, quire.ErrJournalTruncated)
+		})
+	}
+	if forkCount == 0 {
+		t.Error("no crash left an uncommitted entry in the leader's log")
+	}
 }

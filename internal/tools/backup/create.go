@@ -27,8 +27,11 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 		return Summary{}, err
 	}
 	defer lock.Close()
+	if err := files.checkSource(ctx, client); err != nil {
+		return Summary{}, err
+	}
 	var transferredBytes atomic.Int64
-	version := files.readCheckpoint()
+	version := files.readCheckpoint().version
 	for snapshotCount := 1; ; snapshotCount++ {
 		snapshot, err := openSnapshot(ctx, client, version, options.Warn)
 		if err != nil && snapshotCount == 1 {
@@ -36,7 +39,10 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 		} else if err != nil {
 			return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
 		}
-		w := &writer{store: files, options: options, snapshot: snapshot, streamLimit: options.newStreamLimit(), transferredBytes: &transferredBytes}
+		w := &writer{
+			store: files, options: options, clusterID: client.GetClusterID(), snapshot: snapshot,
+			streamLimit: options.newStreamLimit(), transferredBytes: &transferredBytes,
+		}
 		err = errors.Join(w.writeBackup(ctx), snapshot.Close())
 		if err == nil {
 			summary := w.manifest.buildSummary()
@@ -94,9 +100,9 @@ func (s store) lockForWriting(canReplace bool) (io.Closer, error) {
 	return lock, nil
 }
 
-// writeBackup saves the snapshot, publishes its manifest, and removes the files of other versions.
+// writeBackup saves the snapshot, publishes its manifest, and removes the files that no retained version names.
 func (w *writer) writeBackup(ctx context.Context) error {
-	if err := w.writeCheckpoint(w.snapshot.Version()); err != nil {
+	if err := w.writeCheckpoint(checkpoint{w.snapshot.Version(), w.clusterID}); err != nil {
 		return err
 	}
 	subdirectories := []string{packsName, bodiesName}
@@ -113,14 +119,10 @@ func (w *writer) writeBackup(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := durable.WriteFile(w.fs, w.getPath(manifestName), formatVersion, w.manifest.encodeManifest()); err != nil {
+	if err := w.publishManifest(); err != nil {
 		return err
 	}
-	packs := make(map[digest]bool, len(w.manifest.packs))
-	for _, name := range w.manifest.packs {
-		packs[name] = true
-	}
-	if err := errors.Join(w.removeUnreferenced(packsName, packs), w.removeUnreferenced(bodiesName, w.largeBodies)); err != nil {
+	if err := w.removeUnretained(ctx); err != nil {
 		return err
 	}
 	if err := w.fs.Remove(w.getPath(checkpointName)); err != nil {

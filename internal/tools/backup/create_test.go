@@ -33,7 +33,7 @@ func createUnfinishedBackup(t *testing.T, client *quire.Client, fs vfs.FS) quire
 		return nil
 	})))
 	requireError(t, err, ErrUnfinished)
-	return store{fs, testDirectory}.readCheckpoint()
+	return store{fs, testDirectory}.readCheckpoint().version
 }
 
 func requireRestoredCopy(t *testing.T, fs vfs.FS, expected quire.Reader) {

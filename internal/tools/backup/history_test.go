@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 // putNotes commits noteCount times, and returns the last result.
@@ -22,7 +25,9 @@ func putNotes(t *testing.T, client *quire.Client, prefix string, noteCount int) 
 }
 
 func readFirstEvent(t *testing.T, client *quire.Client, after quire.Version) (event quire.WatchEvent, err error) {
-	for event, err = range client.Watch(t.Context(), "", quire.AfterVersion(after)) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	for event, err = range client.Watch(ctx, "", quire.AfterVersion(after)) {
 		break
 	}
 	return event, err
@@ -78,6 +83,44 @@ func TestTwoRestoresOfOneBackupShareNoVersion(t *testing.T) {
 			if _, err := client.SnapshotAt(t.Context(), versions[1-index]); err == nil {
 				t.Errorf("cluster %d accepts version %d of the other cluster", index, versions[1-index])
 			}
+		}
+	})
+}
+
+func TestVersionGapSurvivesCheckpointsRestartsAndJoins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, fs, created := createBackup(t)
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, Seed: 1})
+		_, err := Restore(t.Context(), cluster.Connect(), newOptions(fs))
+		requireNoError(t, err)
+		// The first restart replays the gap from the log, and the second finds it in a checkpoint.
+		for _, delay := range []time.Duration{0, 3 * time.Minute} {
+			time.Sleep(delay)
+			cluster.CutPower(0, 1, 2)
+			for index := range 3 {
+				cluster.Restart(index)
+			}
+			cluster.WaitUntilHealthy(time.Minute)
+		}
+		cluster.AddNode()
+		cluster.WaitForStatus(time.Minute, func(status *quire.ClusterStatus) bool { return status.Healthy && len(status.Nodes) == 4 })
+		for index := range 4 {
+			client := cluster.Connect(index)
+			_, err = readFirstEvent(t, client, created.Version)
+			requireError(t, err, quire.ErrJournalTruncated)
+			requireSameObjects(t, client, source)
+		}
+	})
+}
+
+func TestBeginHistoryRefusesAClusterWithObjects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startEmptyCluster(t, 1)
+		previous := putNotes(t, client, "saved/", 1)
+		_, err := client.BeginHistory(t.Context(), 100)
+		requireError(t, err, quire.ErrAlreadyExists)
+		if next := putNotes(t, client, "new/", 1); next.Version != previous.Version+1 {
+			t.Fatalf("version %d follows version %d", next.Version, previous.Version)
 		}
 	})
 }

@@ -12,12 +12,20 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
-// manifest describes a complete backup.
+// The format of the manifests and the checkpoint. Format 2 lacks the cluster id at the end.
+const (
+	manifestFormat       = 3
+	oldestManifestFormat = 2
+)
+
+// manifest describes a complete version of a backup.
 type manifest struct {
 	version                quire.Version
 	objectCount, byteCount int64
 	// packs is in key order.
 	packs []digest
+	// clusterID is empty if it is unknown.
+	clusterID string
 }
 
 func (m *manifest) encodeManifest() []byte {
@@ -28,7 +36,7 @@ func (m *manifest) encodeManifest() []byte {
 	for _, name := range m.packs {
 		buffer = append(buffer, name[:]...)
 	}
-	return buffer
+	return append(buffer, m.clusterID...)
 }
 
 func decodeManifest(encoded []byte) (*manifest, error) {
@@ -38,44 +46,65 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 	for index := range m.packs {
 		copy(m.packs[index][:], reader.ReadFixed(sha256.Size))
 	}
-	return m, reader.Finish()
+	m.clusterID = string(reader.GetRemaining())
+	return m, reader.Err()
 }
 
 func (m *manifest) buildSummary() Summary {
 	return Summary{Version: m.version, ObjectCount: m.objectCount, ByteCount: m.byteCount}
 }
 
-func (s store) readManifest(warn func(string)) (*manifest, error) {
-	path := s.getPath(manifestName)
-	payload, err := durable.ReadFile(s.fs, path, formatVersion)
-	switch {
-	case errors.Is(err, fs.ErrNotExist) && (s.hasFile(s.getPath(checkpointName)) || s.hasFile(s.getPath(packsName))):
-		return nil, fmt.Errorf("%w: %s is missing", ErrIncomplete, path)
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("%w: %s does not exist", ErrNotBackup, path)
-	case errors.Is(err, durable.ErrCorrupt):
+func (s store) readManifestFile(name string) (*manifest, error) {
+	path := s.getPath(name)
+	payload, _, err := durable.ReadFileSince(s.fs, path, oldestManifestFormat, manifestFormat)
+	if errors.Is(err, durable.ErrCorrupt) {
 		return nil, newDamageError(path, "fails its checksum")
-	case err != nil:
+	} else if err != nil {
 		return nil, err
 	}
 	m, err := decodeManifest(payload)
 	if err != nil {
 		return nil, newDamageError(path, "is invalid: %v", err)
 	}
-	if version := s.readCheckpoint(); version != 0 && version != m.version {
+	return m, nil
+}
+
+func (s store) writeManifestFile(name string, m *manifest) error {
+	return durable.WriteFile(s.fs, s.getPath(name), manifestFormat, m.encodeManifest())
+}
+
+// readManifest returns the manifest of the latest complete version.
+func (s store) readManifest(warn func(string)) (*manifest, error) {
+	path := s.getPath(manifestName)
+	m, err := s.readManifestFile(manifestName)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && (s.hasFile(s.getPath(checkpointName)) || s.hasFile(s.getPath(packsName))):
+		return nil, fmt.Errorf("%w: %s is missing", ErrIncomplete, path)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%w: %s does not exist", ErrNotBackup, path)
+	case err != nil:
+		return nil, err
+	}
+	if version := s.readCheckpoint().version; version != 0 && version != m.version {
 		warn(fmt.Sprintf("an update of the backup to version %d is unfinished; using the complete version %d", version, m.version))
 	}
 	return m, nil
 }
 
-// readCheckpoint returns the version of an unfinished backup, or 0. A lost checkpoint only makes the
-// backup continue at a newer version.
-func (s store) readCheckpoint() quire.Version {
-	payload, _ := durable.ReadFile(s.fs, s.getPath(checkpointName), formatVersion)
-	version, _ := binary.Uvarint(payload)
-	return version
+// checkpoint identifies the snapshot that an unfinished backup was reading.
+type checkpoint struct {
+	version   quire.Version
+	clusterID string
 }
 
-func (s store) writeCheckpoint(version quire.Version) error {
-	return durable.WriteFile(s.fs, s.getPath(checkpointName), formatVersion, binary.AppendUvarint(nil, version))
+// readCheckpoint returns the zero value if there is none. A lost checkpoint only makes the backup continue
+// at a newer version.
+func (s store) readCheckpoint() checkpoint {
+	payload, _, _ := durable.ReadFileSince(s.fs, s.getPath(checkpointName), oldestManifestFormat, manifestFormat)
+	reader := codec.NewReader(payload)
+	return checkpoint{version: reader.ReadUvarint(), clusterID: string(reader.GetRemaining())}
+}
+
+func (s store) writeCheckpoint(c checkpoint) error {
+	return durable.WriteFile(s.fs, s.getPath(checkpointName), manifestFormat, append(binary.AppendUvarint(nil, c.version), c.clusterID...))
 }

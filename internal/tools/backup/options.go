@@ -25,11 +25,13 @@ const (
 
 // These errors are returned before anything is written, unless ErrUnfinished is wrapped too.
 var (
-	ErrNotBackup       = errcode.New(errcode.InvalidArgument, "not a backup directory")
-	ErrIncomplete      = errcode.New(errcode.InvalidArgument, "the backup is incomplete")
-	ErrDamaged         = errcode.New(errcode.ChecksumMismatch, "the backup is damaged")
-	ErrBackupExists    = errcode.New(errcode.AlreadyExists, "a complete backup exists")
-	ErrClusterNotEmpty = errcode.New(errcode.AlreadyExists, "the cluster is not empty")
+	ErrNotBackup          = errcode.New(errcode.InvalidArgument, "not a backup directory")
+	ErrIncomplete         = errcode.New(errcode.InvalidArgument, "the backup is incomplete")
+	ErrDamaged            = errcode.New(errcode.ChecksumMismatch, "the backup is damaged")
+	ErrBackupExists       = errcode.New(errcode.AlreadyExists, "a complete backup exists")
+	ErrOtherCluster       = errcode.New(errcode.InvalidArgument, "the backup belongs to another cluster or history")
+	ErrVersionNotRetained = errcode.New(errcode.NotFound, "the backup has no version")
+	ErrClusterNotEmpty    = errcode.New(errcode.AlreadyExists, "the cluster is not empty")
 )
 
 // ErrUnfinished is wrapped by the error of a backup or restore that may have had an effect. The
@@ -46,8 +48,12 @@ type Options struct {
 	Directory string
 	// WorkerCount is the number of packs in flight. A quarter as many large bodies are.
 	WorkerCount uint
-	// CanReplace lets Create update a complete backup to the latest version.
+	// CanReplace lets Create add the latest version to a complete backup.
 	CanReplace bool
+	// KeepCount makes Create remove all but this many of the newest versions. 0 retains all.
+	KeepCount uint
+	// Version selects the version for Verify and Restore. 0 is the latest.
+	Version quire.Version
 	// ShouldCountObjects makes Create list the snapshot one more time, for the totals of Progress.
 	ShouldCountObjects bool
 	// Warn receives the events that do not stop the work. Required.

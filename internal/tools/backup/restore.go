@@ -32,7 +32,7 @@ type restorer struct {
 func Restore(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
 	r := &restorer{store: store{options.FS, options.Directory}, options: options, client: client, streamLimit: options.newStreamLimit()}
 	var err error
-	if r.manifest, err = r.readManifest(options.Warn); err != nil {
+	if r.manifest, err = r.selectManifest(options); err != nil {
 		return Summary{}, err
 	}
 	r.markerKey = fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256(r.manifest.encodeManifest()))

@@ -4,11 +4,11 @@ import (
 	"context"
 )
 
-// Verify reads the whole backup and checks it against its manifest. It needs no cluster and no
+// Verify reads one whole version of the backup and checks it against its manifest. It needs no cluster and no
 // write access.
 func Verify(ctx context.Context, options Options) (Summary, error) {
 	files := store{options.FS, options.Directory}
-	m, err := files.readManifest(options.Warn)
+	m, err := files.selectManifest(options)
 	if err == nil {
 		err = files.verifyFiles(ctx, m, options)
 	}

@@ -20,6 +20,7 @@ import (
 type writer struct {
 	store
 	options          Options
+	clusterID        string
 	snapshot         *quire.Snapshot
 	streamLimit      *semaphore.Weighted
 	transferredBytes *atomic.Int64
@@ -39,7 +40,7 @@ func (w *writer) saveObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.manifest, w.largeBodies = manifest{version: w.snapshot.Version()}, make(map[digest]bool)
+	w.manifest, w.largeBodies = manifest{version: w.snapshot.Version(), clusterID: w.clusterID}, make(map[digest]bool)
 	return w.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		var objects table
 		var packBytes int64

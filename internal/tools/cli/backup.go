@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,16 +20,24 @@ func (inv *invocation) newBackupCommand() *cobra.Command {
 		Long: `Save every object, as of one version, to DIRECTORY. Other clients continue meanwhile.
 
 Run it again to resume. If the version is no longer readable by then, the backup continues at the
-latest one and reuses the bodies that it has. Tokens, earlier versions and outcomes are not saved.`,
-		Example: "  quire backup /backups/monday\n  quire backup --verify /backups/monday",
+latest one and reuses the bodies that it has. Tokens and outcomes are not saved.
+
+--replace adds a version and retains the earlier ones, until --keep removes them.`,
+		Example: "  quire backup /backups/monday\n  quire backup --replace --keep 7 /backups/daily\n  quire backup --verify /backups/monday",
 		Args:    expectArguments("DIRECTORY"),
 	}
 	options := registerBackupFlags(command)
-	command.Flags().BoolVar(&options.CanReplace, "replace", false, "update a complete backup to the latest version, which discards its old version")
+	command.Flags().BoolVar(&options.CanReplace, "replace", false, "add the latest version to a complete backup of the same cluster")
+	command.Flags().UintVar(&options.KeepCount, "keep", 0, "with --replace, remove all but the newest `N` versions of the backup")
 	isVerification := command.Flags().Bool("verify", false, "check every byte of an existing backup, without a cluster")
 	command.PreRunE = func(_ *cobra.Command, args []string) error {
-		if *isVerification && options.CanReplace {
+		switch hasKeepCount := command.Flags().Changed("keep"); {
+		case *isVerification && options.CanReplace:
 			return newUsageError("--verify and --replace exclude each other")
+		case hasKeepCount && (options.KeepCount == 0 || !options.CanReplace):
+			return newUsageError("--keep needs --replace and a count of at least 1")
+		case options.Version != 0 && !*isVerification:
+			return newUsageError("--at needs --verify")
 		}
 		return checkDirectoryArgument(args[0])
 	}
@@ -39,8 +48,8 @@ latest one and reuses the bodies that it has. Tokens, earlier versions and outco
 		} else if err != nil {
 			return annotateBackupError(err)
 		}
-		return inv.printResult(summary, "Backed up %s (%s) at version %d; read %s from the cluster",
-			formatCount(summary.ObjectCount, "object"), formatBytes(summary.ByteCount), summary.Version, formatBytes(summary.TransferredByteCount))
+		return inv.printResult(summary, "Backed up %s (%s) at version %d; read %s from the cluster%s",
+			formatCount(summary.ObjectCount, "object"), formatBytes(summary.ByteCount), summary.Version, formatBytes(summary.TransferredByteCount), summary.describeVersions())
 	})
 	createBackup := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -51,8 +60,8 @@ latest one and reuses the bodies that it has. Tokens, earlier versions and outco
 		if err != nil {
 			return annotateBackupError(err)
 		}
-		return inv.printResult(summary, "Verified %s (%s) at version %d",
-			formatCount(summary.ObjectCount, "object"), formatBytes(summary.ByteCount), summary.Version)
+		return inv.printResult(summary, "Verified %s (%s) at version %d%s",
+			formatCount(summary.ObjectCount, "object"), formatBytes(summary.ByteCount), summary.Version, summary.describeVersions())
 	}
 	return command
 }
@@ -91,15 +100,37 @@ func checkDirectoryArgument(directory string) error {
 func registerBackupFlags(command *cobra.Command) *backup.Options {
 	options := &backup.Options{FS: vfs.Default}
 	command.Flags().UintVar(&options.WorkerCount, "parallel", backup.DefaultWorkerCount, "transfer `N` packs, or a quarter as many large bodies, at once")
+	command.Flags().Uint64Var(&options.Version, "at", 0, "verify or restore the backup's version `V` instead of its latest")
 	return options
 }
 
+type backupOutput struct {
+	backup.Summary
+	RetainedVersions []quire.Version `json:"retained_versions,omitempty"`
+}
+
+func (o backupOutput) describeVersions() string {
+	if len(o.RetainedVersions) < 2 {
+		return ""
+	}
+	return fmt.Sprintf("\nThe backup retains the versions %v", o.RetainedVersions)
+}
+
 // runWithBackup completes options, and shows the progress of action.
-func (inv *invocation) runWithBackup(options backup.Options, directory string, action func(backup.Options) (backup.Summary, error)) (backup.Summary, error) {
+func (inv *invocation) runWithBackup(options backup.Options, directory string, action func(backup.Options) (backup.Summary, error)) (backupOutput, error) {
 	display, warn := inv.startProgress()
 	defer display.Stop()
 	options.Directory, options.Progress, options.Warn, options.ShouldCountObjects = directory, &display.Counters, warn, display.IsVisible()
-	return action(options)
+	summary, err := action(options)
+	if err != nil {
+		return backupOutput{}, err
+	}
+	// An earlier version is usable even if the latest manifest is damaged.
+	versions, err := backup.ListVersions(options)
+	if err != nil {
+		warn(err.Error())
+	}
+	return backupOutput{summary, versions}, nil
 }
 
 func annotateBackupError(err error) error {
@@ -119,6 +150,10 @@ func annotateBackupError(err error) error {
 		annotated.hint = "Replace the file from another copy of this backup, or use another backup."
 	case errors.Is(err, backup.ErrBackupExists):
 		annotated.hint = "Give a new directory, or add --replace to update this backup. `quire restore` reads it."
+	case errors.Is(err, backup.ErrOtherCluster):
+		annotated.hint = "Check --endpoint, or give a new directory. To write this backup to the cluster, run `quire restore`."
+	case errors.Is(err, backup.ErrVersionNotRetained):
+		annotated.hint = "Give one of these versions with --at."
 	case errors.Is(err, backup.ErrClusterNotEmpty):
 		annotated.hint = "Check --endpoint. A restore needs an empty cluster, which `quire dev --dir NEW` or `quire cluster init` creates."
 	default:

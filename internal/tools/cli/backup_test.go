@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -24,11 +25,19 @@ func TestBackupVerifyAndRestore(t *testing.T) {
 	runCommand(t, "backup", directory, endpoint, "--json").requireError(4, "already_exists", directory)
 	runCommand(t, "restore", directory, endpoint, "--json").requireError(4, "already_exists", `"../key"`)
 	runJSON(t, "rm", "../key", endpoint)
-	requireEqual(t, "object_count", runJSON(t, "restore", directory, endpoint).ObjectCount, 1)
+	// Without endpoint, the command reaches the cluster that the other tests share.
+	runCommand(t, "backup", "--replace", directory, "--json").requireError(4, "invalid_argument", "another cluster")
+	runCommand(t, "backup", "--replace", "--keep=0", directory, endpoint).requireExitCode(2)
+	requireContains(t, runCommand(t, "backup", "--replace", directory, endpoint).requireExitCode(0).stdout, fmt.Sprint([]uint64{version, version + 1}))
+	runCommand(t, "restore", "--at=99", directory, endpoint, "--json").requireError(4, "not_found", "no version 99")
+	versionFlag := fmt.Sprint("--at=", version)
+	requireEqual(t, "object_count", runJSON(t, "restore", versionFlag, directory, endpoint).ObjectCount, 1)
+	runCommand(t, "stat", "../key", versionFlag, endpoint, "--json").requireError(4, "snapshot_too_old", "another history")
+	runCommand(t, "watch", "", fmt.Sprint("--from=", version), endpoint, "--json").requireError(4, "journal_truncated", "another history")
 	requireEqual(t, "body", getText(t, "../key", endpoint), body)
 
 	requireNoError(t, os.RemoveAll(filepath.Join(directory, "bodies")))
-	runCommand(t, "backup", "--verify", directory, "--json").requireError(4, "checksum_mismatch", "is missing", `"../key"`)
+	runCommand(t, "backup", "--verify", versionFlag, directory, "--json").requireError(4, "checksum_mismatch", "is missing", `"../key"`)
 }
 
 func TestVersionNamesTheBuild(t *testing.T) {
