@@ -148,11 +148,13 @@ func (c *checkpointer) publish(index uint64, checkpoint *certifierpb.Checkpoint)
 	defer c.mutex.Unlock()
 	c.latest = checkpoint
 	c.index.Store(index)
-	var outcomeBytes uint64
+	var outcomeBytes, chosenIDCount uint64
 	for _, run := range checkpoint.OutcomeRuns {
 		outcomeBytes += run.FileBytes
+		chosenIDCount += run.ChosenIdCount
 	}
 	c.metrics.outcomeBytes.Set(float64(outcomeBytes))
+	c.metrics.chosenIDCount.Set(float64(chosenIDCount))
 }
 
 func (c *checkpointer) waitUntilIdle() { c.waitGroup.Wait() }

@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	applySeconds, checkpointSeconds prometheus.Histogram
 	historyBytes, outcomeBytes      prometheus.Gauge
+	chosenIDCount                   prometheus.Gauge
 	recordsByStatus                 [StatusInvalid + 1]prometheus.Counter
 }
 
@@ -26,6 +27,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		historyBytes: factory.NewGauge(prometheus.GaugeOpts{Name: "quire_certifier_history_bytes", Help: "Memory of the conflict history."}),
 		outcomeBytes: factory.NewGauge(prometheus.GaugeOpts{Name: "quire_certifier_outcome_bytes", Help: "Size of the outcome files."}),
+		chosenIDCount: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "quire_certifier_chosen_ids", Help: "Outcomes in the outcome files that never expire, because a caller chose the id.",
+		}),
 	}
 	records := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "quire_certifier_records_total", Help: "Applied records, including duplicates and replays, by status.",

@@ -54,6 +54,8 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 		// maxGrowthPercent. They are bounded by these durations of writes, of the 420 s that the test writes.
 		maxPackSeconds, maxIndexSeconds, indexRowBytes = 45, 150, 20
 		maxCollectionPause                             = 90 * time.Second
+		// The outcome of a chosen id is permanent data of this size, and is not counted as growth.
+		chosenIDBytes = 29
 		// The live bodies are about 2% of the stored bytes.
 		maxFinalPackPercent           = 5
 		churnSeconds                  = phaseCount * int64(phaseDuration/time.Second)
@@ -79,7 +81,11 @@ func TestSteadyChurnLevelsOff(t *testing.T) {
 				f.rewriteManifest(client, manifestKey)
 				time.Sleep(time.Second)
 				for _, directory := range directories {
-					peaks[phase][directory] = max(peaks[phase][directory], f.measureBytes(directory))
+					byteCount := f.measureBytes(directory)
+					if directory == "voter/state" {
+						byteCount -= chosenIDBytes * int64(f.SumMetric("quire_certifier_chosen_ids", f.ListNodesExcept()...))
+					}
+					peaks[phase][directory] = max(peaks[phase][directory], byteCount)
 				}
 				if second%10 == 9 {
 					// The outcomes would expire before the end of the test.
