@@ -86,7 +86,7 @@ trap 'exit 143' TERM HUP
 read -ra load_flags <<<"${LOAD_FLAGS:-}"
 run_driver load --objects "${OBJECTS:-2000000}" --seed 1 "${load_flags[@]}" >&2
 if [ "$server" = postgres ]; then
-  vacuum_postgres
+  vacuum_postgres "${postgres_url/:$port/:$((port + 1))}" "${postgres_url/:$port/:$((port + 2))}"
 fi
 # Otherwise the first run would share the disk with the writeback of the load.
 sync --file-system "$directory"

@@ -38,7 +38,11 @@ func main() {
 			if err != nil {
 				return nil, nil, err
 			}
-			return quirebackend.New(client), client.Close, nil
+			backend, err := quirebackend.NewMonitored(client, config)
+			if err != nil {
+				return nil, nil, errors.Join(err, client.Close())
+			}
+			return backend, client.Close, nil
 		},
 	}
 	program.RunProcess()

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"net"
+	"strconv"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -147,6 +149,12 @@ func queueFolderRead(batch *pgx.Batch, prefix string, contents *workload.FolderC
 		}
 		return nil
 	})
+}
+
+// ListServerAddresses implements workload.AddressSource.
+func (b *backend) ListServerAddresses(context.Context) ([]string, error) {
+	config := b.pool.Config().ConnConfig
+	return []string{net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port)))}, nil
 }
 
 // GetStatus uses WAL positions as versions. That gives a correct apply lag, but not the costs of a split run.

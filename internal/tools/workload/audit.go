@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -171,7 +172,7 @@ func (r *runner) surveyFolders(ctx context.Context) error {
 // An audit that cannot finish has failed.
 func (r *runner) auditFolders(ctx context.Context) AuditReport {
 	fileCensus := newCensus(r.layout, &r.problems)
-	err := r.ledger.resolveOutcomes(ctx)
+	err := cmp.Or(ctx.Err(), r.ledger.resolveOutcomes(ctx))
 	if err == nil {
 		err = scanFolders(ctx, r.backend, r.layout, func(folder int, contents FolderContents) {
 			fileCensus.addFolder(folder, contents)

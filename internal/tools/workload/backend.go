@@ -178,6 +178,20 @@ type StatusSource interface {
 	GetStatus(ctx context.Context) (ServerStatus, error)
 }
 
+// AddressSource is the optional interface of a Backend whose round trip can be measured.
+type AddressSource interface {
+	// ListServerAddresses returns the TCP addresses of the servers, as HOST:PORT.
+	ListServerAddresses(ctx context.Context) ([]string, error)
+}
+
+// CounterProvider is the optional interface of a Backend whose processes count their work.
+type CounterProvider interface {
+	// ListCounterSources returns one source for each server.
+	ListCounterSources(ctx context.Context) ([]CounterSource, error)
+	// ReadClientCounters returns the counters of this process in a new map.
+	ReadClientCounters() map[CounterID]float64
+}
+
 // ServerStatus is one sample of the servers' counters.
 type ServerStatus struct {
 	// Version increases by 1 with each commit.

@@ -153,7 +153,7 @@ func (s *hotFolder) moveOut(ctx context.Context, w *worker, planDelay time.Durat
 		default:
 		}
 	}
-	return result{attemptCount: move.attemptCount, err: err}
+	return move.buildResult(err)
 }
 
 func (s *hotFolder) moveBack(ctx context.Context, w *worker) result {
@@ -164,7 +164,7 @@ func (s *hotFolder) moveBack(ctx context.Context, w *worker) result {
 	move := w.beginMove(s.overflow, s.hot, moveCount)
 	version, err := move.commit(ctx)
 	w.ledger.settleOutcome(version, err, move.settle)
-	return result{attemptCount: move.attemptCount, err: err}
+	return move.buildResult(err)
 }
 
 func (s *hotFolder) fillReport(report *Report) {

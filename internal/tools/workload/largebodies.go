@@ -48,5 +48,5 @@ func (s *largeBodies) runTransaction(ctx context.Context, w *worker, folder int)
 		move.settleBalanced(isCommitted, version)
 		settleUpload(isCommitted, version)
 	})
-	return result{attemptCount: move.attemptCount, err: err}
+	return move.buildResult(err)
 }

@@ -3,13 +3,17 @@ package workload
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // MergeReports combines the reports of all parts of one split run. Percentiles come from the
-// merged histograms. Timelines and scenario sections remain in the reports of the parts.
+// merged histograms. Scenario sections remain in the reports of the parts.
 func MergeReports(parts []*Report) (*Report, error) {
 	if err := validateParts(parts); err != nil {
 		return nil, err
+	}
+	if len(parts) == 1 {
+		return parts[0], nil
 	}
 	merged := *parts[0]
 	merged.Part = Part{Count: 1}.String()
@@ -17,6 +21,8 @@ func MergeReports(parts []*Report) (*Report, error) {
 	merged.AuditReport, merged.SubstitutedCount, merged.UnknownOutcomeCount = AuditReport{AuditOK: true}, 0, 0
 	headline, others := newStatistics(3), map[string]*statistics{}
 	var clientCPUMicroseconds float64
+	var roundTrips []Milliseconds
+	merged.StageHistogram, merged.UsageReport = StageHistogram{}, UsageReport{}
 	for _, part := range parts {
 		err := headline.addReport(part.OperationReport)
 		for name, operation := range part.Operations {
@@ -28,6 +34,16 @@ func MergeReports(parts []*Report) (*Report, error) {
 		if err != nil {
 			return nil, fmt.Errorf("part %s: %w", part.Part, err)
 		}
+		for index, sums := range part.StageHistogram {
+			merged.StageHistogram.addBucket(index, sums)
+		}
+		if part.RoundTrip != nil {
+			roundTrips = append(roundTrips, *part.RoundTrip)
+		}
+		merged.CounterRates = append(merged.CounterRates, part.CounterRates...)
+		merged.UsageProblems = append(merged.UsageProblems, part.UsageProblems...)
+		merged.IsInterrupted = merged.IsInterrupted || part.IsInterrupted
+		merged.DurationSeconds = max(merged.DurationSeconds, part.DurationSeconds)
 		merged.AuditOK = merged.AuditOK && part.AuditOK
 		merged.AuditedFileCount += part.AuditedFileCount
 		merged.AuditProblemCount += part.AuditProblemCount
@@ -51,12 +67,41 @@ func MergeReports(parts []*Report) (*Report, error) {
 	if clientCPUMicroseconds > 0 {
 		merged.ClientCPUMicrosecondsPerCommit = new(divide(clientCPUMicroseconds, float64(headline.counts.AcknowledgedCount)))
 	}
+	if slices.Sort(roundTrips); len(roundTrips) > 0 {
+		merged.RoundTrip = &roundTrips[(len(roundTrips)-1)/2]
+	}
+	var err error
+	if merged.Timeline, err = mergeTimelines(parts); err != nil {
+		return nil, err
+	}
 	return &merged, merged.fillResults(headline, others, false)
 }
 
+func mergeTimelines(parts []*Report) ([]TimelineSecond, error) {
+	var seconds []*statistics
+	var applyLags []*Milliseconds
+	for _, part := range parts {
+		for index, point := range part.Timeline {
+			if index == len(seconds) {
+				seconds, applyLags = append(seconds, newStatistics(2)), append(applyLags, nil)
+			}
+			counts := OperationCounts{AcknowledgedCount: point.CommittedCount, FailedCount: point.FailedCount}
+			if err := seconds[index].addReport(OperationReport{OperationCounts: counts, Histogram: point.Histogram}); err != nil {
+				return nil, fmt.Errorf("part %s, second %d: %w", part.Part, index, err)
+			}
+			applyLags[index] = getLargerLatency(applyLags[index], point.ApplyLag)
+		}
+	}
+	timeline, err := buildTimeline(seconds, false)
+	for index := range timeline {
+		timeline[index].ApplyLag = applyLags[index]
+	}
+	return timeline, err
+}
+
 func validateParts(parts []*Report) error {
-	if len(parts) < 2 {
-		return fmt.Errorf("merging needs at least 2 reports, got %d", len(parts))
+	if len(parts) == 0 {
+		return errors.New("merging needs at least 1 report")
 	}
 	first, isSeen := parts[0], make([]bool, len(parts))
 	for _, report := range parts {
@@ -69,7 +114,7 @@ func validateParts(parts []*Report) error {
 		}
 		isSeen[part.Index] = true
 		if report.Seed != first.Seed || report.Mix != first.Mix || report.Scenario != first.Scenario || report.OfferedRate != first.OfferedRate ||
-			report.ClientCount != first.ClientCount || report.DurationSeconds != first.DurationSeconds {
+			report.ClientCount != first.ClientCount || report.DurationSeconds != first.DurationSeconds && !report.IsInterrupted && !first.IsInterrupted {
 			return fmt.Errorf("parts %s and %s differ in seed, mix, scenario, rate, clients or duration", first.Part, report.Part)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/tools/workload/distribution"
 )
@@ -49,6 +50,9 @@ type result struct {
 	// attemptCount is 0 for an operation whose attempts are not observed.
 	attemptCount int
 	err          error
+	// startedAt is when a worker began the operation. firstReadAt and lastReadAt are when the first
+	// and the last attempt of a folder transaction had read the folder.
+	startedAt, firstReadAt, lastReadAt time.Duration
 }
 
 // getMix returns the operations of the mix called name, the folder transaction first, or nil.

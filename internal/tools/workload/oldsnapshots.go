@@ -87,7 +87,7 @@ func (s *oldSnapshots) runTransaction(ctx context.Context, w *worker, folder int
 		version, err = move.commit(ctx)
 	}
 	w.ledger.settleOutcome(version, err, move.settleBalanced)
-	return result{attemptCount: move.attemptCount, err: err}
+	return move.buildResult(err)
 }
 
 // findUnchangedFolder returns a folder without a write after version, or else drawnFolder.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"context"
 	"fmt"
 	"time"
 )
@@ -43,8 +44,14 @@ type RunOptions struct {
 	Part Part
 	// StartAt, if not zero, is when the warmup begins. It aligns the parts of a split run.
 	StartAt time.Time
+	// ReadStartTime, if not nil, is called once this part is ready, and replaces StartAt.
+	ReadStartTime func(ctx context.Context) (time.Time, error)
 
 	IncludesTimeline bool
+	// Agents provide the counters of the hosts. Without any, the report has those of this machine.
+	Agents []Agent
+	// AuditTimeout bounds the audit, so that an overloaded store cannot withhold the report.
+	AuditTimeout time.Duration
 
 	// These options belong to one scenario each.
 	LargeBodyBytes   int64
@@ -62,7 +69,7 @@ func GetDefaultRunOptions() RunOptions {
 		Mix: MixTransactions, Seed: 1, Skew: Skew{Exponent: 0.8, FolderRateCap: 10, HotTenantShare: 0.25},
 		Duration: time.Minute, OperationTimeout: 10 * time.Second, MaxInFlight: 8192, Part: Part{Count: 1},
 		LargeBodyBytes: 50_000_000, SnapshotAge: 10 * time.Second, HotFolderRate: 1000, OverloadDuration: 30 * time.Second,
-		Sleep: SleepPrecisely,
+		AuditTimeout: 5 * time.Minute, Sleep: SleepPrecisely,
 	}
 }
 
@@ -79,6 +86,8 @@ func (o RunOptions) Validate() error {
 		return fmt.Errorf("duration %v must be positive, warmup %v not negative, and each at most %v", o.Duration, o.Warmup, maxDuration)
 	case o.OperationTimeout <= 0 || o.OperationTimeout > maxRecordedLatency:
 		return fmt.Errorf("operation timeout %v must be positive and at most %v", o.OperationTimeout, maxRecordedLatency)
+	case o.AuditTimeout <= 0:
+		return fmt.Errorf("audit timeout %v must be positive", o.AuditTimeout)
 	case o.MaxInFlight < 1 || o.MaxInFlight > 1_000_000:
 		return fmt.Errorf("in-flight limit %d is outside 1 to 1000000", o.MaxInFlight)
 	case !isWithin(o.Skew.Exponent, maxExponent):

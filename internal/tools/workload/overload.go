@@ -8,7 +8,7 @@ const (
 	overloadFactor   = 3
 	// overloadQueueLength is short, or the recovery time would measure the generator's own backlog.
 	overloadQueueLength = 1024
-	// recoveredSecondCount consecutive seconds within LatencyLimit end the recovery.
+	// recoveredSecondCount consecutive seconds within the latency limit end the recovery.
 	recoveredSecondCount = 3
 	minRecoveryWindow    = 15 * time.Second
 )
@@ -55,7 +55,7 @@ func (s *overload) fillReport(report *Report) {
 	}
 	normalCount := 0
 	for index, second := range seconds[s.endSecond:] {
-		if normalCount++; second.getPercentile(0.99) > LatencyLimit {
+		if normalCount++; second.getPercentile(0.99) > report.LatencyLimit {
 			normalCount = 0
 		}
 		if normalCount == recoveredSecondCount {

@@ -75,13 +75,16 @@ type recorder struct {
 	// seconds holds the headline results of each measured second.
 	seconds []*statistics
 
+	stagesMutex sync.Mutex
+	stages      StageHistogram
+
 	gapMutex         sync.Mutex
 	lastCommitAt     time.Duration
 	longestCommitGap time.Duration
 }
 
 func newRecorder(from, until time.Duration) *recorder {
-	r := &recorder{from: from, until: until, lastCommitAt: from, dispatchDelays: newStatistics(2), headline: newStatistics(3)}
+	r := &recorder{from: from, until: until, lastCommitAt: from, dispatchDelays: newStatistics(2), headline: newStatistics(3), stages: StageHistogram{}}
 	for offset := from; offset < until; offset += time.Second {
 		r.seconds = append(r.seconds, newStatistics(2))
 	}
@@ -110,6 +113,7 @@ func (r *recorder) recordResult(finished arrival, finishedAt time.Duration, outc
 		if operation.isHeadline {
 			r.headline.addResult(latency, outcome)
 			r.getSecond(finished.scheduledAt).addResult(latency, outcome)
+			r.recordStages(finished.scheduledAt, finishedAt, outcome)
 		}
 	}
 	if outcome.isFailure() || errors.Is(outcome.err, errTooFewFiles) || !r.isMeasured(finishedAt) {
@@ -123,6 +127,15 @@ func (r *recorder) recordResult(finished arrival, finishedAt time.Duration, outc
 		r.getSecond(finishedAt).addAcknowledgement()
 		r.closeCommitGap(finishedAt)
 	}
+}
+
+func (r *recorder) recordStages(scheduledAt, finishedAt time.Duration, outcome result) {
+	if errors.Is(outcome.err, errTooFewFiles) {
+		return
+	}
+	r.stagesMutex.Lock()
+	defer r.stagesMutex.Unlock()
+	r.stages.addResult(scheduledAt, finishedAt, outcome)
 }
 
 // closeCommitGap ends the current interval without a commit at offset.

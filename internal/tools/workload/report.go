@@ -18,9 +18,6 @@ type Milliseconds float64
 // comparison such as jq's `.p99_ms <= 25`.
 const InfiniteLatency Milliseconds = math.MaxFloat64
 
-// LatencyLimit is the p99 at or below which a rate is sustained.
-const LatencyLimit Milliseconds = 25
-
 func toMilliseconds(duration time.Duration) Milliseconds {
 	return Milliseconds(duration.Microseconds()) / 1000
 }
@@ -76,11 +73,22 @@ type Report struct {
 	// IsFolderRateCapExceeded is set if the namespace has too few folders for the rate.
 	IsFolderRateCapExceeded bool `json:"folder_rate_cap_exceeded"`
 
+	// IsInterrupted is set if the run or its audit was canceled. DurationSeconds ends at the cancellation.
+	IsInterrupted bool `json:"interrupted"`
+	// RoundTrip is the median idle round trip to the servers, from which LatencyLimit follows.
+	RoundTrip    *Milliseconds `json:"round_trip_ms"`
+	LatencyLimit Milliseconds  `json:"latency_limit_ms"`
+
 	CommittedPerSecond float64 `json:"committed_per_second"`
 	// OperationReport describes the folder transactions.
 	OperationReport
-	LongestCommitGap Milliseconds  `json:"longest_commit_gap_ms"`
-	DispatchDelayP99 *Milliseconds `json:"dispatch_delay_p99_ms"`
+	// MeanStages covers all folder transactions, and SlowestStages the slowest 1%.
+	MeanStages    *StageTimes `json:"mean_stages"`
+	SlowestStages *StageTimes `json:"slowest_stages"`
+	// StageHistogram is the input of MergeReports, in a split run.
+	StageHistogram   StageHistogram `json:"stage_histogram,omitempty"`
+	LongestCommitGap Milliseconds   `json:"longest_commit_gap_ms"`
+	DispatchDelayP99 *Milliseconds  `json:"dispatch_delay_p99_ms"`
 	// SubstitutedCount and UnknownOutcomeCount include the warmup.
 	SubstitutedCount    int64 `json:"substituted_count"`
 	UnknownOutcomeCount int   `json:"unknown_outcome_count"`
@@ -97,6 +105,7 @@ type Report struct {
 	LogBytesPerCommit              *float64      `json:"log_bytes_per_commit"`
 	// IsSustained is set if p99 is within LatencyLimit, no lag grows and the audit passed.
 	IsSustained bool `json:"sustained"`
+	UsageReport
 
 	// Operations describes every other operation that had an arrival.
 	Operations   map[string]OperationReport `json:"operations"`
@@ -114,8 +123,11 @@ type TimelineSecond struct {
 	FailedCount    int64         `json:"failed_count"`
 	P50            *Milliseconds `json:"p50_ms"`
 	P99            *Milliseconds `json:"p99_ms"`
+	P999           *Milliseconds `json:"p999_ms"`
 	Max            *Milliseconds `json:"max_ms"`
 	ApplyLag       *Milliseconds `json:"apply_lag_ms"`
+	// Histogram is like OperationReport.Histogram.
+	Histogram string `json:"histogram,omitempty"`
 }
 
 func (s *statistics) buildReport(includesHistogram bool) (OperationReport, error) {
@@ -141,7 +153,7 @@ func (s *statistics) addReport(report OperationReport) error {
 		return fmt.Errorf("decode histogram: %w", err)
 	}
 	s.latencies.Merge(latencies)
-	s.counts.SucceededCount += report.SucceededCount
+	s.counts.SucceededCount += latencies.TotalCount()
 	s.counts.FailedCount += report.FailedCount
 	s.counts.ShortCount += report.ShortCount
 	s.counts.NotFoundCount += report.NotFoundCount
@@ -158,7 +170,13 @@ func (r *Report) fillResults(headline *statistics, others map[string]*statistics
 		return err
 	}
 	r.CommittedPerSecond = divide(float64(r.AcknowledgedCount), r.DurationSeconds)
-	r.IsSustained = r.P99 <= LatencyLimit && !r.IsLagGrowing && r.AuditOK
+	r.MeanStages, r.SlowestStages = r.StageHistogram.getSlowestMeans(1), r.StageHistogram.getSlowestMeans(slowestFraction)
+	r.fillUsage(r.CommittedPerSecond)
+	if !includesHistograms {
+		r.StageHistogram, r.CounterRates = nil, nil
+	}
+	r.LatencyLimit = getLatencyLimit(r.RoundTrip)
+	r.IsSustained = r.P99 <= r.LatencyLimit && !r.IsLagGrowing && r.AuditOK
 	r.Operations = map[string]OperationReport{}
 	for name, other := range others {
 		if other.counts == (OperationCounts{}) {
@@ -172,15 +190,17 @@ func (r *Report) fillResults(headline *statistics, others map[string]*statistics
 	return nil
 }
 
-func (r *runner) buildReport(audit AuditReport) (*Report, error) {
+func (r *runner) buildReport(audit AuditReport, stoppedAt time.Duration, isInterrupted bool) (*Report, error) {
 	options := r.options
-	r.recorder.closeCommitGap(r.end)
+	r.recorder.closeCommitGap(stoppedAt)
 	report := &Report{
 		Mix: options.Mix, Scenario: options.Scenario, Tree: options.Tree, Part: options.Part.String(), Seed: options.Seed,
-		OfferedRate: options.Rate, ClientCount: options.ClientCount, DurationSeconds: options.Duration.Seconds(),
+		OfferedRate: options.Rate, ClientCount: options.ClientCount, DurationSeconds: (stoppedAt - options.Warmup).Seconds(),
 		ManifestBytes: r.layout.manifestBytes, FolderRateCap: options.Skew.FolderRateCap,
 		LongestCommitGap: toMilliseconds(r.recorder.longestCommitGap), SubstitutedCount: r.substitutedCount.Load(),
-		UnknownOutcomeCount: len(r.ledger.unknownOutcomes), AuditReport: audit,
+		UnknownOutcomeCount: len(r.ledger.unknownOutcomes), AuditReport: audit, IsInterrupted: isInterrupted,
+		RoundTrip: r.roundTrip, StageHistogram: r.recorder.stages,
+		UsageReport: UsageReport{CounterRates: r.usage.rates, UsageProblems: r.usage.problems.descriptions},
 	}
 	for _, folder := range r.layout.folders {
 		report.ObjectCount += int(folder.targetSize)
@@ -201,27 +221,41 @@ func (r *runner) buildReport(audit AuditReport) (*Report, error) {
 	if r.scenario != nil {
 		r.scenario.fillReport(report)
 	}
-	if options.IncludesTimeline {
-		report.Timeline = r.buildTimeline()
+	if !options.IncludesTimeline && options.Part.Count == 1 {
+		return report, nil
 	}
+	timeline, err := buildTimeline(r.recorder.seconds, options.Part.Count > 1)
+	if err != nil {
+		return nil, err
+	}
+	r.fillApplyLags(timeline)
+	report.Timeline = timeline[:int(math.Ceil(report.DurationSeconds))]
 	return report, nil
 }
 
-func (r *runner) buildTimeline() []TimelineSecond {
-	timeline := make([]TimelineSecond, len(r.recorder.seconds))
-	for index, second := range r.recorder.seconds {
+func buildTimeline(seconds []*statistics, includesHistograms bool) ([]TimelineSecond, error) {
+	timeline := make([]TimelineSecond, len(seconds))
+	for index, second := range seconds {
+		results, err := second.buildReport(includesHistograms)
+		if err != nil {
+			return nil, err
+		}
 		point := &timeline[index]
+		point.Histogram = results.Histogram
 		point.Second, point.CommittedCount, point.FailedCount = index, second.counts.AcknowledgedCount, second.counts.FailedCount
 		if second.counts.SucceededCount+second.counts.FailedCount > 0 {
-			point.P50, point.P99, point.Max = new(second.getPercentile(0.5)), new(second.getPercentile(0.99)), new(second.getPercentile(1))
+			point.P50, point.P99, point.P999, point.Max = &results.P50, &results.P99, &results.P999, &results.Max
 		}
 	}
+	return timeline, nil
+}
+
+func (r *runner) fillApplyLags(timeline []TimelineSecond) {
 	for _, sample := range r.costs.lags {
 		// A sample belongs to the second that it ends.
 		index := int((sample.offset-r.options.Warmup)/time.Second) - 1
 		timeline[min(max(index, 0), len(timeline)-1)].ApplyLag = new(sample.lag)
 	}
-	return timeline
 }
 
 // divide returns 0 for a denominator of 0, because JSON cannot hold NaN or infinity.

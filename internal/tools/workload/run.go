@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -73,29 +74,49 @@ type runner struct {
 	otherStatistics map[string]*statistics
 	costs           costMonitor
 	indexLag        indexLagMonitor
+	usage           usageMonitor
+	roundTrip       *Milliseconds
 	// commitCount counts the acknowledged folder transactions of every kind.
 	commitCount      atomic.Int64
 	substitutedCount atomic.Int64
 	workerCount      atomic.Uint64
 }
 
-// Run surveys the store, runs one part of the workload and audits the result. Failed operations
-// and a failed audit are in the report; an error means that the run did not finish.
+// Run surveys the store, runs one part of the workload and audits the result. Failed operations,
+// a failed audit and an interruption by ctx are in the report; an error means that the run did not start.
 func Run(ctx context.Context, backend Backend, options RunOptions) (*Report, error) {
 	r, err := newRunner(ctx, backend, options)
 	if err != nil {
 		return nil, err
+	}
+	r.roundTrip = measureRoundTrip(ctx, backend)
+	r.findCounterSources(ctx)
+	if options.ReadStartTime != nil {
+		if options.StartAt, err = options.ReadStartTime(ctx); err != nil {
+			return nil, fmt.Errorf("read the start time: %w", err)
+		}
 	}
 	if !options.StartAt.IsZero() {
 		remaining := time.Until(options.StartAt)
 		if remaining < 0 {
 			return nil, fmt.Errorf("the survey ended %v after the start time %s; choose a later one", -remaining, options.StartAt.Format(time.RFC3339))
 		}
-		lifetime.Sleep(ctx, remaining)
+		// The surveys of other parts may have loaded the network during the first measurement.
+		if remaining > roundTripTotalTimeout && lifetime.Sleep(ctx, remaining-roundTripTotalTimeout) {
+			r.roundTrip = cmp.Or(measureRoundTrip(ctx, backend), r.roundTrip)
+		}
+		lifetime.Sleep(ctx, time.Until(options.StartAt))
 	}
 	r.start = time.Now()
 	var background sync.WaitGroup
 	background.Go(func() { r.monitorCosts(ctx) })
+	background.Go(func() { r.monitorUsage(ctx) })
+	stoppedAt := r.end
+	background.Go(func() {
+		if !lifetime.Sleep(ctx, r.end-r.getElapsed()) {
+			stoppedAt = min(r.end, max(options.Warmup, r.getElapsed()))
+		}
+	})
 	if searcher, hasIndexes := backend.(Searcher); hasIndexes {
 		background.Go(func() { r.monitorIndexLag(ctx, searcher) })
 	}
@@ -108,14 +129,10 @@ func Run(ctx context.Context, backend Backend, options RunOptions) (*Report, err
 		r.runOpenLoop(ctx)
 	}
 	background.Wait()
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	audit := r.auditFolders(ctx)
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	return r.buildReport(audit)
+	auditCtx, cancel := context.WithTimeout(ctx, options.AuditTimeout)
+	defer cancel()
+	audit := r.auditFolders(auditCtx)
+	return r.buildReport(audit, stoppedAt, ctx.Err() != nil)
 }
 
 func newRunner(ctx context.Context, backend Backend, options RunOptions) (*runner, error) {

@@ -306,7 +306,7 @@ func TestTreeWithRepeatedNames(t *testing.T) {
 	})
 }
 
-func TestCancellationEndsARun(t *testing.T) {
+func TestCancellationEndsARunWithAReport(t *testing.T) {
 	for _, scenario := range []string{"", workload.ScenarioHotFolder} {
 		t.Run(fmt.Sprintf("scenario=%s", scenario), func(t *testing.T) {
 			testLoadedStore(t, func(t *testing.T, backend *memorybackend.Backend) {
@@ -314,9 +314,14 @@ func TestCancellationEndsARun(t *testing.T) {
 				defer cancel()
 				options, start := getRunOptions(100, 10*time.Minute), time.Now()
 				options.Scenario, options.HotFolderRate = scenario, 100
-				if _, err := workload.Run(ctx, backend, options); !errors.Is(err, context.DeadlineExceeded) || time.Since(start) > 2*time.Second {
-					t.Errorf("the run returned %v after %v", err, time.Since(start))
+				report, err := workload.Run(ctx, backend, options)
+				if err != nil || time.Since(start) > 2*time.Second {
+					t.Fatalf("the run returned %v after %v", err, time.Since(start))
 				}
+				if !report.IsInterrupted || report.AuditOK || report.IsSustained || report.DurationSeconds > 1 {
+					t.Errorf("expected an interrupted report of at most 1 s without a passed audit, got %+v", report)
+				}
+				checkNear(t, "committed_per_second", report.CommittedPerSecond, 100, 0.3)
 			})
 		})
 	}

@@ -49,10 +49,11 @@ func (r *runner) newWorker() *worker {
 func (w *worker) executeArrival(next arrival) result {
 	// The run's context is no parent: registering each operation there would contend on its mutex.
 	ctx, cancel := context.WithDeadline(context.Background(), w.start.Add(next.scheduledAt+w.options.OperationTimeout))
-	outcome := result{err: ctx.Err()}
+	outcome, startedAt := result{err: ctx.Err()}, w.getElapsed()
 	if outcome.err == nil {
 		outcome = next.operation.execute(ctx, w, next.target)
 	}
+	outcome.startedAt = startedAt
 	w.recorder.recordResult(next, w.getElapsed(), outcome)
 	cancel()
 	return outcome

@@ -28,7 +28,8 @@ type folderMove struct {
 	planDelay time.Duration
 	request   FolderTransaction
 
-	attemptCount int
+	attemptCount            int
+	firstReadAt, lastReadAt time.Duration
 	// The remaining fields describe the latest attempt, the only one that can have committed.
 	moves                           []Move
 	sourceChange, destinationChange folderChange
@@ -94,7 +95,10 @@ func (m *folderMove) commit(ctx context.Context) (uint64, error) {
 // buildPlan picks moveCount files at random. It reorders contents.Entries.
 func (m *folderMove) buildPlan(contents FolderContents) (Plan, error) {
 	w := m.worker
-	m.attemptCount++
+	m.lastReadAt = w.getElapsed()
+	if m.attemptCount++; m.attemptCount == 1 {
+		m.firstReadAt = m.lastReadAt
+	}
 	revision, err := parseRevision(contents.Manifest)
 	if err != nil {
 		return Plan{}, err
@@ -127,6 +131,10 @@ func (m *folderMove) buildPlan(contents FolderContents) (Plan, error) {
 	return Plan{Moves: m.moves, Manifest: body}, nil
 }
 
+func (m *folderMove) buildResult(err error) result {
+	return result{attemptCount: m.attemptCount, firstReadAt: m.firstReadAt, lastReadAt: m.lastReadAt, err: err}
+}
+
 func (m *folderMove) settle(isCommitted bool, version uint64) {
 	m.worker.ledger.finishWrite(m.source, m.sourceChange, isCommitted, version)
 	m.worker.ledger.finishWrite(m.destination, m.destinationChange, isCommitted, version)
@@ -147,5 +155,5 @@ func runFolderTransaction(ctx context.Context, w *worker, folder int) result {
 	move := w.beginBalancedMove(folder)
 	version, err := move.commit(ctx)
 	w.ledger.settleOutcome(version, err, move.settleBalanced)
-	return result{attemptCount: move.attemptCount, err: err}
+	return move.buildResult(err)
 }

@@ -12,10 +12,11 @@ import (
 )
 
 func (i *invocation) newMergeCommand() *cobra.Command {
-	return &cobra.Command{
+	var includesTimeline bool
+	command := &cobra.Command{
 		Use:   "merge FILE...",
-		Short: "Combine the JSON reports of all parts of a split run",
-		Args:  cobra.MinimumNArgs(2),
+		Short: "Combine the JSON reports of all parts of a split run, or print an unsplit one",
+		Args:  cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, paths []string) error {
 			i.isValidated = true
 			parts := make([]*workload.Report, len(paths))
@@ -33,7 +34,12 @@ func (i *invocation) newMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if !i.isJSON && !includesTimeline {
+				return i.printResult(report, report.AuditOK, func(output io.Writer) { printSummary(output, report); printCompactTimeline(output, report.Timeline) })
+			}
 			return i.printResult(report, report.AuditOK, func(output io.Writer) { printReport(output, report) })
 		},
 	}
+	command.Flags().BoolVar(&includesTimeline, "timeline", false, "print a table row for each second")
+	return command
 }

@@ -66,7 +66,7 @@ func (p Program) Run(ctx context.Context, arguments []string, stdout, stderr io.
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.PersistentFlags().BoolVar(&i.isJSON, "json", false, "print one JSON object")
 	p.RegisterFlags(root.PersistentFlags())
-	root.AddCommand(i.newLoadCommand(), i.newRunCommand(), i.newCapacityCommand(), i.newAuditCommand(), i.newMergeCommand())
+	root.AddCommand(i.newLoadCommand(), i.newRunCommand(), i.newCapacityCommand(), i.newAuditCommand(), i.newMergeCommand(), i.newAgentCommand())
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

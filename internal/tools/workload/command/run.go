@@ -1,8 +1,12 @@
 package command
 
 import (
+	"context"
+	"fmt"
 	"io"
+	"net"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,7 +39,11 @@ func (i *invocation) newRunCommand() *cobra.Command {
 	flags.IntVar(&options.ClientCount, "clients", 0, "closed loop: number of clients, over all parts")
 	flags.DurationVar(&options.OverloadDuration, "overload-duration", options.OverloadDuration, "overload: length of the burst")
 	registerPartFlag(flags, &options.Part)
-	flags.Func("start-at", "begin the warmup at this `TIME`, in Unix seconds or RFC 3339, to align the parts", func(text string) (err error) {
+	flags.Func("start-at", "begin the warmup at this `TIME`, in Unix seconds or RFC 3339, to align the parts; with -, print \"ready\" on standard error and read it from standard input", func(text string) (err error) {
+		if text == "-" {
+			options.ReadStartTime = func(ctx context.Context) (time.Time, error) { return i.readStartTime(ctx, command.InOrStdin()) }
+			return nil
+		}
 		options.StartAt, err = parseTime(text)
 		return err
 	})
@@ -56,6 +64,15 @@ func registerWorkloadFlags(flags *pflag.FlagSet, options *workload.RunOptions) {
 	flags.Float64Var(&options.Skew.HotTenantShare, "hot-tenant-share", options.Skew.HotTenantShare, "fraction of the transactions that go to three tenants")
 	flags.IntVar(&options.MaxInFlight, "max-in-flight", options.MaxInFlight, "open loop: limit of concurrent operations")
 	flags.DurationVar(&options.OperationTimeout, "operation-timeout", options.OperationTimeout, "an operation fails this long after its scheduled arrival")
+	flags.DurationVar(&options.AuditTimeout, "audit-timeout", options.AuditTimeout, "the audit fails if it takes longer")
+	flags.Func("agent", "report the host whose agent is at `ROLE=HOST:PORT`; repeat for each host (default: this machine)", func(text string) error {
+		role, address, _ := strings.Cut(text, "=")
+		if _, _, err := net.SplitHostPort(address); err != nil || role == "" || role == workload.RoleTotal {
+			return fmt.Errorf("expected ROLE=HOST:PORT, with a role other than %q", workload.RoleTotal)
+		}
+		options.Agents = append(options.Agents, workload.Agent{Role: role, Address: address})
+		return nil
+	})
 	flags.BoolVar(&options.IncludesTimeline, "timeline", false, "also report each second")
 	flags.Int64Var(&options.LargeBodyBytes, "large-body-size", options.LargeBodyBytes, "large-bodies: `BYTES` per large body")
 	flags.DurationVar(&options.SnapshotAge, "snapshot-age", options.SnapshotAge, "old-snapshots: age of the old snapshots")
@@ -65,6 +82,26 @@ func registerWorkloadFlags(flags *pflag.FlagSet, options *workload.RunOptions) {
 func applyScenarioDefaults(flags *pflag.FlagSet, options *workload.RunOptions) {
 	if options.Scenario == workload.ScenarioOldSnapshots && !flags.Changed("warmup") {
 		options.Warmup = options.SnapshotAge
+	}
+}
+
+// readStartTime reads one line of input. If ctx ends first, the read lasts until the process exits.
+func (i *invocation) readStartTime(ctx context.Context, input io.Reader) (time.Time, error) {
+	fmt.Fprintln(i.stderr, "ready")
+	var text string
+	readErr := make(chan error, 1)
+	go func() {
+		_, err := fmt.Fscanln(input, &text)
+		readErr <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return time.Time{}, ctx.Err()
+	case err := <-readErr:
+		if err != nil {
+			return time.Time{}, err
+		}
+		return parseTime(text)
 	}
 }
 

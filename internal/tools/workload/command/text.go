@@ -5,15 +5,27 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
 func printReport(output io.Writer, report *workload.Report) {
-	fmt.Fprintf(output, "mix %s, part %s, %g s, %d objects, object size %s\n\n",
-		report.Mix, report.Part, report.DurationSeconds, report.ObjectCount, formatOptional("%d bytes", report.ObjectBytes))
+	printSummary(output, report)
+	printTimeline(output, report.Timeline)
+}
+
+func printSummary(output io.Writer, report *workload.Report) {
+	fmt.Fprintf(output, "mix %s, part %s, %g s, %d objects, object size %s, R %s, L %v ms\n\n",
+		report.Mix, report.Part, report.DurationSeconds, report.ObjectCount, formatOptional("%d bytes", report.ObjectBytes),
+		formatOptional("%v ms", report.RoundTrip), report.LatencyLimit)
 	printOperations(output, report)
+	printStageTimes(output, report)
+	printRoles(output, report.Roles)
+	printMessages(output, report.Messages)
+	printServerStages(output, report.ServerStages)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "\nserver CPU per commit\t%s\n", formatOptional("%.0f us", report.ServerCPUMicrosecondsPerCommit))
 	fmt.Fprintf(table, "client CPU per commit\t%s\n", formatOptional("%.0f us", report.ClientCPUMicrosecondsPerCommit))
@@ -40,8 +52,13 @@ func printReport(output io.Writer, report *workload.Report) {
 	if report.IsFolderRateCapExceeded {
 		fmt.Fprintf(output, "warning: the namespace has too few folders to keep each at %g transactions/s\n", report.FolderRateCap)
 	}
+	for _, problem := range report.UsageProblems {
+		fmt.Fprintf(output, "warning: the figures by role omit %s\n", problem)
+	}
+	if report.IsInterrupted {
+		fmt.Fprintln(output, "warning: the run was interrupted")
+	}
 	printAuditReport(output, report.AuditReport)
-	printTimeline(output, report.Timeline)
 }
 
 func printOperations(output io.Writer, report *workload.Report) {
@@ -81,12 +98,25 @@ func printTimeline(output io.Writer, timeline []workload.TimelineSecond) {
 		return
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\nsecond\tcommitted\tfailed\tp50 ms\tp99 ms\tmax ms\tapply lag ms\t")
+	fmt.Fprintln(table, "\nsecond\tcommitted\tfailed\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tapply lag ms\t")
 	for _, second := range timeline {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t%s\t\n", second.Second, second.CommittedCount, second.FailedCount,
-			formatOptional("%v", second.P50), formatOptional("%v", second.P99), formatOptional("%v", second.Max), formatOptional("%v", second.ApplyLag))
+		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t\n", second.Second, second.CommittedCount, second.FailedCount,
+			formatOptional("%v", second.P50), formatOptional("%v", second.P99), formatOptional("%v", second.P999),
+			formatOptional("%v", second.Max), formatOptional("%v", second.ApplyLag))
 	}
 	table.Flush()
+}
+
+func printCompactTimeline(output io.Writer, timeline []workload.TimelineSecond) {
+	if len(timeline) == 0 {
+		return
+	}
+	var commitCounts, latencies []string
+	for _, second := range timeline {
+		wholeMilliseconds, _, _ := strings.Cut(formatOptional("%v", second.P99), ".")
+		commitCounts, latencies = append(commitCounts, strconv.FormatInt(second.CommittedCount, 10)), append(latencies, wholeMilliseconds)
+	}
+	fmt.Fprintf(output, "commits by second: %s\np99 ms by second: %s\n", strings.Join(commitCounts, " "), strings.Join(latencies, " "))
 }
 
 func formatOptional[T any](format string, value *T) string {

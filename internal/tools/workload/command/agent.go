@@ -1,0 +1,32 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire/internal/tools/workload/hostagent"
+)
+
+func (i *invocation) newAgentCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "agent HOST:PORT DIRECTORY",
+		Short: "Publish this host's counters for run --agent, and the reports in a directory, without authentication",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if arguments[0] == "" || arguments[1] == "" {
+				return errors.New("the address and the directory must not be empty")
+			}
+			i.isValidated = true
+			server := &http.Server{Addr: arguments[0], Handler: hostagent.NewHandler(arguments[1]), ReadHeaderTimeout: 10 * time.Second}
+			defer context.AfterFunc(command.Context(), func() { _ = server.Close() })()
+			if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+				return err
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,102 @@
+package hostagent
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+
+	"github.com/prometheus/procfs"
+)
+
+// Counters are cumulative since the host started, except CoreCount.
+type Counters struct {
+	CoreCount int `json:"core_count"`
+	// BusySeconds is the CPU time of all processes and the kernel.
+	BusySeconds     float64 `json:"busy_seconds"`
+	SentPacketCount uint64  `json:"sent_packet_count"`
+	SentBytes       uint64  `json:"sent_bytes"`
+}
+
+// ReadCounters counts the traffic of the interface called interfaceName, or of all if it is empty.
+func ReadCounters(interfaceName string) (Counters, error) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return Counters{}, err
+	}
+	times, err := filesystem.Stat()
+	if err != nil {
+		return Counters{}, err
+	}
+	interfaces, err := filesystem.NetDev()
+	if err != nil {
+		return Counters{}, err
+	}
+	traffic, cpu := interfaces[interfaceName], times.CPUTotal
+	if interfaceName == "" {
+		traffic = interfaces.Total()
+	}
+	return Counters{
+		CoreCount: len(times.CPU), BusySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ,
+		SentPacketCount: traffic.TxPackets, SentBytes: traffic.TxBytes,
+	}, nil
+}
+
+// findInterfaceName returns the interface whose subnet contains address.
+func findInterfaceName(address net.IP) (string, error) {
+	interfaces, err := net.Interfaces()
+	if err != nil {
+		return "", err
+	}
+	for _, candidate := range interfaces {
+		addresses, err := candidate.Addrs()
+		if err != nil {
+			return "", err
+		}
+		for _, assigned := range addresses {
+			if subnet, isIP := assigned.(*net.IPNet); isIP && subnet.Contains(address) {
+				return candidate.Name, nil
+			}
+		}
+	}
+	return "", fmt.Errorf("no interface has the address %s", address)
+}
+
+// NewHandler serves /counters, and the files of directory under /files/. It counts only the
+// interface that received the request, because a tunnel's traffic also crosses a second one.
+func NewHandler(directory string) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /files/", http.StripPrefix("/files/", http.FileServer(http.Dir(directory))))
+	mux.HandleFunc("GET /counters", func(writer http.ResponseWriter, request *http.Request) {
+		var counters Counters
+		interfaceName, err := findInterfaceName(request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).IP)
+		if err == nil {
+			counters, err = ReadCounters(interfaceName)
+		}
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		_ = json.NewEncoder(writer).Encode(counters) // A failed write means that the caller has disconnected.
+	})
+	return mux
+}
+
+// FetchCounters queries the agent at address, which is HOST:PORT.
+func FetchCounters(ctx context.Context, address string) (counters Counters, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/counters", nil)
+	if err != nil {
+		return counters, err
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return counters, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return counters, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	err = json.NewDecoder(response.Body).Decode(&counters)
+	return counters, err
+}

@@ -1,0 +1,56 @@
+package workload
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+const (
+	// MinLatencyLimit is the latency limit on a network with short round trips.
+	MinLatencyLimit Milliseconds = 25
+	// roundTripsPerLatencyLimit allows two attempts of five round trips, and their jitter.
+	roundTripsPerLatencyLimit = 15
+	roundTripSampleCount      = 120
+	roundTripProbeTimeout     = 200 * time.Millisecond
+	roundTripTotalTimeout     = 2 * time.Second
+)
+
+// getLatencyLimit returns the p99 at or below which a rate is sustained. roundTrip may be nil.
+func getLatencyLimit(roundTrip *Milliseconds) Milliseconds {
+	if roundTrip == nil {
+		return MinLatencyLimit
+	}
+	return max(MinLatencyLimit, roundTripsPerLatencyLimit**roundTrip)
+}
+
+// measureRoundTrip returns the median duration of a TCP handshake with the servers of backend, or
+// nil if none completes. The kernel answers a handshake, so a slow server cannot raise its own limit.
+func measureRoundTrip(ctx context.Context, backend Backend) *Milliseconds {
+	source, hasAddresses := backend.(AddressSource)
+	if !hasAddresses {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, roundTripTotalTimeout)
+	defer cancel()
+	addresses, err := source.ListServerAddresses(ctx)
+	if err != nil {
+		return nil
+	}
+	handshakes, dialer := newStatistics(3), net.Dialer{Timeout: roundTripProbeTimeout}
+	for ; len(addresses) > 0 && handshakes.counts.SucceededCount < roundTripSampleCount; addresses = addresses[1:] {
+		startTime := time.Now()
+		if connection, err := dialer.DialContext(ctx, "tcp", addresses[0]); err == nil {
+			// A dial that also resolved a name is not a sample.
+			if addresses[0] == connection.RemoteAddr().String() {
+				handshakes.addResult(time.Since(startTime), result{})
+			}
+			addresses = append(addresses, connection.RemoteAddr().String())
+			_ = connection.Close()
+		}
+	}
+	if handshakes.counts.SucceededCount == 0 {
+		return nil
+	}
+	return new(handshakes.getPercentile(0.5))
+}
