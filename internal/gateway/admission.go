@@ -38,8 +38,10 @@ const (
 	maxUnreservedBytes = 64 << 10
 	// commitOperationBytes is the parsed, planned and encoded form of a write. A read takes a quarter.
 	commitOperationBytes = 768
+	// ChunkCopyCount covers a new body, and its frames for three holders.
+	ChunkCopyCount = 4
 	// bundleCopyCount covers the copies that this node makes of a bundle as a gateway, a holder, a replica and an index builder.
-	bundleCopyCount  = 8
+	bundleCopyCount  = 9
 	maxEntryBytes    = keyspace.MaxKeyBytes + keyspace.MaxMetadataBytes + maxInlineBodyBytes
 	listedEntryBytes = 256
 	// smallPageBytes exceeds almost every page of the default limit.
@@ -138,7 +140,7 @@ func (g *Gateway) listWithinReservation(ctx context.Context, snapshot keyspace.V
 		return shard.Page{}, err
 	}
 	defer g.largePages.Release(ticket)
-	if err := admission.ReserveMemory(ctx, options.Prefix, int64(admission.EstimateResponseMemory(ctx, options.MaxBytes)+options.Limit*listedEntryBytes)); err != nil {
+	if err := admission.ReserveMemory(ctx, options.Prefix, int64(admission.EstimateResponseMemory(ctx, options.MaxBytes)+options.MaxBytes+options.Limit*listedEntryBytes)); err != nil {
 		return shard.Page{}, err
 	}
 	return g.shards.listPage(ctx, snapshot, options)
@@ -167,7 +169,8 @@ func estimateCommitBytes(request *quirev1.CommitRequest, requestBytes int) int {
 	} else if !isSmallCommit(request, requestBytes) {
 		pageBytes = 2 * smallPageBytes
 	}
-	return requestBytes + pageBytes + bundleCopyCount*bundleBytes + (len(request.Writes)+len(request.Reads)/4)*commitOperationBytes
+	return (ChunkCopyCount-1)*(requestBytes-bundleBytes) + pageBytes +
+		bundleCopyCount*bundleBytes + (len(request.Writes)+len(request.Reads)/4)*commitOperationBytes
 }
 
 // expansionMeter reserves what estimateCommitBytes omits, while a commit is planned.

@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -44,6 +45,9 @@ func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartReq
 	}
 	if len(request.Data) > keyspace.MaxChunkBytes {
 		return nil, errcode.New(errcode.TooLarge, "data has %d bytes; a part has at most %d", len(request.Data), keyspace.MaxChunkBytes)
+	}
+	if err := reserveMemory(ctx, "", ChunkCopyCount*len(request.Data)-admission.GetReservedMemory(ctx)); err != nil {
+		return nil, err
 	}
 	part, err := g.beginPart(ctx, request)
 	if err != nil {

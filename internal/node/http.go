@@ -43,6 +43,7 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	var requests sync.RWMutex
 	server := &http.Server{
 		TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes, Protocols: &http.Protocols{},
+		HTTP2:    &http.HTTP2Config{MaxReceiveBufferPerStream: n.public.GetStreamWindowBytes()},
 		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if !requests.TryRLock() {

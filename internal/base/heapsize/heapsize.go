@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -25,7 +26,7 @@ const (
 	memoryDivisor  = 16
 	// Near heapLimitSixteenths of the memory limit, the runtime collects earlier than the target and returns
 	// free pages. The rest is for the shard store, whose buffers are outside the heap, and for the kernel.
-	heapLimitSixteenths = 10
+	heapLimitSixteenths = 9
 	// tuningInterval is also the least time between two changes, each of which stops the world.
 	tuningInterval = time.Second
 )
@@ -48,13 +49,17 @@ func StartTuning() (stop func()) {
 	state := tuner{memoryLimit: memoryLimit, allocatedBytes: samples[0].Value.Uint64(), percent: minPercent}
 	softLimit := computeSoftLimit(memoryLimit, 0, int64(len(ballast)))
 	debug.SetMemoryLimit(softLimit)
+	// A sample includes what was allocated during its collection, so only a lasting growth raises the limit.
+	var recentLiveBytes [10]int64
 	tasks := lifetime.NewGroup()
 	tasks.StartPeriodic(tuningInterval, func(context.Context) {
 		metrics.Read(samples)
 		if setsPercent && state.updatePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
 			debug.SetGCPercent(state.percent)
 		}
-		if next := computeSoftLimit(memoryLimit, int64(samples[1].Value.Uint64()), int64(len(ballast))); next != softLimit {
+		copy(recentLiveBytes[1:], recentLiveBytes[:])
+		recentLiveBytes[0] = int64(samples[1].Value.Uint64())
+		if next := computeSoftLimit(memoryLimit, slices.Min(recentLiveBytes[:]), int64(len(ballast))); next != softLimit {
 			softLimit = next
 			debug.SetMemoryLimit(softLimit)
 		}

@@ -39,7 +39,7 @@ func TestPercentFollowsTheAllocationRateWithinItsLimits(t *testing.T) {
 
 func TestSoftLimitRisesOnlyForALargeLiveHeap(t *testing.T) {
 	for _, ballastBytes := range []int64{0, 64 << 20, 1 << 30} {
-		for residentBytes, expectedLimit := range map[int64]int64{0: 640 << 20, 500 << 20: 640 << 20, 600 << 20: 704 << 20, 2048 << 20: 2368 << 20} {
+		for residentBytes, expectedLimit := range map[int64]int64{0: 576 << 20, 500 << 20: 576 << 20, 600 << 20: 704 << 20, 2048 << 20: 2368 << 20} {
 			if limit := computeSoftLimit(1<<30, residentBytes+ballastBytes, ballastBytes) - ballastBytes; limit != expectedLimit {
 				t.Errorf("with %d live bytes and a ballast of %d, %d bytes may be resident; expected %d", residentBytes, ballastBytes, limit, expectedLimit)
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -21,6 +22,9 @@ const (
 
 	maxRequestDelay  = time.Second
 	maxTransferDelay = 4 * time.Second
+	// A framed connection is not read while a part waits, because a refused one would be sent again.
+	// maxPartDelay is half of the silence after which a client doubts the connection.
+	maxPartDelay = 500 * time.Millisecond
 
 	// callOverheadBytes covers a call's goroutine, and a decoded request or a response of up to
 	// maxUnchargedBytes, so that most calls reserve memory once.
@@ -39,17 +43,27 @@ func newMemoryQueue(name string, byteCount int64, maxDelay time.Duration) *admis
 	return &admission.Queue{Name: name, Capacity: min(max(byteCount, minBudgetBytes), maxBudgetBytes), MaxDelay: maxDelay}
 }
 
+// GetStreamWindowBytes returns how much of a body an HTTP/2 stream may buffer before its handler reads
+// it. The windows of 1,000 uploads take at most half of the memory for requests, from 512 MiB.
+func (s *Server) GetStreamWindowBytes() int {
+	return int(min(max(s.memory.Capacity/2048, 64<<10), 1<<20))
+}
+
 // endpoint is what admission knows of a method before it reads a request.
 type endpoint struct {
 	name            string
 	rights          auth.Rights
 	maxRequestBytes int
+	isUploadPart    bool
 	shape           *messageShape
 }
 
 func newEndpoint(name string, shape *messageShape) *endpoint {
 	added := &endpoint{name: name, rights: getRule(name).rights, maxRequestBytes: maxOrdinaryRequestBytes, shape: shape}
-	if name == api.Commit.GetName() {
+	switch name {
+	case api.UploadPart.GetName():
+		added.isUploadPart = true
+	case api.Commit.GetName():
 		added.maxRequestBytes = transport.MaxMessageBytes
 	}
 	return added
@@ -79,7 +93,11 @@ func (e *endpoint) admitCall(ctx context.Context, memory *admission.Queue, paylo
 		return nil, err
 	}
 	call := &admittedCall{Reservation: admission.Reservation{Context: ctx, Queue: memory, ResponseFactor: framedResponseFactor}, endpoint: e}
-	return call, call.Open(admission.NewClassFlow(principal.Name, e.name), int64(callOverheadBytes+payloadBytes))
+	flow, byteCount := admission.NewClassFlow(principal.Name, e.name), int64(callOverheadBytes+payloadBytes)
+	if e.isUploadPart && payloadBytes > 0 {
+		return call, call.OpenWithin(maxPartDelay, flow, gateway.ChunkCopyCount*byteCount)
+	}
+	return call, call.Open(flow, byteCount)
 }
 
 func (s *Server) admitFramedCall(ctx context.Context, methodName string, payloadBytes int) (transport.AdmittedCall, error) {

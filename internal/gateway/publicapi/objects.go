@@ -50,13 +50,18 @@ type objectServer struct {
 	unpinSnapshot handlerFunc[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse]
 	getBackend    func() (*Backend, error)
 	// memory counts the bytes of requests, and buffers those of bodies that wait for their callers.
-	memory, buffers *admission.Queue
+	memory, buffers   *admission.Queue
+	streamWindowBytes int64
 }
 
 func (o *objectServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	reservation := &admission.Reservation{Context: request.Context(), Queue: o.memory}
 	defer reservation.Release()
-	err := reservation.Open(admission.NewFlow(getPrincipalName(reservation), strings.TrimPrefix(request.URL.Path, objectsPath)), transferOverheadBytes)
+	overheadBytes := int64(transferOverheadBytes)
+	if request.ProtoMajor >= 2 && request.ContentLength != 0 {
+		overheadBytes += o.streamWindowBytes
+	}
+	err := reservation.Open(admission.NewFlow(getPrincipalName(reservation), strings.TrimPrefix(request.URL.Path, objectsPath)), overheadBytes)
 	if err == nil {
 		err = o.routeRequest(writer, request.WithContext(reservation))
 	}

@@ -87,9 +87,9 @@ func (b *requestBody) readPart(ctx context.Context) (bufferedPart, error) {
 	for err == nil && !b.isEnd && b.extendPart(&part, maxBytes, startTime) {
 		// Both protocols of the node's server support deadlines.
 		_ = b.controller.SetReadDeadline(time.Now().Add(stallTimeout))
-		var count int
-		count, err = b.reader.Read(part.data[len(part.data):cap(part.data)])
-		part.data, b.receivedBytes, b.isEnd = part.data[:len(part.data)+count], b.receivedBytes+int64(count), err == io.EOF
+		count, readErr := b.reader.Read(part.data[len(part.data):cap(part.data)])
+		part.data, b.receivedBytes, b.isEnd = part.data[:len(part.data)+count], b.receivedBytes+int64(count), readErr == io.EOF
+		err = readErr
 	}
 	if err != nil && !b.isEnd {
 		b.buffers.Release(part.ticket)

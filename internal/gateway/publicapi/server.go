@@ -79,7 +79,7 @@ func NewServer(config Config) *Server {
 		codecs: &admission.Queue{Name: "codec slots", Capacity: admission.ComputeSlotCapacity(int64(max(1, runtime.GOMAXPROCS(0)/2)))},
 	}
 	s.objects = objectServer{
-		getBackend: s.getBackend, memory: s.memory,
+		getBackend: s.getBackend, memory: s.memory, streamWindowBytes: int64(s.GetStreamWindowBytes()),
 		buffers: newMemoryQueue("transfer bytes", config.MemoryBytes/transferMemoryDivisor, maxTransferDelay),
 	}
 	admissionmetrics.RegisterQueues(config.Metrics, s.memory, s.codecs, s.objects.buffers)
@@ -99,7 +99,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.BeginHistory, (*Backend).beginHistory)
 	s.objects.read = routeMethod(s, api.Read, (*Backend).Read)
 	s.objects.readBody = admitEachCall(s, api.ReadBody.GetName(), routeMethod(s, api.ReadBody, (*Backend).ReadBody))
-	s.objects.uploadPart = routeMethod(s, api.UploadPart, (*Backend).UploadPart)
+	s.objects.uploadPart = admitEachCall(s, api.UploadPart.GetName(), routeMethod(s, api.UploadPart, (*Backend).UploadPart))
 	s.objects.finishUpload = routeMethod(s, api.FinishUpload, (*Backend).FinishUpload)
 	s.objects.renewUpload = routeMethod(s, api.RenewUpload, (*Backend).RenewUpload)
 	s.objects.commit = admitEachCall(s, api.Commit.GetName(), routeMethod(s, api.Commit, (*Backend).Commit))

@@ -2,7 +2,9 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 )
 
 // Reservation is the memory of one request, from before it is read until its response has been sent.
@@ -34,6 +36,17 @@ func (r *Reservation) Value(key any) any {
 func (r *Reservation) Open(flow Flow, byteCount int64) (err error) {
 	r.flow = flow
 	r.ticket, err = r.Queue.TryAdmit(flow, byteCount)
+	return err
+}
+
+// OpenWithin is Open that waits for up to timeout.
+func (r *Reservation) OpenWithin(timeout time.Duration, flow Flow, byteCount int64) (err error) {
+	ctx, cancel := context.WithTimeout(r.Context, timeout)
+	defer cancel()
+	r.flow = flow
+	if r.ticket, err = r.Queue.WaitForAdmission(ctx, flow, byteCount); errors.Is(err, context.DeadlineExceeded) {
+		return r.Open(flow, byteCount)
+	}
 	return err
 }
 
@@ -75,6 +88,14 @@ func ReserveMemory(ctx context.Context, key string, byteCount int64) error {
 	flow := r.flow
 	r.mutex.Unlock()
 	return r.addTicket(r.Queue.WaitForAdmission(ctx, flow, byteCount))
+}
+
+// GetReservedMemory returns the size of the reservation of ctx, or 0.
+func GetReservedMemory(ctx context.Context) int {
+	if r, _ := ctx.Value(reservationKey{}).(*Reservation); r != nil {
+		return int(r.GetBytes())
+	}
+	return 0
 }
 
 // EstimateResponseMemory returns the memory that a response of byteCount takes on the protocol of ctx.

@@ -21,7 +21,7 @@ func GetBodyTimeout(byteCount int) time.Duration {
 }
 
 // AdmitFunc decides whether the payload of a request is read or discarded. It runs on the
-// connection's reader goroutine, and must not block.
+// connection's reader goroutine, so nothing else is read while it waits.
 type AdmitFunc func(ctx context.Context, methodName string, payloadBytes int) (AdmittedCall, error)
 
 // AdmittedCall accounts for the memory of one call, and is the context of its handler.

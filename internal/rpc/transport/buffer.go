@@ -5,12 +5,14 @@ import (
 	"sync"
 )
 
-// Pooled buffers have a power-of-two capacity from 32 KiB to 8 MiB. The garbage collector empties
+// Pooled buffers hold a power of two from 32 KiB to 8 MiB, plus bufferSlackBytes. The garbage collector empties
 // the pools, and a connection holds a buffer only while it has bytes in it.
 const (
 	minBufferBytesLog2 = 15
 	maxBufferBytesLog2 = 23
 	minBufferBytes     = 1 << minBufferBytesLog2
+	// bufferSlackBytes keeps the frame of a full chunk from taking a buffer of twice its size.
+	bufferSlackBytes = 8 << 10
 )
 
 var bufferPools [maxBufferBytesLog2 - minBufferBytesLog2 + 1]sync.Pool
@@ -22,7 +24,7 @@ type buffer struct {
 }
 
 func getSizeClass(capacity int) int {
-	return bits.Len(uint(max(capacity, minBufferBytes)-1)) - minBufferBytesLog2
+	return bits.Len(uint(max(capacity-bufferSlackBytes, minBufferBytes)-1)) - minBufferBytesLog2
 }
 
 // acquireBuffer returns an empty buffer with at least the given capacity.
@@ -34,7 +36,7 @@ func acquireBuffer(capacity int) *buffer {
 	if pooled, ok := bufferPools[sizeClass].Get().(*buffer); ok {
 		return pooled
 	}
-	return &buffer{data: make([]byte, 0, minBufferBytes<<sizeClass)}
+	return &buffer{data: make([]byte, 0, minBufferBytes<<sizeClass+bufferSlackBytes)}
 }
 
 func releaseBuffer(released *buffer) {
