@@ -19,6 +19,9 @@ type State struct {
 	// DownNodes are the members that the leader has not heard from recently, in ascending order.
 	// They are a hint for routing; no safety property depends on them.
 	DownNodes []NodeID
+	// SlowNodes are the members that are up and much slower than their peers, in ascending order.
+	// They are a hint for routing too.
+	SlowNodes []NodeID
 	// LeaderID is the last leader that answered a heartbeat, or 0. It is a hint for routing too.
 	LeaderID NodeID
 	// FullNodes has the members whose disks are short of space, as the leader last heard.
@@ -31,6 +34,12 @@ type State struct {
 func (s *State) IsDown(id NodeID) bool {
 	_, isListed := slices.BinarySearch(s.DownNodes, id)
 	return isListed || s.Map.FindNode(id) == nil
+}
+
+// IsSlow reports whether the leader has marked the node as slow. A slow node still answers correctly.
+func (s *State) IsSlow(id NodeID) bool {
+	_, isListed := slices.BinarySearch(s.SlowNodes, id)
+	return isListed
 }
 
 // GetReadFloor returns the oldest version that must stay readable somewhere in r.
@@ -96,6 +105,15 @@ func (v *View) SetDownNodes(ids []NodeID) {
 	v.update(func(state *State) bool {
 		isDifferent := !slices.Equal(ids, state.DownNodes)
 		state.DownNodes = ids
+		return isDifferent
+	})
+}
+
+// SetSlowNodes publishes ids, which are in ascending order.
+func (v *View) SetSlowNodes(ids []NodeID) {
+	v.update(func(state *State) bool {
+		isDifferent := !slices.Equal(ids, state.SlowNodes)
+		state.SlowNodes = ids
 		return isDifferent
 	})
 }

@@ -173,7 +173,7 @@ func (b *Backend) getEndpoints(context.Context, *quirev1.GetEndpointsRequest) (*
 	for _, node := range state.Map.Nodes {
 		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{
 			NodeId: node.Id, Address: node.Address, IsCommitGateway: node.IsCommitGateway, IsDown: state.IsDown(node.Id),
-			IsTransactionGateway: node.Id == transactionGatewayID,
+			IsTransactionGateway: node.Id == transactionGatewayID, IsSlow: state.IsSlow(node.Id),
 		})
 	}
 	return response, nil

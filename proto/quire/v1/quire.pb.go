@@ -2944,8 +2944,10 @@ type Endpoint struct {
 	// The node leads and holds every shard, so a transaction that reads and commits through it has
 	// the fewest hops and shares the largest batches.
 	IsTransactionGateway bool `protobuf:"varint,5,opt,name=is_transaction_gateway,json=isTransactionGateway,proto3" json:"is_transaction_gateway,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The node is up and much slower than its peers. Clients prefer other nodes.
+	IsSlow        bool `protobuf:"varint,10,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Endpoint) Reset() {
@@ -3009,6 +3011,13 @@ func (x *Endpoint) GetIsDown() bool {
 func (x *Endpoint) GetIsTransactionGateway() bool {
 	if x != nil {
 		return x.IsTransactionGateway
+	}
+	return false
+}
+
+func (x *Endpoint) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
 	}
 	return false
 }
@@ -4358,13 +4367,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x14GetEndpointsResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
-	"\tendpoints\x18\x02 \x03(\v2\x12.quire.v1.EndpointR\tendpoints\"\xb8\x01\n" +
+	"\tendpoints\x18\x02 \x03(\v2\x12.quire.v1.EndpointR\tendpoints\"\xd1\x01\n" +
 	"\bEndpoint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12*\n" +
 	"\x11is_commit_gateway\x18\x03 \x01(\bR\x0fisCommitGateway\x12\x17\n" +
 	"\ais_down\x18\x04 \x01(\bR\x06isDown\x124\n" +
-	"\x16is_transaction_gateway\x18\x05 \x01(\bR\x14isTransactionGateway\"\x19\n" +
+	"\x16is_transaction_gateway\x18\x05 \x01(\bR\x14isTransactionGateway\x12\x17\n" +
+	"\ais_slow\x18\n" +
+	" \x01(\bR\x06isSlow\"\x19\n" +
 	"\x17GetClusterStatusRequest\"\xd1\x05\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
