@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob"
-	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/collector"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/gateway"
@@ -37,9 +36,6 @@ const (
 	minBackgroundRate = 8 << 20
 	maxBackgroundRate = 256 << 20
 )
-
-// journalsPerDisk bounds the change journal on a small disk.
-const journalsPerDisk = 8
 
 // runMember starts the components, and then follows the node's entry in the map until ctx ends.
 func (n *Node) runMember(ctx context.Context) error {
@@ -104,19 +100,15 @@ func (n *Node) hasPath(name string) bool {
 
 // startComponents starts what every node runs. A component with nothing assigned to it is idle.
 func (n *Node) startComponents(env environment.Environment, fence *membership.Fence) error {
-	holder, err := blob.OpenHolder(env, n.getPath(blobDirectory))
+	holder, replica, err := n.recoverStorage(env)
 	if err != nil {
-		return fmt.Errorf("open the blob holder: %w", err)
+		return err
 	}
 	n.closers = append(n.closers, holder.Close)
 	blobs := blob.NewClient(env, holder)
 	n.deferClose(blobs.Close)
 
-	journalBytes := min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk))
-	replica, err := shard.OpenReplica(env, n.getPath(shardDirectory), feed.NewClient(env), blobs, shard.Options{JournalMaxBytes: journalBytes})
-	if err != nil {
-		return fmt.Errorf("open the shard replica: %w", err)
-	}
+	replica.Start(feed.NewClient(env), blobs)
 	n.closers = append(n.closers, replica.Close)
 	shards := shard.NewRouter(env, replica)
 

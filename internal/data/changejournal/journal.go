@@ -80,6 +80,9 @@ type Journal struct {
 	writtenThrough keyspace.Version
 	// segmentEnds maps a segment to the end of its last block.
 	segmentEnds map[uint64]keyspace.Version
+	// olderSegments await IndexOlderSegments. Unless there is a gap, they end at olderThrough.
+	olderSegments []wal.SegmentInfo
+	olderThrough  keyspace.Version
 	// pending lists the blocks above writtenThrough. Their commits are in recent.
 	pending        []Block
 	pendingBytes   int
@@ -100,7 +103,8 @@ type Journal struct {
 }
 
 // Open opens or creates a journal, and calls replay for each intact block that ends above
-// replayAfter, in the order of writing. Successive blocks may overlap or leave gaps.
+// replayAfter, in the order of writing. Successive blocks may overlap or leave gaps. Earlier blocks
+// may need IndexOlderSegments.
 func Open(config Config, replayAfter keyspace.Version, replay func(Block) error) (*Journal, error) {
 	if config.MaxBytes == 0 {
 		config.MaxBytes = DefaultMaxBytes
@@ -114,34 +118,12 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 	j := &Journal{config: config, decodeSlots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4))}
 	j.notifier.signal = lifetime.NewSignal()
 	j.resetIndex(0)
-	options := wal.Options{
-		FS: config.FS, Directory: config.Directory, SegmentBytes: int(min(maxSegmentBytes, config.MaxBytes/8)), Recycle: true,
-		OnDamage: func(segment uint64, err error) {
-			config.Logger.Error("change journal segment is damaged", "segment", segment, "error", err)
-		},
-	}
-	queue := replayQueue{replay: replay}
-	defer queue.waitForDecoders()
 	var err error
-	j.log, err = wal.Open(options, func(position wal.Position, record []byte) error {
-		block, body, err := decodeHeader(record)
-		if err != nil {
-			return err
-		}
-		config.Observed.Observe(block.Position)
-		if block.After != j.through {
-			j.resetIndex(block.After)
-		}
-		j.extendCoverage(block)
-		j.indexBlock(block, position, hasCommits(body))
-		j.recentAfter = block.Through
-		if block.Through <= replayAfter {
-			return nil
-		}
-		return queue.addBlock(block, body)
-	})
+	j.log, err = wal.Open(wal.Options{
+		FS: config.FS, Directory: config.Directory, SegmentBytes: int(min(maxSegmentBytes, config.MaxBytes/8)), Recycle: true, SkipReplay: true,
+	}, nil)
 	if err == nil {
-		if err = queue.replayRemaining(); err != nil {
+		if err = j.replaySegments(replayAfter, replay); err != nil {
 			err = errors.Join(err, j.log.Close())
 		}
 	}
@@ -358,10 +340,14 @@ func (j *Journal) Sync() (keyspace.Version, error) {
 func (j *Journal) Err() error { return j.log.Err() }
 
 // Trim drops the commits through floor, and the oldest segments while the journal exceeds MaxBytes.
-// It removes no segment that has a block above checkpointVersion.
+// It removes no segment that has a block above checkpointVersion, and none before IndexOlderSegments.
 func (j *Journal) Trim(floor, checkpointVersion keyspace.Version) error {
 	segments, totalBytes := j.log.ListSegments(), j.GetDiskBytes()
 	j.mutex.Lock()
+	if len(j.olderSegments) > 0 {
+		j.mutex.Unlock()
+		return nil
+	}
 	j.oldest = max(j.oldest, min(floor, j.through))
 	removedCount := 0
 	for _, segment := range segments[:len(segments)-1] {
@@ -398,6 +384,7 @@ func (j *Journal) Restart(version keyspace.Version) error {
 	j.notifier.isActive.Store(false)
 	j.mutex.Lock()
 	j.resetIndex(version)
+	j.olderSegments = nil
 	j.mutex.Unlock()
 	j.notifier.mutex.Unlock()
 	segment, err := j.log.Rotate()

@@ -2,6 +2,7 @@ package changejournal
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"math"
@@ -60,6 +61,7 @@ func (f *fixture) open(replayAfter keyspace.Version) (replayed []object.Commit) 
 		return nil
 	})
 	f.requireNoError(err)
+	f.requireNoError(f.journal.IndexOlderSegments(context.Background()))
 	return replayed
 }
 

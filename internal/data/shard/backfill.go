@@ -95,7 +95,7 @@ func (r *Replica) openBackfill(name string) (backfill, error) {
 }
 
 // recoverBackfills opens the stored backfills. An unfinished one is valid as far as it reaches.
-func (r *Replica) recoverBackfills() error {
+func (r *Replica) recoverBackfills(ctx context.Context) error {
 	if err := durable.MakeDirectory(r.env.FS, r.getPath(backfillDirectory)); err != nil {
 		return err
 	}
@@ -107,6 +107,9 @@ func (r *Replica) recoverBackfills() error {
 		b, err := r.openBackfill(name)
 		if err != nil {
 			return err
+		}
+		if err := b.IndexOlderSegments(ctx); err != nil {
+			return errors.Join(err, b.Close())
 		}
 		if ranges := b.GetStarts().GetRangesBelow(math.MaxUint64); len(ranges) == 1 {
 			b.keyRange = ranges[0]
@@ -268,8 +271,14 @@ func (r *Replica) appendToBackfill(ctx context.Context, b backfill, block change
 // readJournals is changejournal.Journal.Read on the journal and the backfills together. It returns
 // JournalTruncated for commits that are below the floor or that no member has. For others that it has
 // not copied it returns Unavailable, from which getJournalStart reads the end of the gap.
-func (r *Replica) readJournals(keyRange keyspace.Range, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
+func (r *Replica) readJournals(ctx context.Context, keyRange keyspace.Range, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
 	page, err := r.journal.Read(keyRange, after, maxBytes)
+	if errcode.Has(err, errcode.JournalTruncated) {
+		if !r.waitForOlderChanges(ctx) {
+			return page, errcode.New(errcode.Unavailable, "node %d has started, and has not yet indexed the changes after version %d", r.env.NodeID, after)
+		}
+		page, err = r.journal.Read(keyRange, after, maxBytes)
+	}
 	if !errcode.Has(err, errcode.JournalTruncated) {
 		return page, err
 	}

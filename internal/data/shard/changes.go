@@ -24,7 +24,7 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 		if err := r.waitForVersion(ctx, waitedVersion); err != nil {
 			return changejournal.Page{}, err
 		}
-		page, err := r.readJournals(keyRange, after, options.MaxBytes)
+		page, err := r.readJournals(ctx, keyRange, after, options.MaxBytes)
 		if err != nil || len(page.Commits) > 0 || isUrgent && page.Through >= options.AwaitedVersion {
 			return page, err
 		}

@@ -177,10 +177,11 @@ func (c *testCluster) truncateFeed(floor keyspace.Version) {
 func (c *testCluster) openReplica(id topology.NodeID) {
 	env := c.Environments[id]
 	env.Background = c.background
-	replica, err := OpenReplica(env, replicaDirectory, c.log, c.log, c.options)
+	replica, err := RecoverReplica(env, replicaDirectory, c.options)
 	if err != nil {
 		c.t.Fatal(err)
 	}
+	replica.Start(c.log, c.log)
 	c.replicas[id], c.routers[id] = replica, NewRouter(env, replica)
 }
 

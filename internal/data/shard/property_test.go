@@ -90,10 +90,11 @@ func (h *faultHistory) togglePower() {
 		return
 	}
 	// With a feed that has nothing to offer, the replica's state comes from its disk alone.
-	recovered, err := OpenReplica(h.RestartNode(id, disk), replicaDirectory, blockedFeed{}, h.log, Options{})
+	recovered, err := RecoverReplica(h.RestartNode(id, disk), replicaDirectory, Options{})
 	if err != nil {
 		h.t.Fatal(err)
 	}
+	recovered.Start(blockedFeed{}, h.log)
 	h.replicas[id] = recovered
 	assigned := h.Environments[id].View.GetState().Map.GetAssignedRanges(id)
 	for _, keyRange := range held.Intersect(assigned) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,8 +36,8 @@ const (
 
 func (r *Replica) getPath(name string) string { return r.env.FS.PathJoin(r.directory, name) }
 
-// recoverState loads the last checkpoint, replays the journal and, unless that is deferred, writes a
-// new checkpoint.
+// recoverState loads the last checkpoint and replays the journal. It writes a checkpoint only if the
+// next start could not repeat that.
 func (r *Replica) recoverState(ctx context.Context) error {
 	if err := durable.MakeDirectory(r.env.FS, r.directory); err != nil {
 		return err
@@ -66,7 +67,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	r.progress.publish(applied)
 	// The next start could repeat this replay only from a journal without a gap.
 	start := metadata.AppliedVersion
-	if start > 0 && r.journal.GetThrough() == applied && len(held.Subtract(r.journal.GetStarts().GetRangesBelow(start+1))) == 0 && r.shouldDeferCheckpoint() {
+	if start > 0 && r.journal.GetThrough() == applied && len(held.Subtract(r.journal.GetStarts().GetRangesBelow(start+1))) == 0 {
 		r.checkpoint.Store(&checkpointState{version: start, held: held})
 		r.syncedVersion.Store(applied)
 	} else if err := r.writeCheckpoint(ctx); err != nil {
@@ -76,7 +77,34 @@ func (r *Replica) recoverState(ctx context.Context) error {
 		err = r.journal.Restart(applied)
 	}
 	r.journal.SetRanges(held)
-	return errors.Join(err, r.recoverBackfills())
+	return err
+}
+
+// recoverOlderChanges indexes the commits that only change streams need, while the replica serves. It then
+// starts the tasks that would take their absence for a gap.
+func (r *Replica) recoverOlderChanges(ctx context.Context) error {
+	if err := r.journal.IndexOlderSegments(ctx); err != nil {
+		return err
+	}
+	if err := r.recoverBackfills(ctx); err != nil {
+		return err
+	}
+	close(r.olderChangesRecovered)
+	r.startTask(r.runJournalTrims)
+	r.startTask(r.runReconciliation)
+	r.startTask(r.runBackfills)
+	return nil
+}
+
+// waitForOlderChanges reports whether recoverOlderChanges finishes before versionTimeout passes or ctx ends.
+func (r *Replica) waitForOlderChanges(ctx context.Context) bool {
+	select {
+	case <-r.olderChangesRecovered:
+		return true
+	case <-time.After(versionTimeout):
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // openStore returns the metadata of the last checkpoint, which is all zero for a new store.

@@ -83,7 +83,9 @@ type Replica struct {
 	progress progress
 	leases   map[topology.NodeID]lease
 
-	backfills atomic.Pointer[backfillState]
+	// olderChangesRecovered is closed once the journal and the backfills list all their stored commits.
+	olderChangesRecovered chan struct{}
+	backfills             atomic.Pointer[backfillState]
 	// checkpoint is the last finished one. openCheckpoints are the later ones in ascending order, and
 	// need checkpointLock.
 	checkpoint      atomic.Pointer[checkpointState]
@@ -108,8 +110,8 @@ type Replica struct {
 	commitSignal, progressSignal, flushSignal, reconcileSignal, backfillSignal lifetime.Signal
 }
 
-// OpenReplica recovers the replica in directory, registers its RPCs and starts following the feed.
-func OpenReplica(env environment.Environment, directory string, feed Feed, bundles BundleSource, options Options) (*Replica, error) {
+// RecoverReplica restores the replica in directory to its last durable version. The caller then calls Start or Close.
+func RecoverReplica(env environment.Environment, directory string, options Options) (*Replica, error) {
 	if options.OpenStore == nil {
 		options.OpenStore = openPageStore
 	}
@@ -117,29 +119,31 @@ func OpenReplica(env environment.Environment, directory string, feed Feed, bundl
 	options.JournalMaxBytes = cmp.Or(options.JournalMaxBytes, changejournal.DefaultMaxBytes)
 	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
 	r := &Replica{
-		env: env, options: options, directory: directory, feed: feed, bundles: bundles, tasks: lifetime.NewGroup(),
+		env: env, options: options, directory: directory, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), writeLock: newLock(),
 		commitSignal: lifetime.NewSignal(), progressSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
-		flushSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{},
+		flushSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{}, olderChangesRecovered: make(chan struct{}),
 	}
 	r.backfills.Store(&backfillState{})
 	if err := r.recoverState(r.tasks.GetContext()); err != nil {
 		r.tasks.Stop()
 		return nil, errors.Join(fmt.Errorf("open shard replica %s: %w", directory, err), r.closeFiles())
 	}
-	r.metrics = newMetrics(env.Metrics, r)
+	return r, nil
+}
+
+// Start registers the replica's RPCs and starts following feed.
+func (r *Replica) Start(feed Feed, bundles BundleSource) {
+	r.feed, r.bundles, r.metrics = feed, bundles, newMetrics(r.env.Metrics, r)
 	r.registerHandlers()
 	r.startTask(r.followFeed)
 	r.startTask(r.runJournalSyncs)
-	r.startTask(r.runJournalTrims)
 	r.startTask(r.runCheckpoints)
 	r.startTask(r.runReclamation)
-	r.startTask(r.runReconciliation)
-	r.startTask(r.runBackfills)
+	r.startTask(r.recoverOlderChanges)
 	r.tasks.Start(r.measureShards)
 	r.tasks.Start(r.journal.RunNotifier)
 	r.tasks.Start(r.detectStalls)
-	return r, nil
 }
 
 // openPageStore opens the default store, with smaller files on a small disk.

@@ -82,10 +82,11 @@ func TestFailedJournalSyncIsFatalAndNeverReportedAsDurable(t *testing.T) {
 		})))
 		failures := make(chan error, 10)
 		env.OnFatal = func(err error) { failures <- err }
-		replica, err := OpenReplica(env, replicaDirectory, c.log, c.log, Options{})
+		replica, err := RecoverReplica(env, replicaDirectory, Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
+		replica.Start(c.log, c.log)
 		defer replica.Close()
 		isFailing.Store(true)
 		version := c.put("a", "1")

@@ -63,6 +63,8 @@ type Options struct {
 	Recycle bool
 	// ReplayFrom makes Open replay only the segments with at least this number.
 	ReplayFrom uint64
+	// SkipReplay makes Open replay no segment, for a caller that uses ScanSegment instead.
+	SkipReplay bool
 	// OnDamage is called when Open finds corruption other than a torn tail; the rest of that segment
 	// is skipped. Every Open that replays the segment reports it again. If OnDamage is nil, Open fails
 	// with ErrCorrupt.

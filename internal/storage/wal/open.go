@@ -86,7 +86,7 @@ func (l *Log) recoverSegment(number uint64, isLast bool, replay func(Position, [
 		return err
 	}
 	l.segments = append(l.segments, recovered)
-	if number < l.options.ReplayFrom {
+	if l.options.SkipReplay || number < l.options.ReplayFrom {
 		return nil
 	}
 	damage := recovered.headerErr

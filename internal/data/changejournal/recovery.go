@@ -1,0 +1,105 @@
+package changejournal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+// Most of a journal is older than the store's checkpoint, and only change streams need it. Open
+// therefore reads just the segments of the replay. See journal/restart-time.md.
+
+var errStopScan = errors.New("the scan was stopped")
+
+// replaySegments indexes the segments that may have a block above replayAfter, and replays those blocks.
+func (j *Journal) replaySegments(replayAfter keyspace.Version, replay func(Block) error) error {
+	segments := j.log.ListSegments()
+	for index, segment := range slices.Backward(segments) {
+		if start, isKnown := j.readSegmentStart(segment.Number); isKnown && start <= replayAfter {
+			j.olderSegments, j.olderThrough = segments[:index], start
+			break
+		}
+	}
+	queue := replayQueue{replay: replay}
+	defer queue.waitForDecoders()
+	err := j.indexSegments(segments[len(j.olderSegments):], func(block Block, body []byte) error {
+		if block.Through <= replayAfter {
+			return nil
+		}
+		return queue.addBlock(block, body)
+	})
+	if err != nil {
+		return err
+	}
+	return queue.replayRemaining()
+}
+
+// readSegmentStart returns After of the first block of a segment, unless the segment is empty or
+// that block is unreadable. indexSegments reports the latter.
+func (j *Journal) readSegmentStart(segment uint64) (start keyspace.Version, isKnown bool) {
+	_ = j.log.ScanSegment(segment, func(_ wal.Position, record []byte) error {
+		block, _, err := decodeHeader(record)
+		start, isKnown = block.After, err == nil
+		return errStopScan
+	})
+	return start, isKnown
+}
+
+// indexSegments adds the intact blocks of segments to a journal that is not in use, and visits each.
+func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Block, body []byte) error) error {
+	for _, segment := range segments {
+		err := j.log.ScanSegment(segment.Number, func(position wal.Position, record []byte) error {
+			block, body, err := decodeHeader(record)
+			if err != nil {
+				return err
+			}
+			j.config.Observed.Observe(block.Position)
+			if block.After != j.through {
+				j.resetIndex(block.After)
+			}
+			j.extendCoverage(block)
+			j.indexBlock(block, position, hasCommits(body))
+			j.recentAfter = block.Through
+			return visit(block, body)
+		})
+		if errors.Is(err, wal.ErrCorrupt) {
+			j.config.Logger.Error("change journal segment is damaged", "segment", segment.Number, "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IndexOlderSegments makes the blocks readable that Open has skipped. Until it returns, Read and
+// GetStarts treat them as truncated, and the caller calls neither Trim nor Restart concurrently.
+func (j *Journal) IndexOlderSegments(ctx context.Context) error {
+	j.mutex.Lock()
+	segments, through := j.olderSegments, j.olderThrough
+	j.mutex.Unlock()
+	older := &Journal{config: j.config, log: j.log}
+	older.resetIndex(0)
+	if err := older.indexSegments(segments, func(Block, []byte) error { return ctx.Err() }); err != nil {
+		return fmt.Errorf("index change journal %s: %w", j.config.Directory, err)
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.olderSegments = nil
+	if hasGap := older.through != through || j.oldest != through; hasGap {
+		return nil
+	}
+	j.oldest, j.stored = older.oldest, slices.Concat(older.stored, j.stored)
+	maps.Copy(j.segmentEnds, older.segmentEnds)
+	j.coverage = j.coverage.Combine(older.coverage, func(start, olderStart keyspace.Version) keyspace.Version {
+		if start > through {
+			return start
+		}
+		return min(start, olderStart)
+	})
+	return nil
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/data/shard"
+)
+
+// journalsPerDisk bounds the change journal on a small disk.
+const journalsPerDisk = 8
+
+// recoverStorage recovers the blob holder and the shard replica concurrently. Unless it fails, the
+// caller starts the replica and closes both.
+func (n *Node) recoverStorage(env environment.Environment) (holder *blob.Holder, replica *shard.Replica, err error) {
+	startTime := time.Now()
+	var holderDuration, replicaDuration time.Duration
+	var openers errgroup.Group
+	openers.Go(func() (err error) {
+		if holder, err = blob.OpenHolder(env, n.getPath(blobDirectory)); err != nil {
+			return fmt.Errorf("open the blob holder: %w", err)
+		}
+		holderDuration = time.Since(startTime)
+		return nil
+	})
+	openers.Go(func() (err error) {
+		journalBytes := min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk))
+		if replica, err = shard.RecoverReplica(env, n.getPath(shardDirectory), shard.Options{JournalMaxBytes: journalBytes}); err != nil {
+			return fmt.Errorf("open the shard replica: %w", err)
+		}
+		replicaDuration = time.Since(startTime)
+		return nil
+	})
+	if err = openers.Wait(); err == nil {
+		env.Logger.Info("recovered the stored data", "blob_duration", holderDuration.Round(time.Millisecond),
+			"shard_duration", replicaDuration.Round(time.Millisecond), "applied_version", replica.GetAppliedVersion())
+		return holder, replica, nil
+	}
+	if replica != nil {
+		err = errors.Join(err, replica.Close())
+	}
+	if holder != nil {
+		err = errors.Join(err, holder.Close())
+	}
+	return nil, nil, err
+}
