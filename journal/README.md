@@ -12,6 +12,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [300 nodes and 60 million objects](fleet.md)
 - [PostgreSQL and etcd as peers](peers.md)
 - [The benchmark's generator](workload.md)
+- [Measuring on separate machines, and where a commit's packets go](measuring-clusters.md)
 
 ## Commit path
 

@@ -16,7 +16,7 @@ exit_with_error() {
 hosts_file=$1 host=$2 phase=$3
 shift 3
 root=$(cd "$(dirname "$0")/.." && pwd)
-system=${SYSTEM:-quire} port=${PORT:-7400} timeout_seconds=${TIMEOUT_SECONDS:-300}
+system=${SYSTEM:-quire} port=${PORT:-7400} timeout_seconds=${TIMEOUT_SECONDS:-600}
 agent_port=$((port + 1))
 bin_directory=$(realpath -m "${BIN:-$root/bin}") key_directory=$(realpath -m "${KEYS:-$root/bin/keys}")
 directory=${DIRECTORY:-/var/tmp/quire-benchmark}
@@ -148,10 +148,12 @@ start_postgres_host() {
 }
 
 start_host() {
+  local flags
+  read -ra flags <<<"${AGENT_FLAGS:-}"
   mkdir -p "$report_directory"
   ! is_running server || exit_with_error "a server is already running on $host; run the stop phase first"
   rm -f "$directory/server.pid"
-  is_running agent || start_process agent "${generator_command[0]}" agent "0.0.0.0:$agent_port" "$report_directory"
+  is_running agent || start_process agent "${generator_command[0]}" agent "0.0.0.0:$agent_port" "$report_directory" "${flags[@]}"
   [ "$role" = generator ] || "start_${system}_host"
 }
 
@@ -206,7 +208,7 @@ run_generator() {
   [ ! -e "$prefix.log" ] || exit_with_error "a run called $name exists; choose another name"
   ! is_running generator || exit_with_error "a generator is already running on $host; run the interrupt phase first"
   rm -f "$directory/start-time" && mkfifo "$directory/start-time"
-  "${generator_command[@]}" run --part "$((index + 1))/${#participants[@]}" --start-at - --timeline --json "${agent_flags[@]}" "${@:2}" \
+  setsid "${generator_command[@]}" run --part "$((index + 1))/${#participants[@]}" --start-at - --timeline --json "${agent_flags[@]}" "${@:2}" \
     >"$prefix.partial" 2>"$prefix.log" <"$directory/start-time" &
   pid=$!
   echo "$pid $(get_process_start_time $pid)" >"$directory/generator.pid"

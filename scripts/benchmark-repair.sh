@@ -12,7 +12,7 @@
 # LOAD_FLAGS change the setting. It needs jq.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-source scripts/benchmark-cluster.sh
+source scripts/dev-cluster.sh
 
 kill_second=${KILL_SECOND:-15} duration_seconds=${DURATION_SECONDS:-70}
 # The generator reads every folder before the warmup.

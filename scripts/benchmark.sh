@@ -7,7 +7,7 @@
 # NODES (3), OBJECTS (2000000), PORT (7400) and LOAD_FLAGS change the setting.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-source scripts/benchmark-cluster.sh
+source scripts/dev-cluster.sh
 
 start_cluster "${NODES:-3}" "${OBJECTS:-2000000}"
 for arguments in "$@"; do

@@ -36,7 +36,10 @@ type backend struct {
 	controlPool *pgxpool.Pool
 }
 
-var _ workload.StatusSource = (*backend)(nil)
+var _ interface {
+	workload.StatusSource
+	workload.AddressSource
+} = (*backend)(nil)
 
 func connectBackend(ctx context.Context, o options) (*backend, error) {
 	pool, err := openPool(ctx, o.url, o.connectionCount)
@@ -157,7 +160,8 @@ func (b *backend) ListServerAddresses(context.Context) ([]string, error) {
 	return []string{net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port)))}, nil
 }
 
-// GetStatus uses WAL positions as versions. That gives a correct apply lag, but not the costs of a split run.
+// GetStatus uses WAL positions as versions. That gives a correct apply lag, but not the costs of a
+// split run, so it reports costs only for local servers.
 func (b *backend) GetStatus(ctx context.Context) (workload.ServerStatus, error) {
 	usage, err := b.servers.ReadUsage()
 	if err != nil {
@@ -167,6 +171,8 @@ func (b *backend) GetStatus(ctx context.Context) (workload.ServerStatus, error) 
 	if err := b.controlPool.QueryRow(ctx, selectPositions).Scan(&position, &usage.AppliedVersion, &standbyLogBytes); err != nil {
 		return workload.ServerStatus{}, fmt.Errorf("read the WAL positions: %w", err)
 	}
-	usage.LogBytes = position + standbyLogBytes
+	if usage.CPUSeconds > 0 {
+		usage.LogBytes = position + standbyLogBytes
+	}
 	return workload.ServerStatus{Version: position, Nodes: []workload.NodeStatus{usage}}, nil
 }

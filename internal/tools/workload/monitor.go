@@ -114,7 +114,7 @@ func (m *costMonitor) fillReport(report *Report, isSplit bool) {
 	if isSplit {
 		commitCount = float64(m.last.version) - float64(m.first.version)
 	}
-	if commitCount > 0 {
+	if commitCount > 0 && m.total != (NodeStatus{}) {
 		report.ServerCPUMicrosecondsPerCommit = new(m.total.CPUSeconds * 1e6 / commitCount)
 		report.DiskBytesPerCommit = new(float64(m.total.DiskBytes) / commitCount)
 		report.LogBytesPerCommit = new(float64(m.total.LogBytes) / commitCount)

@@ -84,9 +84,9 @@ func (u *RoleUsage) addRate(rate CounterRate, perCommit float64) {
 	case counterHostCPUSeconds:
 		u.HostCPUMicroseconds += 1e6 * perCommit
 	case counterHostUtilization:
-		u.HostCount++
 		u.MaxHostUtilization = max(u.MaxHostUtilization, rate.PerSecond)
 	case counterPackets:
+		u.HostCount++
 		u.PacketCount += perCommit
 	case counterPacketBytes:
 		u.PacketBytes += perCommit

@@ -12,7 +12,8 @@ import (
 )
 
 func (i *invocation) newAgentCommand() *cobra.Command {
-	return &cobra.Command{
+	var isNetworkOnly bool
+	command := &cobra.Command{
 		Use:   "agent HOST:PORT DIRECTORY",
 		Short: "Publish this host's counters for run --agent, and the reports in a directory, without authentication",
 		Args:  cobra.ExactArgs(2),
@@ -21,7 +22,7 @@ func (i *invocation) newAgentCommand() *cobra.Command {
 				return errors.New("the address and the directory must not be empty")
 			}
 			i.isValidated = true
-			server := &http.Server{Addr: arguments[0], Handler: hostagent.NewHandler(arguments[1]), ReadHeaderTimeout: 10 * time.Second}
+			server := &http.Server{Addr: arguments[0], Handler: hostagent.NewHandler(arguments[1], isNetworkOnly), ReadHeaderTimeout: 10 * time.Second}
 			defer context.AfterFunc(command.Context(), func() { _ = server.Close() })()
 			if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
 				return err
@@ -29,4 +30,6 @@ func (i *invocation) newAgentCommand() *cobra.Command {
 			return nil
 		},
 	}
+	command.Flags().BoolVar(&isNetworkOnly, "network-only", false, "omit the CPU counters, for hosts that share a kernel")
+	return command
 }

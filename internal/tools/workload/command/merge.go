@@ -29,15 +29,22 @@ func (i *invocation) newMergeCommand() *cobra.Command {
 				if err := json.Unmarshal(content, parts[index]); err != nil {
 					return fmt.Errorf("%s is not the output of run --json: %w", path, err)
 				}
+				if parts[index].Part == "" {
+					return fmt.Errorf("%s has no report: %.300s", path, content)
+				}
 			}
 			report, err := workload.MergeReports(parts)
 			if err != nil {
 				return err
 			}
-			if !i.isJSON && !includesTimeline {
-				return i.printResult(report, report.AuditOK, func(output io.Writer) { printSummary(output, report); printCompactTimeline(output, report.Timeline) })
+			printSeconds := printCompactTimeline
+			if includesTimeline {
+				printSeconds = printTimeline
 			}
-			return i.printResult(report, report.AuditOK, func(output io.Writer) { printReport(output, report) })
+			return i.printResult(report, report.AuditOK, func(output io.Writer) {
+				printSummary(output, report)
+				printSeconds(output, report.Timeline)
+			})
 		},
 	}
 	command.Flags().BoolVar(&includesTimeline, "timeline", false, "print a table row for each second")

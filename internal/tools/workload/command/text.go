@@ -18,7 +18,7 @@ func printReport(output io.Writer, report *workload.Report) {
 }
 
 func printSummary(output io.Writer, report *workload.Report) {
-	fmt.Fprintf(output, "mix %s, part %s, %g s, %d objects, object size %s, R %s, L %v ms\n\n",
+	fmt.Fprintf(output, "mix %s, part %s, %.5g s, %d objects, object size %s, R %s, L %v ms\n\n",
 		report.Mix, report.Part, report.DurationSeconds, report.ObjectCount, formatOptional("%d bytes", report.ObjectBytes),
 		formatOptional("%v ms", report.RoundTrip), report.LatencyLimit)
 	printOperations(output, report)

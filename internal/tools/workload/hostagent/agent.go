@@ -65,7 +65,8 @@ func findInterfaceName(address net.IP) (string, error) {
 
 // NewHandler serves /counters, and the files of directory under /files/. It counts only the
 // interface that received the request, because a tunnel's traffic also crosses a second one.
-func NewHandler(directory string) http.Handler {
+// isNetworkOnly omits the CPU counters.
+func NewHandler(directory string, isNetworkOnly bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /files/", http.StripPrefix("/files/", http.FileServer(http.Dir(directory))))
 	mux.HandleFunc("GET /counters", func(writer http.ResponseWriter, request *http.Request) {
@@ -77,6 +78,9 @@ func NewHandler(directory string) http.Handler {
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
 			return
+		}
+		if isNetworkOnly {
+			counters.CoreCount, counters.BusySeconds = 0, 0
 		}
 		_ = json.NewEncoder(writer).Encode(counters) // A failed write means that the caller has disconnected.
 	})
