@@ -2,8 +2,10 @@ package quire
 
 import (
 	"context"
+	"iter"
 	"math/rand/v2"
 
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -33,4 +35,30 @@ func (c *Client) BeginHistory(ctx context.Context, foreignVersion Version) (Vers
 	response, err := invokeChange(ctx, c, api.BeginHistory.Call, &quirev1.BeginHistoryRequest{Id: rand.Uint64() | 1, ForeignVersion: foreignVersion})
 	c.versions.recent.Store(nil)
 	return response.GetVersion(), err
+}
+
+// ExportOutcomes yields the decisions through version of all chosen transaction ids and idempotency keys, as
+// opaque pages of up to about 200 KiB. It needs a token that can read every key.
+func (c *Client) ExportOutcomes(ctx context.Context, version Version) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for cursor := []byte(nil); ; {
+			request := &quirev1.ExportOutcomesRequest{Version: version, Cursor: cursor}
+			response, err := sendRequest(ctx, c, &routing.Options{HedgeDelay: routing.BulkHedgeDelay}, api.ExportOutcomes.Call, request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if cursor = response.NextCursor; len(response.Page) > 0 && !yield(response.Page, nil) || len(cursor) == 0 {
+				return
+			}
+		}
+	}
+}
+
+// ImportOutcomes adopts a page of another cluster's ExportOutcomes, so that a resent transaction does not commit
+// again here. Call it after copying the objects: a committed id gets a new version, and an aborted one the
+// reason "resolved". It needs a token that can write every key, and is safe to repeat.
+func (c *Client) ImportOutcomes(ctx context.Context, page []byte) error {
+	_, err := invokeChange(ctx, c, api.ImportOutcomes.Call, &quirev1.ImportOutcomesRequest{Page: page})
+	return err
 }

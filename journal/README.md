@@ -83,6 +83,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Backup format and resumption](backup.md)
 - [What a backup update may delete](backup-retention.md)
 - [Versions of another history](version-gaps.md)
+- [Transaction ids across restores and token changes](ids-across-restores.md)
 - [S3 gateway](s3-gateway.md)
 - [Validators that detect changes](validators.md)
 - [Input that was accepted and ignored](ignored-input.md)

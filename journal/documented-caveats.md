@@ -10,6 +10,8 @@ The manual was read for sentences that excuse a wrong answer or a loss. The cons
 | Replacing a content type did not change whether the body is searched | The new type decides, as in a put. A generic type keeps the earlier decision | Detecting again, for which a copy would read the body |
 | An export merged keys that name one file | It keeps the inode of each file that it wrote, and refuses to replace one | Folding the keys: each file system has its own rules, and symbolic links need no folding |
 | An import noticed only a change of size | It also compares the modification time after the read | Reading each file twice |
+| `put` and `txn` stored a file that was rewritten during its upload | The import's check, as an error in place of the file's end, also for a redirected standard input | Accepting growth: an append and a rewrite look alike |
+| S3 listings omitted every key with `.quire-s3/` | Only objects with the content type of upload state are omitted, and S3 may write such keys | Probing each such common prefix, to hide those that uploads of release 0.1.0 leave for at most a week |
 
 The export's check must be atomic with its rename. The guess that one mutex would cost little was wrong: 11,478 files took
 1.27 to 1.41 s, against 0.54 to 1.19 s without the check. With a mutex per directory, and each path resolved once, they take

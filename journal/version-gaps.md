@@ -47,7 +47,6 @@ commit, and the limit of 1,000,000 versions of replica lag, which a jump would h
 A cluster without a gap sends no additional byte, and pays a few comparisons and atomic loads. After a jump, each absolute
 version in a message takes 6 to 8 bytes instead of at most 5. Neither was timed.
 
-## Not covered
+## Chosen ids
 
-A chosen transaction id or idempotency key without a snapshot names no history. Refusing its resend after a restore needs
-the outcomes in the backup, and they are scoped to tokens that the new cluster does not have.
+A chosen transaction id or idempotency key without a snapshot names no history. [Its outcome is in the backup](ids-across-restores.md).

@@ -50,6 +50,10 @@ var rules = map[string]rule{
 	api.BeginHistory.GetName():   {rights: auth.RightRead | auth.RightWrite, confineRequest: scope.refuseRequest},
 	api.ResolveOutcome.GetName(): {rights: auth.RightWrite},
 
+	// The pages have the outcomes of all principals.
+	api.ExportOutcomes.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+	api.ImportOutcomes.GetName(): {rights: auth.RightRead | auth.RightWrite, confineRequest: scope.refuseRequest},
+
 	api.GetClusterStatus.GetName(): {rights: auth.RightStatus},
 	api.GetIndexStatus.GetName():   {rights: auth.RightStatus},
 	api.GetStatistics.GetName():    {rights: auth.RightStatus},

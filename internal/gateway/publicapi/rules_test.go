@@ -72,7 +72,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part`)
 	content := strings.Fields(`Put.body Put.content_type Put.expected_sha256 UploadPartRequest.data UploadPartRequest.sha256_state
 		FinishUploadRequest.expected_sha256 Attributes.content_type`)
-	refusedForAPrefix := []string{"ResolveVersionsRequest.keys"}
+	refusedForAPrefix := []string{"ResolveVersionsRequest.keys", "ExportOutcomesRequest.cursor", "ImportOutcomesRequest.page"}
 	reviewed := slices.Concat(refusedForAPrefix, confined, boundedByConfinedField, scopedToPrincipal, content)
 	for name, method := range listMethods() {
 		if !(auth.RightRead | auth.RightWrite).Has(getRule(name).rights) {
@@ -86,10 +86,10 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 	}
 }
 
-func TestDirectReadsNeedATokenWithoutAPrefix(t *testing.T) {
-	for _, name := range []string{api.LocateShards.GetName(), api.ResolveVersions.GetName(), api.ReadApplied.GetName()} {
+func TestClusterWideObjectCallsNeedATokenWithoutAPrefix(t *testing.T) {
+	for _, name := range []string{api.LocateShards.GetName(), api.ResolveVersions.GetName(), api.ReadApplied.GetName(), api.ExportOutcomes.GetName(), api.ImportOutcomes.GetName()} {
 		for prefix, isExpected := range map[string]bool{"": true, "acme/": false} {
-			if err := getRule(name).authorizeRequest(auth.Principal{Name: "reader", Rights: auth.RightRead, Prefix: prefix}, nil); (err == nil) != isExpected {
+			if err := getRule(name).authorizeRequest(auth.Principal{Name: "service", Rights: auth.RightRead | auth.RightWrite, Prefix: prefix}, nil); (err == nil) != isExpected {
 				t.Errorf("%s with prefix %q returned error %v", name, prefix, err)
 			}
 		}

@@ -97,6 +97,8 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.RemoveNode, (*Backend).RemoveNode)
 	routeMethod(s, api.RecoverCluster, (*Backend).RecoverCluster)
 	routeMethod(s, api.BeginHistory, (*Backend).beginHistory)
+	routeMethod(s, api.ExportOutcomes, (*Backend).ExportOutcomes)
+	routeMethod(s, api.ImportOutcomes, (*Backend).ImportOutcomes)
 	s.objects.read = routeMethod(s, api.Read, (*Backend).Read)
 	s.objects.readBody = admitEachCall(s, api.ReadBody.GetName(), routeMethod(s, api.ReadBody, (*Backend).ReadBody))
 	s.objects.uploadPart = admitEachCall(s, api.UploadPart.GetName(), routeMethod(s, api.UploadPart, (*Backend).UploadPart))

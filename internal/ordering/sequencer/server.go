@@ -42,6 +42,7 @@ func NewServer(env environment.Environment, log *consensus.Node, machine *certif
 	commandMethod.Handle(env.Server, s.propose)
 	readPositionMethod.Handle(env.Server, s.readPosition)
 	lookupMethod.Handle(env.Server, s.lookupOutcome)
+	exportMethod.Handle(env.Server, s.exportOutcomes)
 	findLeaderMethod.Handle(env.Server, s.findLeader)
 	s.tasks.StartPeriodic(tickInterval/4, s.tickIfIdle)
 	return s

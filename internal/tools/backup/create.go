@@ -43,7 +43,7 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 			store: files, options: options, clusterID: client.GetClusterID(), snapshot: snapshot,
 			streamLimit: options.newStreamLimit(), transferredBytes: &transferredBytes,
 		}
-		err = errors.Join(w.writeBackup(ctx), snapshot.Close())
+		err = errors.Join(w.writeBackup(ctx, client), snapshot.Close())
 		if err == nil {
 			summary := w.manifest.buildSummary()
 			summary.TransferredByteCount = transferredBytes.Load()
@@ -101,7 +101,7 @@ func (s store) lockForWriting(canReplace bool) (io.Closer, error) {
 }
 
 // writeBackup saves the snapshot, publishes its manifest, and removes the files that no retained version names.
-func (w *writer) writeBackup(ctx context.Context) error {
+func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
 	if err := w.writeCheckpoint(checkpoint{w.snapshot.Version(), w.clusterID}); err != nil {
 		return err
 	}
@@ -112,6 +112,9 @@ func (w *writer) writeBackup(ctx context.Context) error {
 		}
 	}
 	if err := w.saveObjects(ctx); err != nil {
+		return err
+	}
+	if err := w.saveOutcomes(ctx, client); err != nil {
 		return err
 	}
 	for _, name := range subdirectories {

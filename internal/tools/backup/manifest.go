@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
-// The format of the manifests and the checkpoint. Format 2 lacks the cluster id at the end.
+// The format of the manifests and the checkpoint. Format 2 lacks the outcome pages and the cluster id at the end.
 const (
 	manifestFormat       = 3
 	oldestManifestFormat = 2
@@ -24,27 +24,45 @@ type manifest struct {
 	objectCount, byteCount int64
 	// packs is in key order.
 	packs []digest
+	// outcomePages names files in the directory of the bodies.
+	outcomePages []digest
 	// clusterID is empty if it is unknown.
 	clusterID string
 }
 
 func (m *manifest) encodeManifest() []byte {
 	var buffer []byte
-	for _, value := range []uint64{m.version, uint64(m.objectCount), uint64(m.byteCount), uint64(len(m.packs))} {
+	for _, value := range []uint64{m.version, uint64(m.objectCount), uint64(m.byteCount)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	for _, name := range m.packs {
+	if buffer = appendDigests(buffer, m.packs); m.clusterID == "" {
+		// The marker of a restore is a hash of this encoding, so that of format 2 must not change.
+		return buffer
+	}
+	return append(appendDigests(buffer, m.outcomePages), m.clusterID...)
+}
+
+func appendDigests(buffer []byte, names []digest) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(names)))
+	for _, name := range names {
 		buffer = append(buffer, name[:]...)
 	}
-	return append(buffer, m.clusterID...)
+	return buffer
+}
+
+func readDigests(reader *codec.Reader) []digest {
+	names := make([]digest, reader.ReadCount())
+	for index := range names {
+		copy(names[index][:], reader.ReadFixed(sha256.Size))
+	}
+	return names
 }
 
 func decodeManifest(encoded []byte) (*manifest, error) {
 	reader := codec.NewReader(encoded)
 	m := &manifest{version: reader.ReadUvarint(), objectCount: int64(reader.ReadUvarint()), byteCount: int64(reader.ReadUvarint())}
-	m.packs = make([]digest, reader.ReadCount())
-	for index := range m.packs {
-		copy(m.packs[index][:], reader.ReadFixed(sha256.Size))
+	if m.packs = readDigests(&reader); len(reader.GetRemaining()) > 0 {
+		m.outcomePages = readDigests(&reader)
 	}
 	m.clusterID = string(reader.GetRemaining())
 	return m, reader.Err()

@@ -60,6 +60,9 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	}
 	var result quire.Result
 	if err = r.restoreObjects(ctx); err == nil {
+		err = r.restoreOutcomes(ctx)
+	}
+	if err == nil {
 		err = r.compareListing(ctx)
 	}
 	if err == nil {

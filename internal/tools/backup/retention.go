@@ -106,6 +106,9 @@ func (s store) markFiles(ctx context.Context, version quire.Version, packs, larg
 	if err != nil {
 		return err
 	}
+	for _, name := range m.outcomePages {
+		largeBodies[name] = true
+	}
 	for _, name := range m.packs {
 		if packs[name] {
 			continue

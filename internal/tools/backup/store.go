@@ -141,7 +141,15 @@ func (s store) writePack(objects table, encodedTable []byte, bodies map[digest][
 		content = append(content, bodies[info.SHA256]...)
 	}
 	name := sha256.Sum256(encodedTable)
-	path := s.getFilePath(packsName, name)
+	err := s.writeFile(s.getFilePath(packsName, name), content)
+	if err == nil {
+		_, _, err = s.readPack(name)
+	}
+	return err
+}
+
+// writeFile gives the file its name only once it is synced.
+func (s store) writeFile(path string, content []byte) error {
 	file, err := s.fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -151,9 +159,6 @@ func (s store) writePack(objects table, encodedTable []byte, bodies map[digest][
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = s.fs.Rename(path+temporarySuffix, path)
-	}
-	if err == nil {
-		_, _, err = s.readPack(name)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 )
 
@@ -23,6 +24,11 @@ func (s store) verifyFiles(ctx context.Context, m *manifest, options Options) er
 	counters.StartPhase("Verifying", m.objectCount, m.byteCount)
 	seenBodies := make(map[digest]bool)
 	return options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+		for _, name := range m.outcomePages {
+			if _, err := s.readOutcomePage(name); err != nil || ctx.Err() != nil {
+				return cmp.Or(err, ctx.Err())
+			}
+		}
 		return s.visitTables(ctx, m, func(name digest, objects table) error {
 			submit(func() error {
 				_, _, err := s.readPack(name)

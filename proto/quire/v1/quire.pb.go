@@ -4152,6 +4152,194 @@ func (x *BeginHistoryResponse) GetVersion() uint64 {
 	return 0
 }
 
+type ExportOutcomesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Later decisions are omitted.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Empty, or the next_cursor of the previous response.
+	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportOutcomesRequest) Reset() {
+	*x = ExportOutcomesRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportOutcomesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportOutcomesRequest) ProtoMessage() {}
+
+func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportOutcomesRequest.ProtoReflect.Descriptor instead.
+func (*ExportOutcomesRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *ExportOutcomesRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ExportOutcomesRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type ExportOutcomesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque. It may be empty although more pages follow.
+	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// Empty after the last page.
+	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportOutcomesResponse) Reset() {
+	*x = ExportOutcomesResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportOutcomesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportOutcomesResponse) ProtoMessage() {}
+
+func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportOutcomesResponse.ProtoReflect.Descriptor instead.
+func (*ExportOutcomesResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *ExportOutcomesResponse) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ExportOutcomesResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+type ImportOutcomesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportOutcomesRequest) Reset() {
+	*x = ImportOutcomesRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportOutcomesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportOutcomesRequest) ProtoMessage() {}
+
+func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
+func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *ImportOutcomesRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ImportOutcomesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportOutcomesResponse) Reset() {
+	*x = ImportOutcomesResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportOutcomesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportOutcomesResponse) ProtoMessage() {}
+
+func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
+func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
+}
+
 var File_proto_quire_v1_quire_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_quire_proto_rawDesc = "" +
@@ -4468,7 +4656,17 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fforeign_version\x18\x02 \x01(\x04R\x0eforeignVersion\"0\n" +
 	"\x14BeginHistoryResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion2\xe8\x06\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"I\n" +
+	"\x15ExportOutcomesRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"M\n" +
+	"\x16ExportOutcomesResponse\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
+	"nextCursor\"+\n" +
+	"\x15ImportOutcomesRequest\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\"\x18\n" +
+	"\x16ImportOutcomesResponse2\xe8\x06\n" +
 	"\fStoreService\x125\n" +
 	"\x04Read\x12\x15.quire.v1.ReadRequest\x1a\x16.quire.v1.ReadResponse\x12A\n" +
 	"\bReadBody\x12\x19.quire.v1.ReadBodyRequest\x1a\x1a.quire.v1.ReadBodyResponse\x12G\n" +
@@ -4483,7 +4681,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
 	"\vPinSnapshot\x12\x1c.quire.v1.PinSnapshotRequest\x1a\x1d.quire.v1.PinSnapshotResponse\x12P\n" +
-	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\x94\x05\n" +
+	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xbe\x06\n" +
 	"\x0eClusterService\x12J\n" +
 	"\vInitCluster\x12\x1c.quire.v1.InitClusterRequest\x1a\x1d.quire.v1.InitClusterResponse\x12M\n" +
 	"\fGetEndpoints\x12\x1d.quire.v1.GetEndpointsRequest\x1a\x1e.quire.v1.GetEndpointsResponse\x12Y\n" +
@@ -4493,7 +4691,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\n" +
 	"RemoveNode\x12\x1b.quire.v1.RemoveNodeRequest\x1a\x1c.quire.v1.RemoveNodeResponse\x12S\n" +
 	"\x0eRecoverCluster\x12\x1f.quire.v1.RecoverClusterRequest\x1a .quire.v1.RecoverClusterResponse\x12M\n" +
-	"\fBeginHistory\x12\x1d.quire.v1.BeginHistoryRequest\x1a\x1e.quire.v1.BeginHistoryResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
+	"\fBeginHistory\x12\x1d.quire.v1.BeginHistoryRequest\x1a\x1e.quire.v1.BeginHistoryResponse\x12S\n" +
+	"\x0eExportOutcomes\x12\x1f.quire.v1.ExportOutcomesRequest\x1a .quire.v1.ExportOutcomesResponse\x12S\n" +
+	"\x0eImportOutcomes\x12\x1f.quire.v1.ImportOutcomesRequest\x1a .quire.v1.ImportOutcomesResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
 var (
 	file_proto_quire_v1_quire_proto_rawDescOnce sync.Once
@@ -4507,7 +4707,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),              // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                 // 1: quire.v1.KeyRange
@@ -4571,12 +4771,16 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*VoterStatus)(nil),              // 59: quire.v1.VoterStatus
 	(*BeginHistoryRequest)(nil),      // 60: quire.v1.BeginHistoryRequest
 	(*BeginHistoryResponse)(nil),     // 61: quire.v1.BeginHistoryResponse
-	nil,                              // 62: quire.v1.ObjectInfo.MetadataEntry
-	nil,                              // 63: quire.v1.Put.MetadataEntry
-	nil,                              // 64: quire.v1.Attributes.MetadataEntry
+	(*ExportOutcomesRequest)(nil),    // 62: quire.v1.ExportOutcomesRequest
+	(*ExportOutcomesResponse)(nil),   // 63: quire.v1.ExportOutcomesResponse
+	(*ImportOutcomesRequest)(nil),    // 64: quire.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),   // 65: quire.v1.ImportOutcomesResponse
+	nil,                              // 66: quire.v1.ObjectInfo.MetadataEntry
+	nil,                              // 67: quire.v1.Put.MetadataEntry
+	nil,                              // 68: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	62, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	66, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -4592,9 +4796,9 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	22, // 13: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	23, // 14: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	23, // 15: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	63, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	67, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	24, // 17: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
-	64, // 18: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	68, // 18: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	25, // 19: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 20: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	27, // 21: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -4629,28 +4833,32 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	55, // 50: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
 	57, // 51: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
 	60, // 52: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	6,  // 53: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 54: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 55: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 56: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 57: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	26, // 58: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	29, // 59: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	31, // 60: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	33, // 61: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	35, // 62: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	37, // 63: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	39, // 64: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	42, // 65: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	44, // 66: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	47, // 67: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	52, // 68: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	54, // 69: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	56, // 70: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	58, // 71: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	61, // 72: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	53, // [53:73] is the sub-list for method output_type
-	33, // [33:53] is the sub-list for method input_type
+	62, // 53: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	64, // 54: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	6,  // 55: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 56: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 57: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 58: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 59: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	26, // 60: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	29, // 61: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	31, // 62: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	33, // 63: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	35, // 64: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	37, // 65: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	39, // 66: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	42, // 67: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	44, // 68: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	47, // 69: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	52, // 70: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	54, // 71: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	56, // 72: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	58, // 73: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	61, // 74: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	63, // 75: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	65, // 76: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	55, // [55:77] is the sub-list for method output_type
+	33, // [33:55] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
@@ -4682,7 +4890,7 @@ func file_proto_quire_v1_quire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   65,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -91,6 +91,12 @@ const (
 	// ClusterServiceBeginHistoryProcedure is the fully-qualified name of the ClusterService's
 	// BeginHistory RPC.
 	ClusterServiceBeginHistoryProcedure = "/quire.v1.ClusterService/BeginHistory"
+	// ClusterServiceExportOutcomesProcedure is the fully-qualified name of the ClusterService's
+	// ExportOutcomes RPC.
+	ClusterServiceExportOutcomesProcedure = "/quire.v1.ClusterService/ExportOutcomes"
+	// ClusterServiceImportOutcomesProcedure is the fully-qualified name of the ClusterService's
+	// ImportOutcomes RPC.
+	ClusterServiceImportOutcomesProcedure = "/quire.v1.ClusterService/ImportOutcomes"
 )
 
 // StoreServiceClient is a client for the quire.v1.StoreService service.
@@ -543,6 +549,10 @@ type ClusterServiceClient interface {
 	// BeginHistory prepares an empty store for a copy of another cluster's objects. The version jumps to a
 	// range that the other cluster has not used, and all earlier versions are refused.
 	BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error)
+	// ExportOutcomes returns a page of the decisions of chosen transaction ids, of all principals.
+	ExportOutcomes(context.Context, *v1.ExportOutcomesRequest) (*v1.ExportOutcomesResponse, error)
+	// ImportOutcomes adopts such a page of another cluster, whose objects this one has copied.
+	ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error)
 }
 
 // NewClusterServiceClient constructs a client for the quire.v1.ClusterService service. By default,
@@ -604,6 +614,18 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("BeginHistory")),
 			connect.WithClientOptions(opts...),
 		),
+		exportOutcomes: connect.NewClient[v1.ExportOutcomesRequest, v1.ExportOutcomesResponse](
+			httpClient,
+			baseURL+ClusterServiceExportOutcomesProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ExportOutcomes")),
+			connect.WithClientOptions(opts...),
+		),
+		importOutcomes: connect.NewClient[v1.ImportOutcomesRequest, v1.ImportOutcomesResponse](
+			httpClient,
+			baseURL+ClusterServiceImportOutcomesProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ImportOutcomes")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -617,6 +639,8 @@ type clusterServiceClient struct {
 	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	recoverCluster   *connect.Client[v1.RecoverClusterRequest, v1.RecoverClusterResponse]
 	beginHistory     *connect.Client[v1.BeginHistoryRequest, v1.BeginHistoryResponse]
+	exportOutcomes   *connect.Client[v1.ExportOutcomesRequest, v1.ExportOutcomesResponse]
+	importOutcomes   *connect.Client[v1.ImportOutcomesRequest, v1.ImportOutcomesResponse]
 }
 
 // InitCluster calls quire.v1.ClusterService.InitCluster.
@@ -691,6 +715,24 @@ func (c *clusterServiceClient) BeginHistory(ctx context.Context, req *v1.BeginHi
 	return nil, err
 }
 
+// ExportOutcomes calls quire.v1.ClusterService.ExportOutcomes.
+func (c *clusterServiceClient) ExportOutcomes(ctx context.Context, req *v1.ExportOutcomesRequest) (*v1.ExportOutcomesResponse, error) {
+	response, err := c.exportOutcomes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ImportOutcomes calls quire.v1.ClusterService.ImportOutcomes.
+func (c *clusterServiceClient) ImportOutcomes(ctx context.Context, req *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error) {
+	response, err := c.importOutcomes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterServiceHandler is an implementation of the quire.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// InitCluster makes a cluster from running nodes whose data directories are empty.
@@ -711,6 +753,10 @@ type ClusterServiceHandler interface {
 	// BeginHistory prepares an empty store for a copy of another cluster's objects. The version jumps to a
 	// range that the other cluster has not used, and all earlier versions are refused.
 	BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error)
+	// ExportOutcomes returns a page of the decisions of chosen transaction ids, of all principals.
+	ExportOutcomes(context.Context, *v1.ExportOutcomesRequest) (*v1.ExportOutcomesResponse, error)
+	// ImportOutcomes adopts such a page of another cluster, whose objects this one has copied.
+	ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -768,6 +814,18 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("BeginHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceExportOutcomesHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceExportOutcomesProcedure,
+		svc.ExportOutcomes,
+		connect.WithSchema(clusterServiceMethods.ByName("ExportOutcomes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceImportOutcomesHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceImportOutcomesProcedure,
+		svc.ImportOutcomes,
+		connect.WithSchema(clusterServiceMethods.ByName("ImportOutcomes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quire.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceInitClusterProcedure:
@@ -786,6 +844,10 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceRecoverClusterHandler.ServeHTTP(w, r)
 		case ClusterServiceBeginHistoryProcedure:
 			clusterServiceBeginHistoryHandler.ServeHTTP(w, r)
+		case ClusterServiceExportOutcomesProcedure:
+			clusterServiceExportOutcomesHandler.ServeHTTP(w, r)
+		case ClusterServiceImportOutcomesProcedure:
+			clusterServiceImportOutcomesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -825,4 +887,12 @@ func (UnimplementedClusterServiceHandler) RecoverCluster(context.Context, *v1.Re
 
 func (UnimplementedClusterServiceHandler) BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.BeginHistory is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ExportOutcomes(context.Context, *v1.ExportOutcomesRequest) (*v1.ExportOutcomesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.ExportOutcomes is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.ImportOutcomes is not implemented"))
 }
