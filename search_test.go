@@ -37,6 +37,34 @@ func TestWatchResumesAcrossFailover(t *testing.T) {
 	})
 }
 
+func TestIdleWatchLeavesAnIsolatedNode(t *testing.T) {
+	runWithCluster(t, threeNodes, func(t *testing.T, cluster *testcluster.Cluster, client *quire.Client) {
+		getNext, stop := iter.Pull2(client.Watch(t.Context(), "watched/", quire.AfterVersion(putText(t, client, "watched/old", "").Version)))
+		defer stop()
+		for round := range 6 {
+			isolated, others := round%3, []int{(round + 1) % 3, (round + 2) % 3}
+			writer, partitionTimes := cluster.Connect(others...), make(chan time.Time, 1)
+			go func() {
+				time.Sleep(10 * time.Second)
+				partitionTime := time.Now()
+				cluster.Partition([]int{isolated}, others)
+				// In the first three rounds the node still answers the client.
+				cluster.Network.SetBlocked(cluster.GetAddress(isolated), testcluster.ClientAddress, round >= 3)
+				if _, err := writer.Put(t.Context(), "watched/key", nil); err != nil {
+					t.Error(err)
+				}
+				partitionTimes <- partitionTime
+			}()
+			_, err, _ := getNext()
+			if elapsed := time.Since(<-partitionTimes); err != nil || elapsed > 6*time.Second {
+				t.Fatalf("round %d: the watch returned error %v after %v, expected an event long before an idle poll ends", round, err, elapsed)
+			}
+			cluster.Network.SetBlocked(cluster.GetAddress(isolated), testcluster.ClientAddress, false)
+			cluster.Heal()
+		}
+	})
+}
+
 func TestIdleWatchIsNotHedged(t *testing.T) {
 	runWithCluster(t, threeNodes, func(t *testing.T, cluster *testcluster.Cluster, client *quire.Client) {
 		var requestCount atomic.Int64

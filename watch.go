@@ -34,7 +34,8 @@ func AfterVersion(version Version) WatchOption {
 
 // WithProgressEvents adds events without Changes: one with the fresh snapshot at which a watch
 // starts, and one whenever it has advanced past transactions outside the prefix. A caller that stores
-// their Version can resume a watch whose last transaction is past the journal's retention.
+// their Version can resume a watch whose last transaction is past the journal's retention. Such a watch
+// sends a request every 2 s while it is idle, ten times as often as others.
 func WithProgressEvents() WatchOption {
 	return func(options *watchOptions) { options.hasProgressEvents = true }
 }
@@ -102,6 +103,12 @@ func (c *Client) pollChanges(ctx context.Context, call *routing.Options, prefix 
 		if err == nil {
 			return response, nil
 		}
+		// Only a gateway with a quorum answers the request for a fresh snapshot.
+		var probe routing.Options
+		if _, err := sendRequest(ctx, c, &probe, api.Watch.Call, &quirev1.WatchRequest{Prefix: prefix}); err != nil {
+			return nil, err
+		}
+		call.Gateway = probe.Gateway
 	}
 	return sendRequest(ctx, c, call, api.Watch.Call, newRequest(call.ServerWait))
 }

@@ -38,6 +38,7 @@ type Gateway struct {
 	queues
 	turns *turn.Table
 	homes atomic.Pointer[homeList]
+	probe quorumProbe
 }
 
 // New returns a Gateway and registers the calls of other gateways. It starts no goroutine that outlives a call.

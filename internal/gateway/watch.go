@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -39,10 +40,17 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 	}
 	retentionMs := g.config.View.GetState().Map.Settings.GetJournalRetentionMs()
 	waitMs := min(request.MaxWaitMs, maxWatchWaitMs, max(minWatchWaitMs, retentionMs/watchRetentionDivisor))
+	if waitMs > minWatchWaitMs {
+		var release func()
+		ctx, release = g.probe.deriveContext(ctx, g.config.Sequencer)
+		defer release()
+	}
 	changes, err := g.config.Shards.ReadChanges(ctx, keyspace.NewPrefixRange(request.Prefix), after, shard.ChangeOptions{
 		MaxWait: time.Duration(waitMs) * time.Millisecond, MaxBytes: maxWatchBytes,
 	})
-	if err != nil {
+	if len(changes.Commits) == 0 && errors.Is(context.Cause(ctx), errQuorumLost) {
+		return nil, errQuorumLost
+	} else if err != nil {
 		return nil, err
 	}
 	response := &quirev1.WatchResponse{Through: max(after, changes.Through), Transactions: make([]*quirev1.WatchedTransaction, len(changes.Commits))}

@@ -403,7 +403,7 @@ type WatchRequest struct {
 	// Transactions above this version are returned. 0 starts at a fresh snapshot.
 	// Past the journal's retention the call fails with journal_truncated.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	// How long to wait for a transaction. The maximum is 30,000.
+	// How long to wait for a transaction. The maximum is 30,000, or less with a journal retention under 5 minutes.
 	MaxWaitMs     uint64 `protobuf:"varint,3,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
