@@ -34,14 +34,17 @@ type AdmittedCall interface {
 	Release()
 }
 
-// SetAdmission puts remote calls behind admit, and refuses one-way requests. It must be called
+// SetAdmission puts remote calls and one-way requests behind admit. It must be called
 // before the server serves.
 func (s *Server) SetAdmission(admit AdmitFunc) { s.admit = admit }
 
 // admitCall reads and dispatches the request of header, or discards and refuses it. It returns an
 // error only if the connection must close.
-func (c *serverConnection) admitCall(reader *frameReader, header receivedHeader) error {
-	if header.kind != kindRequest {
+func (c *serverConnection) admitCall(oneWayContext context.Context, reader *frameReader, header receivedHeader) error {
+	isOneWay, parent := header.kind == kindOneWay, c.valueContext
+	if isOneWay {
+		parent = oneWayContext
+	} else if header.kind != kindRequest {
 		return errcode.New(errcode.InvalidArgument, "unexpected frame of kind %d with %d payload bytes", header.kind, header.payloadBytes)
 	}
 	if header.payloadBytes > len(reader.unread) {
@@ -50,7 +53,7 @@ func (c *serverConnection) admitCall(reader *frameReader, header receivedHeader)
 		_ = c.socket.SetReadDeadline(c.deadlineSetTime)
 		defer func() { c.extendReadDeadline(time.Now()) }()
 	}
-	ctx, cancel := context.WithCancel(c.valueContext)
+	ctx, cancel := context.WithCancel(parent)
 	var admitted AdmittedCall
 	handler, err := c.server.findRegistration(header.methodID)
 	if err == nil {
@@ -58,6 +61,9 @@ func (c *serverConnection) admitCall(reader *frameReader, header receivedHeader)
 	}
 	if err != nil {
 		cancel()
+		if isOneWay {
+			return reader.discardPayload(header)
+		}
 		kind := kindError
 		if handler == nil || errcode.Has(err, errcode.Overloaded) {
 			kind = kindRefusal
@@ -71,7 +77,28 @@ func (c *serverConnection) admitCall(reader *frameReader, header receivedHeader)
 		admitted.Release()
 		return err
 	}
+	if isOneWay {
+		c.dispatchAdmittedOneWay(admitted, cancel, handler, request.payload)
+		return nil
+	}
 	return c.dispatchCall(admitted, cancel, request)
+}
+
+// dispatchAdmittedOneWay runs or drops a one-way request, and then releases admitted.
+func (c *serverConnection) dispatchAdmittedOneWay(admitted AdmittedCall, cancel context.CancelFunc, handler *registration, payload []byte) {
+	finish := func() {
+		cancel()
+		admitted.Release()
+	}
+	err := c.workers.submit(task{requestBytes: len(payload), run: func() {
+		defer finish()
+		if admitted.AdmitDecoding(payload) == nil {
+			_, _ = handler.decodeAndInvoke(admitted, payload)
+		}
+	}})
+	if err != nil {
+		finish()
+	}
 }
 
 // releaseAdmission ends the admission of a call, if it has one.

@@ -93,3 +93,26 @@ func TestCallKeepsItsAdmissionUntilItsResponseIsWritten(t *testing.T) {
 		expectAdmittedCount(0)
 	})
 }
+
+func TestOneWayRequestIsAdmittedAndKeepsTheConnection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		expectAdmittedCount := f.limitRequests(t)
+		finished := make(chan struct{})
+		customMethod.Handle(f.server, func(ctx context.Context, request *testMessage) (*testMessage, error) {
+			select {
+			case <-finished:
+			case <-ctx.Done():
+			}
+			return request, nil
+		})
+		requireNoError(t, customMethod.Send(f.peer, &testMessage{Data: make([]byte, maxAdmittedBytes+1)}))
+		expectAdmittedCount(0)
+		requireNoError(t, customMethod.Send(f.peer, &testMessage{Snapshot: 1}))
+		expectAdmittedCount(1)
+		close(finished)
+		expectAdmittedCount(0)
+		if f.dialCount.Load() != 1 {
+			t.Errorf("the pool dialed %d times, expected once", f.dialCount.Load())
+		}
+	})
+}

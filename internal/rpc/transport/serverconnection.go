@@ -96,7 +96,7 @@ func (c *serverConnection) readRequests(source io.Reader) error {
 			return err
 		}
 		if c.server.admit != nil && (header.kind == kindRequest || header.kind == kindOneWay || header.payloadBytes > 0) {
-			if err := c.admitCall(reader, header); err != nil {
+			if err := c.admitCall(oneWayContext, reader, header); err != nil {
 				return err
 			}
 			continue
