@@ -23,12 +23,7 @@ func (s store) verifyFiles(ctx context.Context, m *manifest, options Options) er
 	counters := options.Progress
 	counters.StartPhase("Verifying", m.objectCount, m.byteCount)
 	seenBodies := make(map[digest]bool)
-	return options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
-		for _, name := range m.outcomePages {
-			if _, err := s.readOutcomePage(name); err != nil || ctx.Err() != nil {
-				return cmp.Or(err, ctx.Err())
-			}
-		}
+	err := options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		return s.visitTables(ctx, m, func(name digest, objects table) error {
 			submit(func() error {
 				_, _, err := s.readPack(name)
@@ -51,6 +46,11 @@ func (s store) verifyFiles(ctx context.Context, m *manifest, options Options) er
 			return nil
 		})
 	})
+	for index := 0; index < len(m.outcomePages) && err == nil; index++ {
+		_, err = s.readOutcomePage(m.outcomePages[index])
+		err = cmp.Or(err, ctx.Err())
+	}
+	return err
 }
 
 // visitTables visits the tables of m in key order, and checks their order and their totals.

@@ -2,6 +2,7 @@ package filetree
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -36,7 +37,7 @@ type checkedReader struct {
 
 func (r *checkedReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.file.Read(buffer)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = cmp.Or(checkUnmodified(r.file, r.inspected), err)
 	}
 	return byteCount, err
