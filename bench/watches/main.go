@@ -37,9 +37,9 @@ var (
 )
 
 type benchmark struct {
-	client, watcher *quire.Client
-	process         procfs.Proc
-	cancel          context.CancelCauseFunc
+	client, watcher, control *quire.Client
+	process                  procfs.Proc
+	cancel                   context.CancelCauseFunc
 
 	mutex     sync.Mutex
 	latencies map[string][]time.Duration
@@ -68,11 +68,13 @@ func runBenchmark() error {
 	config := quire.Config{Endpoints: cluster.GetEndpoints()[:1], DisableDiscovery: true}
 	client, clientErr := quire.Connect(ctx, config)
 	watcher, watcherErr := quire.Connect(ctx, config)
+	config.Endpoints = cluster.GetEndpoints()[1:2]
+	control, controlErr := quire.Connect(ctx, config)
 	process, processErr := procfs.NewProc(cluster.GetNodes()[0].PID)
-	if err := errors.Join(clientErr, watcherErr, processErr); err != nil {
+	if err := errors.Join(clientErr, watcherErr, controlErr, processErr); err != nil {
 		return err
 	}
-	b := &benchmark{client: client, watcher: watcher, process: process, cancel: cancel, latencies: map[string][]time.Duration{}}
+	b := &benchmark{client: client, watcher: watcher, control: control, process: process, cancel: cancel, latencies: map[string][]time.Duration{}}
 	return errors.Join(b.runPhases(ctx), context.Cause(ctx))
 }
 
@@ -126,10 +128,12 @@ func (b *benchmark) startLoad() *lifetime.Group {
 			b.latencies[name] = append(b.latencies[name], time.Since(startTime))
 		})
 	}
-	startCalls("get", 2*time.Millisecond, func(ctx context.Context) error {
-		_, err := b.client.Get(ctx, "busy/read")
-		return err
-	})
+	for name, client := range map[string]*quire.Client{"get": b.client, "control get": b.control} {
+		startCalls(name, 2*time.Millisecond, func(ctx context.Context) error {
+			_, err := client.Get(ctx, "busy/read")
+			return err
+		})
+	}
 	for range writerCount {
 		time.Sleep(commitInterval / writerCount)
 		startCalls("commit", commitInterval, func(ctx context.Context) error {
@@ -172,7 +176,7 @@ func (b *benchmark) measurePhase(name string, run func()) {
 	fmt.Printf("%-12s %7.3f s, node %6.2f CPU s, %5d MiB", name, elapsed.Seconds(), after.CPUTime()-before.CPUTime(), after.ResidentMemory()>>20)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, call := range []string{"get", "commit"} {
+	for _, call := range []string{"get", "control get", "commit"} {
 		if samples := b.latencies[call]; len(samples) > 0 {
 			slices.Sort(samples)
 			fmt.Printf("; %5d %ss p50 %.2f p99 %.2f ms", len(samples), call, samples[len(samples)/2].Seconds()*1000, samples[len(samples)*99/100].Seconds()*1000)
