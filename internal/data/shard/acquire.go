@@ -179,7 +179,7 @@ func (c *reconciler) importPage(ctx context.Context, source topology.NodeID, t *
 	}
 	entries, entriesErr := decodeEntries(response.Entries)
 	floors, floorsErr := versionmap.Decode(response.Floors)
-	if err := errors.Join(entriesErr, floorsErr, c.env.Background.WaitForBytes(ctx, len(response.Entries))); err != nil {
+	if err := errors.Join(entriesErr, floorsErr, c.waitForTransferBytes(ctx, c.env.NodeID, t.remaining.Start, len(response.Entries))); err != nil {
 		return false, sourceError{err}
 	}
 	t.floors = t.floors.Raise(floors)

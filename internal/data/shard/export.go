@@ -78,7 +78,7 @@ func (r *Replica) handleExport(ctx context.Context, request *shardpb.ExportReque
 	if err != nil {
 		return nil, err
 	}
-	return response, r.env.Background.WaitForBytes(ctx, len(response.Entries))
+	return response, r.waitForTransferBytes(ctx, request.LeaseOwner, keyRange.Start, len(response.Entries))
 }
 
 func (r *Replica) exportPage(ctx context.Context, keyRange keyspace.Range, through keyspace.Version, cursor store.Cursor) (entries []object.Entry, isDone bool, err error) {
