@@ -3,6 +3,7 @@ package pagestore
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -83,7 +84,7 @@ func (o Options) Open(config store.Config) (store.Store, error) {
 		buffers:     bufferPool{bufferBytes: o.PageBytes},
 		flushSignal: lifetime.NewSignal(), tasks: lifetime.NewGroup(),
 	}
-	s.workers = slices.Repeat([]worker{{Store: s}}, max(o.WorkerCount, replayWorkerCount))
+	s.workers = slices.Repeat([]worker{{Store: s}}, max(o.WorkerCount, min(runtime.GOMAXPROCS(0), maxReplayWorkerCount)))
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open shard store %s: %w", config.Directory, err), s.Close())
 	}

@@ -13,10 +13,10 @@ import (
 const (
 	// minWorkerCommitCount is the number of commits that repays the start of a goroutine.
 	minWorkerCommitCount = 24
-	// Only a replay has batches above minReplayCommitCount. It uses replayWorkerCount workers instead of
-	// WorkerCount. They outnumber the processors, to balance skewed batches and to overlap reads of pages.
+	// Only a replay has batches above minReplayCommitCount. No read needs a processor then, so it uses
+	// all of them, up to maxReplayWorkerCount, instead of WorkerCount.
 	minReplayCommitCount = 1024
-	replayWorkerCount    = 64
+	maxReplayWorkerCount = 16
 )
 
 // worker changes pages on behalf of the writer. Concurrent workers have disjoint key ranges.
