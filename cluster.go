@@ -72,6 +72,19 @@ type NodeStatus struct {
 	VoterLagCommits   uint64 `json:"voter_lag_commits"`
 	ReplicaLagCommits uint64 `json:"replica_lag_commits"`
 
+	// SlowReason is set if the node is up and much slower than its peers. Traffic and leadership then avoid it.
+	SlowReason string `json:"slow_reason"`
+	// These describe about the last second, and are 0 if unknown: the shortest round trip to another voter,
+	// the duration of a disk sync, the fraction of the time in which the process did not run, and its CPU
+	// time as a fraction of its cores.
+	RoundTripMs    float32 `json:"round_trip_ms"`
+	SyncLatencyMs  float32 `json:"sync_latency_ms"`
+	PausedFraction float32 `json:"paused_fraction"`
+	CPUUtilization float32 `json:"cpu_utilization"`
+	// These describe the file system of the data directory.
+	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
+	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+
 	CPUSeconds     float64 `json:"cpu_seconds"`
 	DiskWriteBytes uint64  `json:"disk_write_bytes"`
 	// LogBytes counts the bytes of the Raft entries that the node has appended.
@@ -126,6 +139,13 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 			AppliedVersion:      node.AppliedVersion,
 			VoterLagCommits:     node.VoterLagCommits,
 			ReplicaLagCommits:   node.ReplicaLagCommits,
+			SlowReason:          node.SlowReason,
+			RoundTripMs:         node.RoundTripMs,
+			SyncLatencyMs:       node.SyncLatencyMs,
+			PausedFraction:      node.PausedFraction,
+			CPUUtilization:      node.CpuUtilization,
+			DiskFreeBytes:       node.DiskFreeBytes,
+			DiskTotalBytes:      node.DiskTotalBytes,
 			CPUSeconds:          node.CpuSeconds,
 			DiskWriteBytes:      node.DiskWriteBytes,
 			LogBytes:            node.LogBytes,

@@ -128,7 +128,7 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 	for id, observation := range c.config.Heartbeats.ObserveMembers(input.Map) {
 		input.Health[id] = placement.NodeHealth{
 			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report, ArrivalVersion: observation.ArrivalVersion,
-			HeldRanges: topology.DecodeRangeSet(observation.Report.GetHeldRanges()),
+			HeldRanges: topology.DecodeRangeSet(observation.Report.GetHeldRanges()), SlowEvidence: observation.SlowEvidence,
 		}
 	}
 	return input, nil

@@ -68,7 +68,11 @@ func describeNode(node *topologypb.Node, health placement.NodeHealth, assignment
 		Id: node.Id, Endpoint: node.Address, State: "up", Host: node.Host, Zone: node.Zone,
 		AppliedVersion: report.GetAppliedVersion(), CpuSeconds: report.GetCpuSeconds(), DiskWriteBytes: report.GetDiskWriteBytes(),
 		LogBytes: report.GetLogBytes(), ResidentBytes: report.GetResidentBytes(),
+		DiskFreeBytes: report.GetDiskFreeBytes(), DiskTotalBytes: report.GetDiskTotalBytes(),
 		ShardCount: uint64(assignment.ShardCount), BlobGroupCount: uint64(assignment.GroupCount), IndexPartitionCount: uint64(assignment.IndexPartitionCount),
+	}
+	if health.IsUp {
+		describeSpeed(status, health)
 	}
 	switch {
 	case node.IsDraining && assignment.IsEmpty:
@@ -89,4 +93,17 @@ func describeNode(node *topologypb.Node, health placement.NodeHealth, assignment
 	addRole("blob", assignment.GroupCount > 0)
 	addRole("index", assignment.IndexPartitionCount > 0)
 	return status
+}
+
+func describeSpeed(status *quirev1.NodeStatus, health placement.NodeHealth) {
+	signals := health.Report.GetSignals()
+	status.SyncLatencyMs, status.PausedFraction, status.CpuUtilization = signals.GetSyncLatencyMs(), signals.GetPausedFraction(), signals.GetCpuUtilization()
+	for index, roundTrip := range signals.GetRoundTrips() {
+		if index == 0 || roundTrip.MinimumMs < status.RoundTripMs {
+			status.RoundTripMs = roundTrip.MinimumMs
+		}
+	}
+	if health.SlowEvidence != nil {
+		status.SlowReason = health.SlowEvidence.DescribeReason()
+	}
 }

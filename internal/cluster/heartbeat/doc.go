@@ -3,4 +3,6 @@
 //
 // A node reports to every voter, so a new leader knows at once which nodes are up and what they
 // hold. A map reaches the node's View only after it is synced to the node's disk.
+//
+// A report has the signals from which the leader decides, with package outlier, which nodes are slow.
 package heartbeat

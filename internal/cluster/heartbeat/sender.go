@@ -33,6 +33,7 @@ type Sender struct {
 	fillReport func(*topologypb.NodeReport)
 	saveMap    func(*topologypb.ClusterMap, topology.CommitPosition) error
 	tasks      *lifetime.Group
+	meter      *signalMeter
 	// mapFetchSlot admits one fetch from a member at a time, and mapSaveSlot one call of saveMap.
 	mapFetchSlot, mapSaveSlot chan struct{}
 	// incarnation is NodeReport.Incarnation.
@@ -51,7 +52,7 @@ type Sender struct {
 // StartSender starts reporting. saveMap must make a map and its position durable before it returns.
 func StartSender(env environment.Environment, fillReport func(*topologypb.NodeReport), saveMap func(*topologypb.ClusterMap, topology.CommitPosition) error) *Sender {
 	s := &Sender{
-		env: env, fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(),
+		env: env, fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(), meter: newSignalMeter(),
 		mapFetchSlot: make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
 	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
@@ -61,12 +62,25 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 	s.tasks.Start(func(ctx context.Context) {
 		for {
 			memberCount := s.sendRound()
-			if !lifetime.Sleep(ctx, min(max(minInterval, time.Duration(memberCount)*intervalPerMember), maxInterval)) {
+			if !lifetime.Sleep(ctx, getInterval(memberCount)) {
 				return
 			}
 		}
 	})
+	s.tasks.Start(s.meter.runTimerProbes)
+	s.tasks.StartPeriodic(minInterval, func(context.Context) {
+		// A marked node gets few writes, and must still find out whether its disk is slow.
+		if env.View.GetState().IsSlow(env.NodeID) {
+			if err := env.Disk.ProbeSync(); err != nil {
+				env.Logger.Debug("the sync probe failed", "error", err)
+			}
+		}
+	})
 	return s
+}
+
+func getInterval(memberCount int) time.Duration {
+	return min(max(minInterval, time.Duration(memberCount)*intervalPerMember), maxInterval)
 }
 
 // HasHeardLeader reports whether a leader has answered a heartbeat recently, or the node has just started.
@@ -83,6 +97,7 @@ func (s *Sender) sendRound() (memberCount int) {
 	state := s.env.View.GetState()
 	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: state.Map.Epoch, Incarnation: s.updateIncarnation(state.Map.Epoch)}
 	s.fillReport(report)
+	report.Signals = s.meter.takeSignals(s.env.Disk.TakeSyncTotals(), time.Duration(report.CpuSeconds*float64(time.Second)), time.Now())
 	if time.Since(s.shardsReportedAt) < shardReportInterval {
 		report.Shards = nil
 	} else {
@@ -100,8 +115,9 @@ func (s *Sender) sendRound() (memberCount int) {
 	}
 	if time.Since(s.leaderHeardAt) > silenceLimit {
 		// The voters of this node's map may all have been replaced, and any member may know that.
-		// The old leader's opinion of who is down has expired too.
+		// The old leader's opinion of who is down or slow has expired too.
 		s.env.View.SetDownNodes(nil)
+		s.env.View.SetSlowNodes(nil)
 		s.startMapFetch(getMapMethod, state.Map.Nodes[rand.IntN(len(state.Map.Nodes))].Id)
 	}
 	return len(state.Map.Nodes)
@@ -120,7 +136,11 @@ func (s *Sender) updateIncarnation(mapEpoch uint64) uint64 {
 func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *heartbeatpb.BeatRequest) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	start := time.Now()
 	response, err := beatMethod.Call(ctx, s.env.Peers.GetPeer(voter), request)
+	if now := time.Now(); err == nil && voter != s.env.NodeID {
+		s.meter.recordRoundTrip(voter, now.Sub(start), now)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.busyVoters, voter)
@@ -137,6 +157,7 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 	if response.IsLeader {
 		s.leaderHeardAt, s.firstLeaderEpoch = time.Now(), cmp.Or(s.firstLeaderEpoch, response.MapEpoch)
 		s.env.View.SetDownNodes(response.DownNodes)
+		s.env.View.SetSlowNodes(response.SlowNodes)
 		levels := make(map[topology.NodeID]disk.SpaceLevel, len(response.FullNodes))
 		for id, level := range response.FullNodes {
 			levels[id] = disk.SpaceLevel(level)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
+	"github.com/palisade-docs/quire/internal/cluster/outlier"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -58,6 +60,8 @@ type Observation struct {
 	Silence time.Duration
 	// ArrivalVersion is the version that the voter had applied when Report arrived.
 	ArrivalVersion uint64
+	// SlowEvidence is nil unless the member is marked as slow.
+	SlowEvidence *outlier.Evidence
 }
 
 // IsUp reports whether the member has reported recently.
@@ -71,6 +75,7 @@ type lastBeat struct {
 
 // Tracker is a voter's side of the heartbeats.
 type Tracker struct {
+	env   environment.Environment
 	state ReplicatedState
 	log   Log
 	maps  *mapServer
@@ -82,11 +87,18 @@ type Tracker struct {
 	downNodes            []topology.NodeID
 	fullNodes            map[topology.NodeID]uint32
 	upCount, memberCount int
+
+	// verdict is a copy of the leader's on a follower.
+	verdict atomic.Pointer[outlier.Verdict]
+	// verdictMutex serializes updateVerdict, and guards verdictTime.
+	verdictMutex sync.Mutex
+	verdictTime  time.Time
 }
 
 // NewTracker registers the voter's heartbeat calls.
 func NewTracker(env environment.Environment, state ReplicatedState, log Log) *Tracker {
-	tracker := &Tracker{state: state, log: log, beats: map[topology.NodeID]lastBeat{}}
+	tracker := &Tracker{env: env, state: state, log: log, beats: map[topology.NodeID]lastBeat{}}
+	tracker.verdict.Store(&outlier.Verdict{})
 	tracker.maps = serveMaps(env.Server, getLogMapMethod, state.GetMap, func() topology.CommitPosition { return GetAppliedPosition(state, log) })
 	beatMethod.Handle(env.Server, tracker.receiveBeat)
 	return tracker
@@ -103,12 +115,15 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 		return nil, errcode.New(errcode.InvalidArgument, "the heartbeat has no report")
 	}
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	report.Shards = cmp.Or(report.Shards, t.beats[report.NodeId].report.GetShards())
 	t.beats[report.NodeId] = lastBeat{report: report, at: time.Now(), arrivalVersion: response.Position.GetVersion()}
 	if response.IsLeader {
 		t.countLiveness()
 		response.DownNodes, response.FullNodes = t.downNodes, t.fullNodes
+	}
+	t.mutex.Unlock()
+	if t.updateVerdict(); response.IsLeader {
+		response.SlowNodes = t.verdict.Load().SlowNodes
 	}
 	return response, nil
 }
@@ -120,7 +135,7 @@ func (t *Tracker) observeMember(id topology.NodeID, now time.Time) Observation {
 		beat.at = now
 		t.beats[id] = beat
 	}
-	return Observation{Report: beat.report, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion}
+	return Observation{Report: beat.report, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
 }
 
 // countLiveness requires the mutex.

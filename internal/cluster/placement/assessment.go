@@ -149,6 +149,9 @@ func (p *planner) assessNodes(a *Assessment) {
 		case len(m.Report.UnverifiedGroups) > 0:
 			problems = append(problems, fmt.Sprintf("%s has yet to compare %d blob groups with members that do not answer", name, len(m.Report.UnverifiedGroups)))
 		}
+		if evidence := m.SlowEvidence; m.IsUp && evidence != nil {
+			notices = append(notices, fmt.Sprintf("%s is slow, so traffic avoids it: %s; %s, or run `quire cluster drain %d`", name, evidence.DescribeReason(), evidence.DescribeNextStep(), m.Id))
+		}
 		if m.IsUp && m.isFull {
 			notices = append(notices, fmt.Sprintf("%s has only %d bytes of free disk space, and receives no further shards or blob groups", name, m.Report.DiskFreeBytes))
 		}

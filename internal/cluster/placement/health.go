@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/outlier"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
@@ -19,6 +20,8 @@ type NodeHealth struct {
 	ArrivalVersion keyspace.Version
 	// HeldRanges is Report.HeldRanges, decoded.
 	HeldRanges keyspace.RangeSet
+	// SlowEvidence is nil unless the member is marked as slow.
+	SlowEvidence *outlier.Evidence
 }
 
 // Health has an entry for each member. An id that has left the cluster yields the zero NodeHealth.

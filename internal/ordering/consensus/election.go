@@ -26,6 +26,8 @@ type leadership struct {
 	previousCommitIndex uint64
 	reads               reads
 	deferral            deferral
+	// slowTransferDelayTicks counts down to the next attempt of transferIfSlow.
+	slowTransferDelayTicks int
 	// ctx ends with the leadership.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -156,27 +158,41 @@ func (n *Node) listFollowers() []follower {
 	return followers
 }
 
-// startTransfer hands leadership to the live voter with the longest log, if that log reaches
-// minIndex. It prefers desired voters, and reports whether a transfer is in progress.
-func (n *Node) startTransfer(minIndex uint64) bool {
-	if n.raft.BasicStatus().LeadTransferee != raft.None {
-		return true
-	}
+// isDesiredVoter is true for every id while the desired voters are unknown.
+func (n *Node) isDesiredVoter(id uint64) bool {
+	return len(n.desiredVoters) == 0 || slices.Contains(n.desiredVoters, id)
+}
+
+// findTransferTarget returns a live voter whose log reaches minIndex, or 0. It prefers desired voters,
+// then those that are not slow, and then the longest log.
+func (n *Node) findTransferTarget(minIndex uint64) uint64 {
+	state := n.config.View.GetState()
 	var best follower
 	for _, f := range n.listFollowers() {
 		isEligible := f.isLive && n.isVoter(f.id) && f.matchIndex >= minIndex
 		isBetter := f.matchIndex > best.matchIndex
-		if isDesired := slices.Contains(n.desiredVoters, f.id); isDesired != slices.Contains(n.desiredVoters, best.id) {
+		if isDesired := n.isDesiredVoter(f.id); isDesired != n.isDesiredVoter(best.id) {
 			isBetter = isDesired
+		} else if isSlow := state.IsSlow(f.id); isSlow != state.IsSlow(best.id) {
+			isBetter = !isSlow
 		}
 		if isEligible && (best.id == 0 || isBetter) {
 			best = f
 		}
 	}
-	if best.id != 0 {
-		n.raft.TransferLeader(best.id)
+	return best.id
+}
+
+// startTransfer hands leadership to findTransferTarget(minIndex), and reports whether a transfer is in progress.
+func (n *Node) startTransfer(minIndex uint64) bool {
+	if n.raft.BasicStatus().LeadTransferee != raft.None {
+		return true
 	}
-	return best.id != 0
+	target := n.findTransferTarget(minIndex)
+	if target != 0 {
+		n.raft.TransferLeader(target)
+	}
+	return target != 0
 }
 
 // leaveIfStalled transfers leadership if the disk is stalled and another voter's disk is ahead.

@@ -301,6 +301,7 @@ func (n *Node) advanceTick() {
 	n.processReady()
 	if n.leadership != nil {
 		n.leaveIfStalled()
+		n.transferIfSlow()
 		n.reconcileMembership()
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -41,6 +42,9 @@ type Guard struct {
 	syncFailure  atomic.Pointer[error]
 	// waitingCount is the number of writes that wait for space.
 	waitingCount atomic.Int64
+
+	syncTotalsMutex sync.Mutex
+	syncTotals      SyncTotals
 
 	// A running operation is counted in the slot that was current when it began. The slots swap only
 	// when the other one is empty, so a stall is detected without reading the clock on each operation.

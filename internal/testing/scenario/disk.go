@@ -28,6 +28,7 @@ type Disk struct {
 	// mounted is the file system of the node's latest run.
 	mounted      *mountedFS
 	stalledUntil time.Time
+	syncDelay    time.Duration
 	// foreignBytes is the space that another program has taken.
 	foreignBytes int64
 	// failingPrefix selects the files whose next sync fails, unless it is empty.
@@ -57,6 +58,13 @@ func (d *Disk) Stall(duration time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.stalledUntil = time.Now().Add(duration)
+}
+
+// SetSyncDelay adds delay to every later sync of a file.
+func (d *Disk) SetSyncDelay(delay time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.syncDelay = delay
 }
 
 // FailNextSync makes one sync fail, of a file whose path in the data directory starts with prefix.
@@ -207,9 +215,9 @@ func (f *faultyFile) Sync() error { return f.SyncData() }
 func (f *faultyFile) SyncData() error {
 	d := f.fs.disk
 	d.mutex.Lock()
-	var delay time.Duration
+	delay := d.syncDelay
 	if extension := path.Ext(f.name); extension == ".wal" || extension == ".spare" {
-		delay = time.Duration(d.random.Int64N(int64(maxSyncDelay >> d.random.IntN(8))))
+		delay += time.Duration(d.random.Int64N(int64(maxSyncDelay >> d.random.IntN(8))))
 	}
 	// A sync that begins at the instant of the failure may have been admitted before it.
 	if f.fs.hasFailedSync && time.Now().After(f.fs.failureTime) {

@@ -110,7 +110,7 @@ func (c *connection) Write(data []byte) (writtenBytes int, err error) {
 		if length := min(len(data)-writtenBytes, bufferBytes-c.outbound.bufferedBytes); length > 0 {
 			c.outbound.segments = append(c.outbound.segments, segment{
 				data:        bytes.Clone(data[writtenBytes:][:length]),
-				arrivalTime: now.Add(c.network.drawDelayLocked()),
+				arrivalTime: now.Add(c.network.drawDelayLocked(c.outbound.route)),
 			})
 			c.outbound.bufferedBytes += length
 			writtenBytes += length
@@ -161,7 +161,7 @@ func (c *connection) Close() error {
 
 func (c *connection) closeLocked() {
 	c.isClosed = true
-	c.outbound.closeArrivalTime = time.Now().Add(c.network.drawDelayLocked())
+	c.outbound.closeArrivalTime = time.Now().Add(c.network.drawDelayLocked(c.outbound.route))
 	c.detachLocked()
 }
 

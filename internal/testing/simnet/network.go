@@ -36,6 +36,7 @@ type Network struct {
 	random           *rand.Rand
 	baseDelay        time.Duration
 	jitter           time.Duration
+	sendDelays       map[string]time.Duration
 	blockedRoutes    map[route]bool
 	routeUnblocked   sync.Cond
 	listeners        map[string]*listener
@@ -47,6 +48,7 @@ type Network struct {
 func New(seed uint64) *Network {
 	network := &Network{
 		random:        rand.New(rand.NewPCG(seed, 0)),
+		sendDelays:    map[string]time.Duration{},
 		blockedRoutes: map[route]bool{},
 		listeners:     map[string]*listener{},
 		connections:   map[*connection]struct{}{},
@@ -85,11 +87,19 @@ func (n *Network) SetDelay(base, jitter time.Duration) {
 	n.baseDelay, n.jitter = base, jitter
 }
 
-func (n *Network) drawDelayLocked() time.Duration {
+// SetSendDelay adds delay to each later write from address, on top of the delay of SetDelay.
+func (n *Network) SetSendDelay(address string, delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.sendDelays[address] = delay
+}
+
+func (n *Network) drawDelayLocked(direction route) time.Duration {
+	delay := n.baseDelay + n.sendDelays[direction.from]
 	if n.jitter <= 0 {
-		return n.baseDelay
+		return delay
 	}
-	return n.baseDelay + time.Duration(n.random.Int64N(int64(n.jitter)+1))
+	return delay + time.Duration(n.random.Int64N(int64(n.jitter)+1))
 }
 
 // ResetConnections fails both ends of every connection to or from address with ECONNRESET, and
@@ -142,7 +152,7 @@ func (n *Network) dial(ctx context.Context, forward route) (*connection, error) 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	backward := route{from: forward.to, to: forward.from}
-	readyTime := time.Now().Add(n.drawDelayLocked() + n.drawDelayLocked())
+	readyTime := time.Now().Add(n.drawDelayLocked(forward) + n.drawDelayLocked(backward))
 	for ctx.Err() == nil && time.Now().Before(readyTime) {
 		waitUntil(&n.routeUnblocked, readyTime)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -36,6 +37,9 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus) error {
 	if !status.Healthy {
 		health = "not healthy"
 	}
+	if slices.ContainsFunc(status.Nodes, func(node quire.NodeStatus) bool { return node.SlowReason != "" }) {
+		health += ", with a slow node"
+	}
 	tolerance := "the loss of " + formatCount(status.ToleratedFailures, "node")
 	if status.ToleratedFailures < 0 {
 		tolerance = "nothing; some data or commits are unavailable"
@@ -56,11 +60,15 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus) error {
 	for _, notice := range status.Notices {
 		fmt.Fprintf(table, "Notice:\t%s\n", escapeText(notice))
 	}
-	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tVOTER-LAG\tREPLICA-LAG\tSHARDS\tGROUPS\tROLES")
+	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tVOTER-LAG\tREPLICA-LAG\tRTT-MS\tSYNC-MS\tCPU\tDISK-USED\tSHARDS\tGROUPS\tROLES")
 	for _, node := range status.Nodes {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
+		if node.SlowReason != "" {
+			node.State += ",slow"
+		}
+		diskUsedPercent := 100 * float64(node.DiskTotalBytes-node.DiskFreeBytes) / float64(max(node.DiskTotalBytes, 1))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%.1f\t%.1f\t%.0f%%\t%.0f%%\t%d\t%d\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
 			escapeText(node.Host), escapeText(node.Zone), node.AppliedVersion, node.VoterLagCommits, node.ReplicaLagCommits,
-			node.ShardCount, node.BlobGroupCount, strings.Join(node.Roles, ","))
+			node.RoundTripMs, node.SyncLatencyMs, 100*node.CPUUtilization, diskUsedPercent, node.ShardCount, node.BlobGroupCount, strings.Join(node.Roles, ","))
 	}
 	return table.Flush()
 }

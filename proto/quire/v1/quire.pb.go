@@ -3412,8 +3412,20 @@ type NodeStatus struct {
 	// The commits that the node's voter and its shard replica have yet to apply. 0 without that role.
 	VoterLagCommits   uint64 `protobuf:"varint,15,opt,name=voter_lag_commits,json=voterLagCommits,proto3" json:"voter_lag_commits,omitempty"`
 	ReplicaLagCommits uint64 `protobuf:"varint,16,opt,name=replica_lag_commits,json=replicaLagCommits,proto3" json:"replica_lag_commits,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if the node is up and much slower than its peers. Traffic and leadership then avoid it.
+	SlowReason string `protobuf:"bytes,17,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	// These describe about the last second, and are 0 if unknown: the shortest round trip to another voter,
+	// the duration of a disk sync, the fraction of the time in which the process did not run, and its CPU
+	// time as a fraction of its cores.
+	RoundTripMs    float32 `protobuf:"fixed32,18,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	SyncLatencyMs  float32 `protobuf:"fixed32,19,opt,name=sync_latency_ms,json=syncLatencyMs,proto3" json:"sync_latency_ms,omitempty"`
+	PausedFraction float32 `protobuf:"fixed32,20,opt,name=paused_fraction,json=pausedFraction,proto3" json:"paused_fraction,omitempty"`
+	CpuUtilization float32 `protobuf:"fixed32,21,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	// The file system of the data directory.
+	DiskFreeBytes  uint64 `protobuf:"varint,22,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	DiskTotalBytes uint64 `protobuf:"varint,23,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -3554,6 +3566,55 @@ func (x *NodeStatus) GetVoterLagCommits() uint64 {
 func (x *NodeStatus) GetReplicaLagCommits() uint64 {
 	if x != nil {
 		return x.ReplicaLagCommits
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSlowReason() string {
+	if x != nil {
+		return x.SlowReason
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetRoundTripMs() float32 {
+	if x != nil {
+		return x.RoundTripMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSyncLatencyMs() float32 {
+	if x != nil {
+		return x.SyncLatencyMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPausedFraction() float32 {
+	if x != nil {
+		return x.PausedFraction
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCpuUtilization() float32 {
+	if x != nil {
+		return x.CpuUtilization
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskFreeBytes() uint64 {
+	if x != nil {
+		return x.DiskFreeBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskTotalBytes() uint64 {
+	if x != nil {
+		return x.DiskTotalBytes
 	}
 	return 0
 }
@@ -4599,7 +4660,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x17unavailable_shard_count\x18\x03 \x01(\x04R\x15unavailableShardCount\x12?\n" +
 	"\x1cunavailable_blob_group_count\x18\x04 \x01(\x04R\x19unavailableBlobGroupCount\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x05 \x01(\x04R\tmoveCount\"\x9f\x04\n" +
+	"move_count\x18\x05 \x01(\x04R\tmoveCount\"\xb0\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
@@ -4620,7 +4681,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x10blob_group_count\x18\r \x01(\x04R\x0eblobGroupCount\x122\n" +
 	"\x15index_partition_count\x18\x0e \x01(\x04R\x13indexPartitionCount\x12*\n" +
 	"\x11voter_lag_commits\x18\x0f \x01(\x04R\x0fvoterLagCommits\x12.\n" +
-	"\x13replica_lag_commits\x18\x10 \x01(\x04R\x11replicaLagCommits\"\xd1\x01\n" +
+	"\x13replica_lag_commits\x18\x10 \x01(\x04R\x11replicaLagCommits\x12\x1f\n" +
+	"\vslow_reason\x18\x11 \x01(\tR\n" +
+	"slowReason\x12\"\n" +
+	"\rround_trip_ms\x18\x12 \x01(\x02R\vroundTripMs\x12&\n" +
+	"\x0fsync_latency_ms\x18\x13 \x01(\x02R\rsyncLatencyMs\x12'\n" +
+	"\x0fpaused_fraction\x18\x14 \x01(\x02R\x0epausedFraction\x12'\n" +
+	"\x0fcpu_utilization\x18\x15 \x01(\x02R\x0ecpuUtilization\x12&\n" +
+	"\x0fdisk_free_bytes\x18\x16 \x01(\x04R\rdiskFreeBytes\x12(\n" +
+	"\x10disk_total_bytes\x18\x17 \x01(\x04R\x0ediskTotalBytes\"\xd1\x01\n" +
 	"\x17ConfigureClusterRequest\x12,\n" +
 	"\x0ffault_tolerance\x18\x01 \x01(\rH\x00R\x0efaultTolerance\x88\x01\x01\x12=\n" +
 	"\x1buse_default_fault_tolerance\x18\x02 \x01(\bR\x18useDefaultFaultTolerance\x125\n" +

@@ -87,7 +87,9 @@ type BeatResponse struct {
 	// Covers map_epoch and watermarks.
 	Position *topologypb.CommitPosition `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// Set by the leader: the disk.SpaceLevel of each member that is short of space.
-	FullNodes     map[uint64]uint32 `protobuf:"bytes,10,rep,name=full_nodes,json=fullNodes,proto3" json:"full_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	FullNodes map[uint64]uint32 `protobuf:"bytes,10,rep,name=full_nodes,json=fullNodes,proto3" json:"full_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Set by the leader.
+	SlowNodes     []uint64 `protobuf:"varint,11,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *BeatResponse) GetPosition() *topologypb.CommitPosition {
 func (x *BeatResponse) GetFullNodes() map[uint64]uint32 {
 	if x != nil {
 		return x.FullNodes
+	}
+	return nil
+}
+
+func (x *BeatResponse) GetSlowNodes() []uint64 {
+	if x != nil {
+		return x.SlowNodes
 	}
 	return nil
 }
@@ -359,7 +368,7 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"6internal/cluster/heartbeat/heartbeatpb/heartbeat.proto\x12\x18quire.internal.heartbeat\x1a3internal/cluster/topology/topologypb/topology.proto\"g\n" +
 	"\vBeatRequest\x12;\n" +
 	"\x06report\x18\x01 \x01(\v2#.quire.internal.topology.NodeReportR\x06report\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x85\x03\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xa4\x03\n" +
 	"\fBeatResponse\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12C\n" +
 	"\n" +
@@ -371,7 +380,9 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\x12T\n" +
 	"\n" +
 	"full_nodes\x18\n" +
-	" \x03(\v25.quire.internal.heartbeat.BeatResponse.FullNodesEntryR\tfullNodes\x1a<\n" +
+	" \x03(\v25.quire.internal.heartbeat.BeatResponse.FullNodesEntryR\tfullNodes\x12\x1d\n" +
+	"\n" +
+	"slow_nodes\x18\v \x03(\x04R\tslowNodes\x1a<\n" +
 	"\x0eFullNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"0\n" +

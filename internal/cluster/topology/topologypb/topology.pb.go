@@ -1483,6 +1483,7 @@ type NodeReport struct {
 	Shards *ShardReports `protobuf:"bytes,14,opt,name=shards,proto3" json:"shards,omitempty"`
 	// The index partitions that the node builds.
 	IndexPartitions []*IndexPartitionReport `protobuf:"bytes,20,rep,name=index_partitions,json=indexPartitions,proto3" json:"index_partitions,omitempty"`
+	Signals         *NodeSignals            `protobuf:"bytes,40,opt,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1657,6 +1658,138 @@ func (x *NodeReport) GetIndexPartitions() []*IndexPartitionReport {
 	return nil
 }
 
+func (x *NodeReport) GetSignals() *NodeSignals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
+// NodeSignals describes a node's speed in about the last second.
+type NodeSignals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each other voter that answers heartbeats.
+	RoundTrips []*RoundTrip `protobuf:"bytes,1,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	// 0 if the node has synced too rarely.
+	SyncLatencyMs float32 `protobuf:"fixed32,2,opt,name=sync_latency_ms,json=syncLatencyMs,proto3" json:"sync_latency_ms,omitempty"`
+	// The fraction of the time in which the process did not run although a timer was due.
+	PausedFraction float32 `protobuf:"fixed32,3,opt,name=paused_fraction,json=pausedFraction,proto3" json:"paused_fraction,omitempty"`
+	// The process's CPU time as a fraction of its cores.
+	CpuUtilization float32 `protobuf:"fixed32,4,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *NodeSignals) Reset() {
+	*x = NodeSignals{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSignals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSignals) ProtoMessage() {}
+
+func (x *NodeSignals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSignals.ProtoReflect.Descriptor instead.
+func (*NodeSignals) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *NodeSignals) GetRoundTrips() []*RoundTrip {
+	if x != nil {
+		return x.RoundTrips
+	}
+	return nil
+}
+
+func (x *NodeSignals) GetSyncLatencyMs() float32 {
+	if x != nil {
+		return x.SyncLatencyMs
+	}
+	return 0
+}
+
+func (x *NodeSignals) GetPausedFraction() float32 {
+	if x != nil {
+		return x.PausedFraction
+	}
+	return 0
+}
+
+func (x *NodeSignals) GetCpuUtilization() float32 {
+	if x != nil {
+		return x.CpuUtilization
+	}
+	return 0
+}
+
+type RoundTrip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VoterId       uint64                 `protobuf:"varint,1,opt,name=voter_id,json=voterId,proto3" json:"voter_id,omitempty"`
+	MinimumMs     float32                `protobuf:"fixed32,2,opt,name=minimum_ms,json=minimumMs,proto3" json:"minimum_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoundTrip) Reset() {
+	*x = RoundTrip{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundTrip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundTrip) ProtoMessage() {}
+
+func (x *RoundTrip) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
+func (*RoundTrip) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RoundTrip) GetVoterId() uint64 {
+	if x != nil {
+		return x.VoterId
+	}
+	return 0
+}
+
+func (x *RoundTrip) GetMinimumMs() float32 {
+	if x != nil {
+		return x.MinimumMs
+	}
+	return 0
+}
+
 type IndexPartitionReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1674,7 +1807,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1819,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1832,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -1747,7 +1880,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1892,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1905,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -1798,7 +1931,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1943,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1956,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -1850,7 +1983,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1995,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2008,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -2059,7 +2192,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xd6\a\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x96\b\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2084,7 +2217,18 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\f \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12=\n" +
 	"\x06shards\x18\x0e \x01(\v2%.quire.internal.topology.ShardReportsR\x06shards\x12X\n" +
-	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\"\xb3\x01\n" +
+	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\x12>\n" +
+	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\"\xcc\x01\n" +
+	"\vNodeSignals\x12C\n" +
+	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
+	"roundTrips\x12&\n" +
+	"\x0fsync_latency_ms\x18\x02 \x01(\x02R\rsyncLatencyMs\x12'\n" +
+	"\x0fpaused_fraction\x18\x03 \x01(\x02R\x0epausedFraction\x12'\n" +
+	"\x0fcpu_utilization\x18\x04 \x01(\x02R\x0ecpuUtilization\"E\n" +
+	"\tRoundTrip\x12\x19\n" +
+	"\bvoter_id\x18\x01 \x01(\x04R\avoterId\x12\x1d\n" +
+	"\n" +
+	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\xb3\x01\n" +
 	"\x14IndexPartitionReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x1b\n" +
@@ -2118,7 +2262,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
@@ -2135,10 +2279,12 @@ var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*Watermarks)(nil),           // 12: quire.internal.topology.Watermarks
 	(*CommitPosition)(nil),       // 13: quire.internal.topology.CommitPosition
 	(*NodeReport)(nil),           // 14: quire.internal.topology.NodeReport
-	(*IndexPartitionReport)(nil), // 15: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 16: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 17: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 18: quire.internal.topology.ShardReport
+	(*NodeSignals)(nil),          // 15: quire.internal.topology.NodeSignals
+	(*RoundTrip)(nil),            // 16: quire.internal.topology.RoundTrip
+	(*IndexPartitionReport)(nil), // 17: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 18: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 19: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 20: quire.internal.topology.ShardReport
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	6,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
@@ -2155,17 +2301,19 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	0,  // 11: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
 	11, // 12: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
 	0,  // 13: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 14: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	16, // 15: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	16, // 16: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	17, // 17: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	15, // 18: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	18, // 19: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 14: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	18, // 15: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	18, // 16: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	19, // 17: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	17, // 18: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	15, // 19: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	16, // 20: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	20, // 21: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -2180,7 +2328,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

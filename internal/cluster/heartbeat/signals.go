@@ -1,0 +1,145 @@
+package heartbeat
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+)
+
+const (
+	// A sampleWindow has the samples of the last windowDuration, and older ones up to a total weight of
+	// minWindowWeight. It is emptied after sampleTimeout without a sample.
+	windowDuration  = 1100 * time.Millisecond
+	minWindowWeight = 3
+	sampleTimeout   = 2 * time.Second
+	// The syncs of an interval have weight 1 if together they took fullWeightSyncTime. A few slow syncs of
+	// a nearly idle disk may be chance.
+	fullWeightSyncTime = 100 * time.Millisecond
+	minSyncWeight      = 3.0 / 16
+
+	timerProbeInterval = 20 * time.Millisecond
+	timerProbeCount    = 64
+	// minPause is the time slice of the Go scheduler. A timer of a running process can be that late.
+	minPause = 10 * time.Millisecond
+)
+
+type sample struct {
+	value time.Duration
+	time  time.Time
+	// weight is above 0 and at most 1.
+	weight float64
+}
+
+// sampleWindow is in ascending order of time.
+type sampleWindow []sample
+
+func (w sampleWindow) isExpired(now time.Time) bool {
+	return len(w) == 0 || now.Sub(w[len(w)-1].time) > sampleTimeout
+}
+
+func (w sampleWindow) hasMinWeight() bool {
+	var totalWeight float64
+	for _, sample := range w {
+		totalWeight += sample.weight
+	}
+	return totalWeight >= minWindowWeight
+}
+
+func (w sampleWindow) addSample(value time.Duration, weight float64, now time.Time) sampleWindow {
+	if w.isExpired(now) {
+		w = nil
+	}
+	w = append(w, sample{value, now, weight})
+	for now.Sub(w[0].time) > windowDuration && w[1:].hasMinWeight() {
+		w = w[1:]
+	}
+	return w
+}
+
+// getQuantileMs returns 0 if the window has too few samples, and otherwise a positive value.
+func (w sampleWindow) getQuantileMs(quantile float64, now time.Time) float32 {
+	if !w.hasMinWeight() || w.isExpired(now) {
+		return 0
+	}
+	values := make([]time.Duration, len(w))
+	for index, sample := range w {
+		values[index] = max(sample.value, time.Microsecond)
+	}
+	slices.Sort(values)
+	return float32(values[int(quantile*float64(len(w)))]) / float32(time.Millisecond)
+}
+
+// signalMeter measures the NodeSignals of this node. Low quantiles ignore bursts and queueing, which
+// delay only some samples.
+type signalMeter struct {
+	mutex      sync.Mutex
+	roundTrips map[topology.NodeID]sampleWindow
+	// syncLatencies has the mean of each heartbeat interval, and cpuTimes the process's total.
+	syncLatencies, cpuTimes sampleWindow
+	// pauses is a ring buffer with the lateness of each timer probe, or 0 if that was below minPause.
+	pauses         [timerProbeCount]time.Duration
+	nextPauseIndex int
+}
+
+func newSignalMeter() *signalMeter {
+	return &signalMeter{roundTrips: map[topology.NodeID]sampleWindow{}}
+}
+
+func (m *signalMeter) runTimerProbes(ctx context.Context) {
+	for start := time.Now(); lifetime.Sleep(ctx, timerProbeInterval); start = time.Now() {
+		m.recordTimerLateness(time.Since(start) - timerProbeInterval)
+	}
+}
+
+func (m *signalMeter) recordTimerLateness(lateness time.Duration) {
+	if lateness < minPause {
+		lateness = 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.pauses[m.nextPauseIndex] = lateness
+	m.nextPauseIndex = (m.nextPauseIndex + 1) % timerProbeCount
+}
+
+func (m *signalMeter) recordRoundTrip(voter topology.NodeID, roundTrip time.Duration, now time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.roundTrips[voter] = m.roundTrips[voter].addSample(roundTrip, 1, now)
+}
+
+// takeSignals ends a heartbeat interval.
+func (m *signalMeter) takeSignals(syncs disk.SyncTotals, cpuTime time.Duration, now time.Time) *topologypb.NodeSignals {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if syncs.Count > 0 {
+		weight := min(max(minSyncWeight, float64(syncs.Duration)/float64(fullWeightSyncTime)), 1)
+		m.syncLatencies = m.syncLatencies.addSample(syncs.Duration/time.Duration(syncs.Count), weight, now)
+	}
+	signals := &topologypb.NodeSignals{SyncLatencyMs: m.syncLatencies.getQuantileMs(0.25, now)}
+	for voter, window := range m.roundTrips {
+		if window.isExpired(now) {
+			delete(m.roundTrips, voter)
+		} else if minimumMs := window.getQuantileMs(0, now); minimumMs > 0 {
+			signals.RoundTrips = append(signals.RoundTrips, &topologypb.RoundTrip{VoterId: voter, MinimumMs: minimumMs})
+		}
+	}
+	m.cpuTimes = m.cpuTimes.addSample(cpuTime, 1, now)
+	if oldest := m.cpuTimes[0]; now.After(oldest.time) {
+		signals.CpuUtilization = min(1, float32(cpuTime-oldest.value)/float32(now.Sub(oldest.time))/float32(runtime.GOMAXPROCS(0)))
+	}
+	// One pause predicts no other, so the longest does not count.
+	pausedTime := -slices.Max(m.pauses[:])
+	for _, pause := range m.pauses {
+		pausedTime += pause
+	}
+	// Timers are also late while the process itself occupies every core.
+	signals.PausedFraction = min(float32(pausedTime)/float32(pausedTime+timerProbeCount*timerProbeInterval), 1-signals.CpuUtilization)
+	return signals
+}
