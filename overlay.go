@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"net/http"
 	"strings"
 	"time"
 
 	"github.com/RaduBerinde/btreemap"
 
+	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -154,7 +154,7 @@ func (p *putWrite) buildValue() value {
 		own = value{info: ObjectInfo{Size: upload.Size, SHA256: upload.SHA256, ContentType: upload.detectedType}, body: upload.body}
 		own.uploadHandle = upload.handle
 	} else {
-		own = value{info: ObjectInfo{Size: int64(len(p.body)), SHA256: sha256.Sum256(p.body), ContentType: http.DetectContentType(p.body)}, body: p.body}
+		own = value{info: ObjectInfo{Size: int64(len(p.body)), SHA256: sha256.Sum256(p.body), ContentType: contenttype.DetectType(p.body)}, body: p.body}
 	}
 	own.info.ContentType, own.info.Metadata = cmp.Or(p.contentType, own.info.ContentType), p.metadata
 	own.info.WriteTime = p.writeTime

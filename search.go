@@ -37,8 +37,8 @@ func MatchPath(glob string) Query { return Query{path: &glob} }
 // MatchPrefix selects the keys that start with prefix, in key order.
 func MatchPrefix(prefix string) Query { return Query{prefix: &prefix} }
 
-// MatchText selects the text objects whose bodies match query, in descending order of relevance.
-// A query consists of words, "phrases", prefixes*, AND, OR, NOT and parentheses.
+// MatchText selects the objects whose text and file name match query, in descending order of relevance.
+// A query consists of words, "phrases", prefixes*, -exclusions, AND, OR, NOT and parentheses.
 func MatchText(query string) Query { return Query{text: &query} }
 
 // SearchOption modifies Search and SearchPages.
@@ -46,6 +46,7 @@ type SearchOption func(*searchOptions)
 
 type searchOptions struct {
 	scope        string
+	isScopeExact bool
 	minVersion   Version
 	maxWait      time.Duration
 	pageSize     int
@@ -89,6 +90,10 @@ type SearchResult struct {
 	// Total and TotalBytes are the number and the summed size of the hits on all pages.
 	Total, TotalBytes int64
 	Hits              []SearchHit
+	// Unindexed counts the objects in the scope of a text query whose text is not indexed, so that only
+	// their names were searched. It is the sum of UnindexedByReason.
+	Unindexed         int64
+	UnindexedByReason map[TextStatus]int64
 	// NextPageToken is empty on the last page.
 	NextPageToken []byte
 }
@@ -167,7 +172,7 @@ func (c *Client) searchPage(ctx context.Context, query Query, settings searchOpt
 func buildSearchRequest(query Query, settings searchOptions, wait time.Duration) *quirev1.SearchRequest {
 	request := &quirev1.SearchRequest{
 		Scope: settings.scope, MinVersion: settings.minVersion, MaxWaitMs: uint64(wait.Milliseconds()),
-		Limit: uint32(settings.pageSize), PageToken: settings.pageToken, WithSnippets: settings.withSnippets,
+		Limit: uint32(settings.pageSize), PageToken: settings.pageToken, WithSnippets: settings.withSnippets, ExactScope: settings.isScopeExact,
 	}
 	switch {
 	case query.path != nil:
@@ -183,7 +188,13 @@ func buildSearchRequest(query Query, settings searchOptions, wait time.Duration)
 func convertSearchResponse(response *quirev1.SearchResponse) *SearchResult {
 	result := &SearchResult{
 		Version: response.Version, Total: int64(response.Total), TotalBytes: int64(response.TotalBytes),
-		Hits: make([]SearchHit, len(response.Hits)), NextPageToken: response.NextPageToken,
+		Hits: make([]SearchHit, len(response.Hits)), NextPageToken: response.NextPageToken, Unindexed: int64(response.Unindexed),
+	}
+	if result.Unindexed > 0 {
+		result.UnindexedByReason = map[TextStatus]int64{}
+		for reason, count := range response.UnindexedByReason {
+			result.UnindexedByReason[TextStatus(reason)] = int64(count)
+		}
 	}
 	for index, hit := range response.Hits {
 		converted := SearchHit{Key: hit.Key, Size: int64(hit.Size), Version: hit.Version, Score: hit.Score, Snippet: hit.Snippet}

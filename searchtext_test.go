@@ -62,10 +62,10 @@ func TestLongWordsWithACommonPrefixAreDistinct(t *testing.T) {
 
 func TestTextSearchFollowsAReplacedContentType(t *testing.T) {
 	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
-		_, err := client.Put(t.Context(), "note", []byte("budget"), quire.WithContentType("application/x-www-form-urlencoded"))
+		_, err := client.Put(t.Context(), "note", []byte("budget"), quire.WithContentType("application/x-binary"))
 		requireNoError(t, err)
 		for _, step := range []struct{ contentType, expectedKeys string }{
-			{"", ""}, {"text/plain", "note"}, {"application/octet-stream", "note"}, {"", "note"}, {"image/png", ""},
+			{"", ""}, {"text/plain", "note"}, {"application/octet-stream", "note"}, {"", "note"}, {"image/png", "note"}, {"application/x-binary", ""},
 		} {
 			_, err := client.Copy(t.Context(), "note", "note", quire.Overwrite(), quire.ReplaceAttributes(step.contentType, nil))
 			requireNoError(t, err)

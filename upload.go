@@ -7,12 +7,12 @@ import (
 	"encoding"
 	"hash"
 	"io"
-	"net/http"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -119,7 +119,7 @@ func (u *uploader) sendParts(ctx context.Context, body io.Reader) error {
 			return err
 		}
 		if len(u.parts) == 0 {
-			u.upload.detectedType = http.DetectContentType(data)
+			u.upload.detectedType = contenttype.DetectType(data)
 		}
 		if len(data) > 0 {
 			send := u.preparePart(data)

@@ -6,9 +6,9 @@ import (
 	"crypto/sha256"
 	"encoding"
 	"hash"
-	"net/http"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
@@ -82,7 +82,7 @@ func (g *Gateway) beginPart(ctx context.Context, request *quirev1.UploadPartRequ
 	if len(request.PreviousPart) == 0 {
 		epoch, err := g.getLeaseEpoch(ctx)
 		initialState, _ := newResumableHash().MarshalBinary()
-		return &gatewaypb.UploadToken{LeaseEpoch: epoch, StartState: initialState, DetectedType: http.DetectContentType(request.Data)}, err
+		return &gatewaypb.UploadToken{LeaseEpoch: epoch, StartState: initialState, DetectedType: contenttype.DetectType(request.Data)}, err
 	}
 	previous, err := g.openToken(ctx, "previous_part", request.PreviousPart)
 	if err != nil {
@@ -105,7 +105,7 @@ func (g *Gateway) FinishUpload(ctx context.Context, request *quirev1.FinishUploa
 	}
 	digest := newResumableHash()
 	state, _ := digest.MarshalBinary()
-	handle := &gatewaypb.UploadToken{DetectedType: http.DetectContentType(nil)}
+	handle := &gatewaypb.UploadToken{DetectedType: contenttype.DetectType(nil)}
 	for index, sealed := range request.Parts {
 		part, err := g.openToken(ctx, "a part", sealed)
 		if err != nil {

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"mime"
-	"net/http"
 	"slices"
-	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -150,12 +148,12 @@ func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, er
 		return nil, errcode.New(errcode.TooLarge, "body has %d bytes; upload a body above %d bytes first", len(put.Body), keyspace.MaxChunkBytes)
 	default:
 		descriptor.Size, descriptor.SHA256 = uint64(len(put.Body)), sha256.Sum256(put.Body)
-		detectedType = http.DetectContentType(put.Body)
+		detectedType = contenttype.DetectType(put.Body)
 	}
 	descriptor.ContentType, descriptor.Metadata = cmp.Or(put.ContentType, detectedType), put.Metadata
 	descriptor.IsTypeDeclared, descriptor.ChangeTimeMs = put.ContentType != "", uint64(time.Now().UnixMilli())
 	descriptor.WriteTimeMs = cmp.Or(put.WriteTimeMs, descriptor.ChangeTimeMs)
-	descriptor.IsText = isTextBody(put.ContentType, strings.HasPrefix(detectedType, "text/"))
+	setTextFlags(descriptor, put.ContentType, detectedType)
 	return body, checkExpectedHash(put.ExpectedSha256, descriptor.SHA256[:])
 }
 
@@ -169,7 +167,7 @@ func replaceAttributes(source value, attributes *quirev1.Attributes) (value, err
 	}
 	body.descriptor.ContentType = cmp.Or(attributes.ContentType, body.descriptor.ContentType)
 	body.descriptor.IsTypeDeclared = body.descriptor.IsTypeDeclared || attributes.ContentType != ""
-	body.descriptor.IsText = isTextBody(attributes.ContentType, body.descriptor.IsText)
+	applyDeclaredType(&body.descriptor, attributes.ContentType)
 	body.descriptor.Metadata = attributes.Metadata
 	if source.body != nil {
 		return value{body: &body}, nil
@@ -206,23 +204,6 @@ func validateAttributes(contentType string, metadata map[string]string) error {
 		return errcode.New(errcode.TooLarge, "metadata has %d bytes; the limit is %d", metadataBytes, keyspace.MaxMetadataBytes)
 	}
 	return nil
-}
-
-// isTextBody decides from the declared type, and returns isTextByDefault if the declaration is
-// absent, malformed or the generic one that tools send for any file.
-func isTextBody(declaredType string, isTextByDefault bool) bool {
-	if declaredType != "" {
-		mediaType, _, err := mime.ParseMediaType(declaredType)
-		if err == nil && !strings.HasSuffix(mediaType, "/octet-stream") {
-			subtype := mediaType[strings.LastIndexAny(mediaType, "/+")+1:]
-			switch strings.TrimPrefix(subtype, "x-") {
-			case "json", "ndjson", "xml", "javascript", "yaml", "toml", "sql", "sh":
-				return true
-			}
-			return strings.HasPrefix(mediaType, "text/")
-		}
-	}
-	return isTextByDefault
 }
 
 // digestWrites identifies the logical writes: it is the same whether a body was uploaded or sent

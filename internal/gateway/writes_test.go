@@ -1,11 +1,12 @@
 package gateway
 
 import (
-	"strings"
 	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/object"
 )
 
-func TestIsTextBody(t *testing.T) {
+func TestSetTextFlags(t *testing.T) {
 	const detectedText, detectedBinary = "text/plain; charset=utf-8", "image/png"
 	for _, test := range []struct {
 		declared, detected string
@@ -16,12 +17,15 @@ func TestIsTextBody(t *testing.T) {
 		{"Text/Markdown; charset=UTF-8", detectedBinary, true},
 		{"application/ld+json", detectedBinary, true},
 		{"application/x-yaml", detectedBinary, true},
-		{"application/pdf", detectedText, false},
+		{"application/x-subrip", detectedText, true},
+		{"video/mp2t", detectedText, true},
+		{"application/x-binary", detectedText, false},
 		{"binary/octet-stream", detectedText, true},
 		{"not a media type", detectedText, true},
 	} {
-		if isTextBody(test.declared, strings.HasPrefix(test.detected, "text/")) != test.isExpected {
-			t.Errorf("isTextBody(%q, %q): expected %v", test.declared, test.detected, test.isExpected)
+		var descriptor object.Descriptor
+		if setTextFlags(&descriptor, test.declared, test.detected); descriptor.IsText != test.isExpected {
+			t.Errorf("setTextFlags(%q, %q): expected IsText %v", test.declared, test.detected, test.isExpected)
 		}
 	}
 }

@@ -22,6 +22,7 @@ const (
 	flagWriteTime
 	flagChangeTime
 	flagDeclaredType
+	flagDocument
 )
 
 // commonContentTypes are encoded as their index plus one. The list is part of the stored format:
@@ -56,8 +57,10 @@ type Descriptor struct {
 	// IsTypeDeclared is set if a caller stated ContentType, which is otherwise detected from the body.
 	IsTypeDeclared bool
 	// IsText is set with the content type, and selects the body for the full-text index.
-	IsText   bool
-	Metadata map[string]string
+	IsText bool
+	// IsDocument selects a body whose text must be extracted from a container, such as PDF or ZIP.
+	IsDocument bool
+	Metadata   map[string]string
 	// WriteTimeMs is the Unix time that the put stated, or that of its gateway's clock. No decision depends on it.
 	WriteTimeMs uint64
 	// ChangeTimeMs is the Unix time, by the gateway's clock, of the put, move or copy that last wrote
@@ -72,6 +75,9 @@ func (d *Descriptor) Append(buffer []byte) []byte {
 	var flags byte
 	if d.IsText {
 		flags |= flagText
+	}
+	if d.IsDocument {
+		flags |= flagDocument
 	}
 	if len(d.Chunks) == 0 {
 		flags |= flagInline
@@ -140,7 +146,7 @@ func (d *Descriptor) readHeader(reader *codec.Reader) (flags byte, err error) {
 		return 0, fmt.Errorf("descriptor has format version %d, expected %d: %w", version, descriptorFormatVersion, codec.ErrMalformed)
 	}
 	flags = reader.ReadUint8()
-	*d = Descriptor{IsText: flags&flagText != 0, IsTypeDeclared: flags&flagDeclaredType != 0, Size: reader.ReadUvarint()}
+	*d = Descriptor{IsText: flags&flagText != 0, IsDocument: flags&flagDocument != 0, IsTypeDeclared: flags&flagDeclaredType != 0, Size: reader.ReadUvarint()}
 	copy(d.SHA256[:], reader.ReadFixed(sha256.Size))
 	switch typeCode := int(reader.ReadUint8()); {
 	case typeCode == 0:

@@ -38,13 +38,13 @@ func GetCharset(contentType string) string {
 	return name
 }
 
-// isDecoded reports whether newDecodingReader would return body unchanged.
+// isDecoded reports whether NewDecodingReader would return body unchanged.
 func isDecoded(body []byte, charset string) bool {
 	return charset == DefaultCharset && !bytes.HasPrefix(body, []byte("\ufeff")) && utf8.Valid(body)
 }
 
-// newDecodingReader returns the text of body as valid UTF-8. A byte order mark overrides charset.
-func newDecodingReader(body io.Reader, charset string) io.Reader {
+// NewDecodingReader returns the text of body as valid UTF-8. A byte order mark overrides charset.
+func NewDecodingReader(body io.Reader, charset string) io.Reader {
 	var fallback transform.Transformer = transform.Nop
 	if declared, err := htmlindex.Get(charset); err == nil && charset != DefaultCharset {
 		fallback = declared.NewDecoder()

@@ -1,5 +1,6 @@
 // Package analysis turns a body into terms: it decodes the bytes, segments the text into words by
-// Unicode Standard Annex #29, and folds each word. docs/text-search.md states the rules.
+// Unicode Standard Annex #29 and at punctuation, and folds each word.
+// docs/text-search.md states the rules.
 //
 // Invariants:
 //   - The terms are a function of the body and of GetCharset(contentType). They do not depend on

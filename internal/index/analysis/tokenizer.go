@@ -36,6 +36,11 @@ type Batch struct {
 	edges []uint32
 }
 
+// NewTermBatch returns a batch whose only token has term, which is not folded.
+func NewTermBatch(term string) *Batch {
+	return &Batch{Tokens: []Token{{termEnd: uint32(len(term))}}, terms: slices.Grow([]byte(term), TermPaddingBytes)}
+}
+
 // GetTerm returns the term of token.
 func (b *Batch) GetTerm(token Token) []byte { return b.terms[token.termStart:token.termEnd] }
 
@@ -51,7 +56,7 @@ func (t *Tokenizer) TokenizeBytes(body []byte, contentType string, visit func(*B
 	charset := GetCharset(contentType)
 	if !isDecoded(body, charset) {
 		// A bytes.Reader does not fail, and the decoders substitute U+FFFD for invalid input.
-		_ = t.tokenizeStream(newDecodingReader(bytes.NewReader(body), charset), visit)
+		_ = t.tokenizeStream(NewDecodingReader(bytes.NewReader(body), charset), visit)
 		return
 	}
 	for len(body) > 0 {
@@ -74,7 +79,7 @@ func (t *Tokenizer) Tokenize(body io.Reader, contentType string, visit func(*Bat
 		return nil
 	}
 	body = io.MultiReader(bytes.NewReader(t.head), body)
-	return t.tokenizeStream(newDecodingReader(body, GetCharset(contentType)), visit)
+	return t.tokenizeStream(NewDecodingReader(body, GetCharset(contentType)), visit)
 }
 
 // ListTerms returns all terms of body in order.
@@ -135,7 +140,7 @@ func findWindowEnd(text []byte) int {
 	}
 	limit := windowBytes - 1
 	for end := limit; end > 0; end-- {
-		if byteClasses[text[end]] == classSeparator {
+		if isSeparator(text[end]) {
 			return end
 		}
 	}

@@ -44,10 +44,13 @@ func listReferenceTerms(text string) (terms []string) {
 		}
 		for _, character := range string(segment) {
 			info := classifyRune(character)
-			if (union|info)&flagKatakana != 0 && info&flagMark == 0 {
+			if info&flagMark == 0 && (info&flagAlphanumeric == 0 || (union|info)&flagKatakana != 0) {
 				finishWord()
 			}
-			if len(word) > 0 || info&(flagAlphanumeric|flagConnector) != 0 {
+			if info&flagExpanded != 0 {
+				terms = append(terms, listReferenceTerms(norm.NFKC.String(string(character)))...)
+			}
+			if len(word) > 0 || info&flagAlphanumeric != 0 {
 				word, union = utf8.AppendRune(word, character), union|info
 			}
 		}
@@ -84,12 +87,15 @@ func checkTerms(t interface{ Fatalf(string, ...any) }, body []byte, contentType 
 
 func TestTermsOfExamples(t *testing.T) {
 	for body, expected := range map[string]string{
-		"":                                   "",
-		" \r\n--- ___ 🙂":                     "",
-		"Hello, World! e-mail":               "hello world e mail",
-		"can't can’t 3.14 1,000 a.txt x_y":   "can't can't 3.14 1,000 a.txt x_y",
+		"":                                 "",
+		" \r\n--- ___ 🙂":                   "",
+		"Hello, World! e-mail":             "hello world e mail",
+		"can't can’t 3.14 1,000 a.txt x_y": "can t can t 3 14 1 000 a txt x y",
+		"10042,77001;950 _budget_ Acme's":  "10042 77001 950 budget acme s",
+		"\u2f47本 ㈱ 5㎏ ½ Acme™ x":           "日 本 株 5 kg 1 2 acme x",
+		"Łódź Søren İzmir Việt cœur мой ёж":  "lodz soren izmir viet coeur мой еж",
 		"Straße STRASSE STRAẞE":              "strasse strasse strasse",
-		"Müller Mu\u0308ller MÜLLER":         "müller müller müller",
+		"Müller Mu\u0308ller MÜLLER":         "muller muller muller",
 		"Sil\u00adben ﬁn ＡＢＣ１":               "silben fin abc1",
 		"Привет, МИР":                        "привет мир",
 		"ΟΔΟΣ οδος":                          "οδοσ οδοσ",
@@ -194,7 +200,7 @@ func FuzzTokenize(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte, charsetIndex uint8) {
 		charset := charsets[int(charsetIndex)%len(charsets)]
 		contentType := "text/plain; charset=" + charset
-		text, err := io.ReadAll(newDecodingReader(iotest.OneByteReader(bytes.NewReader(body)), GetCharset(contentType)))
+		text, err := io.ReadAll(NewDecodingReader(iotest.OneByteReader(bytes.NewReader(body)), GetCharset(contentType)))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"bytes"
+	"strings"
 	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
@@ -18,7 +19,8 @@ const (
 	foldedRuneMask runeInfo = 1<<21 - 1
 	flagComputed   runeInfo = 1 << (20 + iota)
 	flagAlphanumeric
-	flagConnector
+	// flagExpanded is set for a symbol that stands for the words of its compatibility form, like ㎏ or ½.
+	flagExpanded
 	flagKatakana
 	// flagMark is set for a character that belongs to the preceding one.
 	flagMark
@@ -61,8 +63,8 @@ func classifyRune(character rune) runeInfo {
 	switch {
 	case unicode.IsMark(character), isIgnorable(character), character == 'ﾞ', character == 'ﾟ':
 		return flagComputed | flagMark
-	case unicode.Is(unicode.Pc, character):
-		return flagComputed | flagConnector
+	case isExpandedSymbol(character):
+		return flagComputed | flagExpanded
 	case !unicode.IsLetter(character) && !unicode.IsNumber(character):
 		return flagComputed
 	case unicode.Is(unicode.Katakana, character), character == 'ー', character == 'ｰ':
@@ -75,18 +77,42 @@ func isIgnorable(character rune) bool {
 	return unicode.In(character, unicode.Cf, unicode.Variation_Selector)
 }
 
+// isExpandedSymbol excludes the trademark signs, whose letters would interrupt a phrase.
+func isExpandedSymbol(character rune) bool {
+	if !unicode.In(character, unicode.So, unicode.No) || character == '™' || character == '℠' {
+		return false
+	}
+	return !norm.NFKC.IsNormalString(string(character))
+}
+
+// diacritics holds the accents of Latin, Greek and Cyrillic, and the vowel marks of Hebrew and Arabic.
+var diacritics = &unicode.RangeTable{R16: []unicode.Range16{
+	{Lo: 0x300, Hi: 0x36f, Stride: 1}, {Lo: 0x591, Hi: 0x5c7, Stride: 1}, {Lo: 0x64b, Hi: 0x652, Stride: 1},
+}}
+
+// letterReplacer maps the letters that have no decomposition. It composes й, which is no accented и.
+var letterReplacer = strings.NewReplacer("ø", "o", "ł", "l", "đ", "d", "ħ", "h", "ı", "i", "æ", "ae", "œ", "oe", "и\u0306", "й")
+
 // foldWord defines the term of a word, before abbreviateTerm.
 func foldWord(word []byte) []byte {
-	word = bytes.Map(func(character rune) rune {
-		if isIgnorable(character) {
+	folded := letterReplacer.Replace(string(cases.Fold().Bytes(norm.NFKD.Bytes(word))))
+	return norm.NFKC.AppendString(nil, strings.Map(func(character rune) rune {
+		if isIgnorable(character) || unicode.Is(diacritics, character) {
 			return -1
 		}
-		if character == '’' {
-			return '\''
-		}
 		return character
-	}, word)
-	return norm.NFKC.Bytes(cases.Fold().Bytes(norm.NFKD.Bytes(word)))
+	}, folded))
+}
+
+// appendExpansion appends a token for each word in the compatibility form of the symbol Text[start:end].
+func (b *Batch) appendExpansion(start, end uint32) {
+	text, firstIndex := b.Text, len(b.Tokens)
+	b.Text = norm.NFKC.Bytes(text[start:end])
+	b.scanUnicode(0, uint32(len(b.Text)))
+	b.Text = text
+	for index := firstIndex; index < len(b.Tokens); index++ {
+		b.Tokens[index].Start, b.Tokens[index].End = start, end
+	}
 }
 
 // scanUnicode appends the tokens of Text[start:end], which starts and ends at word boundaries.
@@ -109,10 +135,13 @@ func (b *Batch) scanWord(start, limit uint32) (end uint32) {
 	for end = start; end < limit; {
 		character, size := utf8.DecodeRune(b.Text[end:limit])
 		info := getRuneInfo(character)
-		if union == 0 && info&(flagAlphanumeric|flagConnector) == 0 {
+		if union == 0 && info&flagAlphanumeric == 0 {
+			if info&flagExpanded != 0 {
+				b.appendExpansion(start, end+uint32(size))
+			}
 			return end + uint32(size)
 		}
-		if union != 0 && (union|info)&flagKatakana != 0 && info&flagMark == 0 {
+		if union != 0 && info&flagMark == 0 && (info&flagAlphanumeric == 0 || (union|info)&flagKatakana != 0) {
 			break
 		}
 		union |= info
@@ -122,10 +151,6 @@ func (b *Batch) scanWord(start, limit uint32) (end uint32) {
 			b.terms = utf8.AppendRune(b.terms, rune(info&foldedRuneMask))
 		}
 		end += uint32(size)
-	}
-	if union&flagAlphanumeric == 0 {
-		b.terms = b.terms[:termStart]
-		return end
 	}
 	if !isContextFree {
 		b.terms = append(b.terms[:termStart], foldWord(b.Text[start:end])...)

@@ -126,6 +126,21 @@ func (v *View) VisitEntries(startKey string, visit func(Entry) bool) {
 	})
 }
 
+// VisitNames visits every entry in key order, with the part of its key after the last "/". It returns
+// ctx.Err() if ctx ends first.
+func (v *View) VisitNames(ctx context.Context, visit func(entry Entry, name []byte)) (err error) {
+	v.visitRecords("", func(leaf *node, start, end int) bool {
+		leaf.prefetchContents()
+		for slot := start; slot < end; slot++ {
+			entry := leaf.getEntry(slot)
+			visit(entry, entry.getName())
+		}
+		err = ctx.Err()
+		return err == nil
+	})
+	return err
+}
+
 // VisitMatches is VisitEntries for the keys that match pattern. It skips the leaves that lack one
 // of the pattern's literals. It returns ctx.Err() if ctx ends first.
 func (v *View) VisitMatches(ctx context.Context, startKey string, pattern *glob.Pattern, visit func(Entry) bool) (err error) {

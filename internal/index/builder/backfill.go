@@ -61,7 +61,7 @@ func (l *lineage) runBackfill(ctx context.Context) {
 func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint, unseen *roaring.Bitmap) error {
 	var workers errgroup.Group
 	for remaining := l.keyRange; !remaining.IsEmpty() && !unseen.IsEmpty(); {
-		if err := l.acquireBackfillSlot(ctx); err != nil {
+		if err := l.acquireTokenizerSlot(ctx, l.host.backfillSlots); err != nil {
 			return cmp.Or(workers.Wait(), err)
 		}
 		var batch backfillBatch
@@ -78,14 +78,14 @@ func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint
 	return workers.Wait()
 }
 
-// acquireBackfillSlot also waits until there is memory for another segment.
-func (l *lineage) acquireBackfillSlot(ctx context.Context) error {
+// acquireTokenizerSlot also waits until there is memory for another segment.
+func (l *lineage) acquireTokenizerSlot(ctx context.Context, slots semaphore) error {
 	for l.waitForMemoryBudget(ctx) {
 		l.mutex.Lock()
 		hasMemory := l.getSegmentMemoryBytesLocked() < maxBackfillMemoryBytes
 		l.mutex.Unlock()
 		if hasMemory {
-			return l.host.backfillSlots.acquire(ctx)
+			return slots.acquire(ctx)
 		}
 		if !lifetime.Sleep(ctx, memoryPollInterval) {
 			break

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
+	"github.com/palisade-docs/quire/internal/index/extraction"
 )
 
 // bindGroupCount is the number of contents that are looked up together, under one lock.
@@ -27,6 +28,7 @@ type changeBinder struct {
 	contents      [bindGroupCount]contenttable.ContentID
 	descriptors   [bindGroupCount][]byte
 	changeIndexes [bindGroupCount]int
+	isDeferred    [bindGroupCount]bool
 }
 
 // bindCommits appends the changes of commits, and queues the bodies that the lineage has not seen.
@@ -58,11 +60,12 @@ func (b *changeBinder) addChange(key string, version uint64, encodedDescriptor [
 		change.Size = descriptor.Size
 	}
 	b.changes = append(b.changes, change)
-	if !descriptor.IsText || b.err != nil {
+	if !extraction.IsCandidate(&descriptor) || b.err != nil {
 		return
 	}
 	index := b.pendingCount
 	b.contents[index], b.descriptors[index], b.changeIndexes[index] = contenttable.ComputeContentID(&descriptor), encodedDescriptor, len(b.changes)-1
+	b.isDeferred[index] = isDeferred(&descriptor)
 	if b.pendingCount++; b.pendingCount == bindGroupCount {
 		b.bindPending()
 	}
@@ -85,11 +88,20 @@ func (b *changeBinder) bindPending() {
 		change := &b.changes[b.changeIndexes[index]]
 		var isNew bool
 		if change.Document, isNew = l.tracker.BindContent(content); !isNew {
+			if l.deferred.hasDocument(change.Document) {
+				l.deferred.addKey(change.Document, change.Key)
+			}
 			continue
 		}
 		l.changeCount++
 		l.documentCount++
-		if !b.isQueueing || !l.queue.pushJob(tokenizerJob{document: change.Document, size: change.Size, descriptor: b.descriptors[index]}) {
+		job, isQueued := tokenizerJob{document: change.Document, size: change.Size, descriptor: b.descriptors[index]}, false
+		if b.isQueueing && b.isDeferred[index] {
+			isQueued = l.deferJobLocked(change.Key, job)
+		} else if b.isQueueing {
+			isQueued = l.queue.pushJob(job)
+		}
+		if !isQueued {
 			l.tracker.MarkMissing(change.Document)
 			l.backfillSignal.Send()
 		}

@@ -111,7 +111,9 @@ func (f *fixture) populate() (version quire.Version) {
 	for _, tenant := range tenants {
 		f.putNotes(tenant+"a/", 15)
 		f.putNotes(tenant+"b/", 15)
-		version = f.commit(func(tx *quire.Tx) { tx.Put(tenant+"image", []byte("alpha"), quire.WithContentType("image/png")) })
+		version = f.commit(func(tx *quire.Tx) {
+			tx.Put(tenant+"image", []byte("alpha"), quire.WithContentType("application/x-binary"))
+		})
 	}
 	f.checkIndexes()
 	return version

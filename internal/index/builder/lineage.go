@@ -67,6 +67,7 @@ type lineage struct {
 	// segments have disjoint documents, which include every indexed one.
 	segments []*textSegment
 	queue    tokenizerQueue
+	deferred deferredDocuments
 	// changeCount rises whenever the bindings or the content table gain something.
 	changeCount uint64
 	// documentCount counts the documents that were created since the lineage was loaded.
@@ -95,7 +96,7 @@ func newLineage(owner *partition, directory *generationstore.Directory) *lineage
 		host: owner.host, partition: owner, keyRange: owner.keyRange, directory: directory,
 		rebuildCount: owner.host.config.View.GetState().Map.IndexRebuildCount, tasks: lifetime.NewGroup(),
 		backfillSignal: lifetime.NewSignal(), mergeSignal: lifetime.NewSignal(), diskSignal: lifetime.NewSignal(), memoryMergeSlot: make(semaphore, 1),
-		tracker: coverage.NewTracker(), recovery: recoveryRebuild, progress: recoveryProgress{isActive: true},
+		tracker: coverage.NewTracker(), deferred: newDeferredDocuments(), recovery: recoveryRebuild, progress: recoveryProgress{isActive: true},
 	}
 }
 
@@ -197,6 +198,7 @@ func (l *lineage) publishPathLocked() {
 
 // publishTextLocked publishes the newest complete checkpoint if it is new, or in any case if isForced.
 func (l *lineage) publishTextLocked(isForced bool) {
+	defer l.publishPartialTextLocked()
 	checkpoint, isFound := l.tracker.FindCompleteCheckpoint()
 	if !isFound {
 		return

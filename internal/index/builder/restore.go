@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
+	"github.com/palisade-docs/quire/internal/index/extraction"
 	"github.com/palisade-docs/quire/internal/index/generation"
 )
 
@@ -95,7 +96,7 @@ func (r *generationRestorer) bindEntry(entry object.Entry) (bindings.Binding, er
 	var descriptor object.Descriptor
 	err := descriptor.DecodeHeader(entry.Descriptor)
 	binding := bindings.Binding{Key: entry.Key, Version: entry.Version, Size: descriptor.Size}
-	if err != nil || r.indexed == nil || !descriptor.IsText {
+	if err != nil || r.indexed == nil || !extraction.IsCandidate(&descriptor) {
 		return binding, err
 	}
 	content := contenttable.ComputeContentID(&descriptor)
@@ -120,7 +121,7 @@ func (r *generationRestorer) bindEntry(entry object.Entry) (bindings.Binding, er
 
 func (r *generationRestorer) tokenizeAddedContents(ctx context.Context) error {
 	for len(r.queue.jobs) > 0 {
-		built, err := r.lineage.buildSegment(ctx, r.queue.popBatch(), nil)
+		built, err := r.lineage.buildSegment(ctx, r.queue.popBatch(maxBatchBytes), nil)
 		if built != nil {
 			r.result.Segments = append(r.result.Segments, built)
 		}

@@ -29,6 +29,8 @@ type tokenizerJob struct {
 	descriptor []byte
 }
 
+func (j tokenizerJob) getQueueBytes() int { return len(j.descriptor) + jobOverheadBytes }
+
 // tokenizerQueue holds the new documents of the journal, in ascending order.
 type tokenizerQueue struct {
 	jobs        []tokenizerJob
@@ -41,15 +43,15 @@ func (q *tokenizerQueue) pushJob(job tokenizerJob) bool {
 	if q.byteCount >= maxQueueBytes {
 		return false
 	}
-	q.jobs, q.byteCount = append(q.jobs, job), q.byteCount+len(job.descriptor)+jobOverheadBytes
+	q.jobs, q.byteCount = append(q.jobs, job), q.byteCount+job.getQueueBytes()
 	return true
 }
 
-func (q *tokenizerQueue) popBatch() []tokenizerJob {
+func (q *tokenizerQueue) popBatch(maxBodyBytes uint64) []tokenizerJob {
 	count := 0
-	for bodyBytes := uint64(0); count < min(len(q.jobs), maxBatchDocumentCount) && bodyBytes < maxBatchBytes; count++ {
+	for bodyBytes := uint64(0); count < min(len(q.jobs), maxBatchDocumentCount) && bodyBytes < maxBodyBytes; count++ {
 		bodyBytes += q.jobs[count].size
-		q.byteCount -= len(q.jobs[count].descriptor) + jobOverheadBytes
+		q.byteCount -= q.jobs[count].getQueueBytes()
 	}
 	batch := slices.Clone(q.jobs[:count])
 	clear(q.jobs[:count])
@@ -74,7 +76,7 @@ func (l *lineage) drainQueue(ctx context.Context) {
 			l.mutex.Unlock()
 			return
 		}
-		batch := l.queue.popBatch()
+		batch := l.queue.popBatch(maxBatchBytes)
 		l.startTokenizerLocked()
 		l.mutex.Unlock()
 		if _, err := l.tokenizeBatch(ctx, batch, nil); err != nil {
@@ -105,6 +107,7 @@ func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, limite
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.deferred.removeDocuments(jobs)
 	if len(failed) > 0 {
 		l.host.metrics.unreadableBodies.Add(float64(len(failed)))
 		l.tracker.MarkMissing(failed...)
@@ -149,21 +152,6 @@ func (l *lineage) buildSegment(ctx context.Context, jobs []tokenizerJob, limiter
 		return nil, errors.Join(failure, err)
 	}
 	return built, failure
-}
-
-func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document uint32, body *documentBody, limiter *throttle.Limiter) error {
-	if body.err != nil {
-		return body.err
-	}
-	if !isStreamed(&body.descriptor) {
-		writer.AddBytes(document, body.content, body.descriptor.ContentType)
-		return nil
-	}
-	if err := l.host.config.FS.MkdirAll(l.directory.GetSpillPath(), 0o700); err != nil {
-		return err
-	}
-	reader := &chunkReader{ctx: ctx, blobs: l.host.config.Blobs, limiter: limiter, chunks: body.descriptor.Chunks}
-	return writer.AddDocument(document, reader, body.descriptor.ContentType)
 }
 
 func isStreamed(descriptor *object.Descriptor) bool {

@@ -12,7 +12,8 @@ import (
 // Catalog holds the generations of one node. It is safe for concurrent use.
 type Catalog struct {
 	mutex sync.Mutex
-	// histories hold entries in order of publication, after the restored ones, and are never empty.
+	// histories hold entries in order of publication, after the restored ones, and are never empty. A
+	// generation precedes the partial ones of later versions.
 	histories map[historyKey][]*entry
 	// published is closed and replaced by each Publish and by Close.
 	published    chan struct{}
@@ -84,6 +85,7 @@ func (c *Catalog) wakeWaiters() {
 }
 
 // Publish retains g and makes it the current generation of the partition. g must not be modified afterwards.
+// A complete generation and a newer partial one are current together.
 func (c *Catalog) Publish(partitionID uint64, kind Kind, g *Generation) {
 	c.updateEntries(func() []*entry {
 		if c.isClosed {
@@ -92,10 +94,16 @@ func (c *Catalog) Publish(partitionID uint64, kind Kind, g *Generation) {
 		g.Retain()
 		key := historyKey{partitionID, kind}
 		history := c.histories[key]
-		if len(history) > 0 {
-			history[len(history)-1].supersededAt = time.Now()
+		index := len(history)
+		for index > 0 && history[index-1].generation.isPartial() && history[index-1].generation.Through > g.Through {
+			index--
 		}
-		c.histories[key] = append(history, &entry{generation: g})
+		for _, earlier := range history[:index] {
+			if earlier.isCurrent() && (earlier.generation.isPartial() || !g.isPartial()) {
+				earlier.supersededAt = time.Now()
+			}
+		}
+		c.histories[key] = slices.Insert(history, index, &entry{generation: g})
 		c.wakeWaiters()
 		return c.enforceRetention()
 	})
@@ -137,7 +145,7 @@ func (c *Catalog) Acquire(selector Selector, version uint64) *Generation {
 	var best *Generation
 	for _, candidate := range slices.Backward(c.histories[selector.getHistoryKey()]) {
 		g := candidate.generation
-		if !g.Range.Covers(selector.Range) {
+		if !g.canAnswer(selector.Range) {
 			continue
 		}
 		// A generation that ends at version answers without replaying changes.
@@ -158,7 +166,7 @@ func (c *Catalog) WaitForCoverage(ctx context.Context, selector Selector, minVer
 		c.mutex.Lock()
 		var intervals []Interval
 		for _, candidate := range c.histories[selector.getHistoryKey()] {
-			if g := candidate.generation; g.Range.Covers(selector.Range) {
+			if g := candidate.generation; g.canAnswer(selector.Range) {
 				intervals = append(intervals, Interval{From: g.From, Through: g.Through})
 			}
 		}

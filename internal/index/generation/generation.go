@@ -33,6 +33,15 @@ type Generation struct {
 	Bindings      *bindings.Set
 	// Segments of a text generation hold every document that is bound in [From, Through].
 	Segments []*segment.Segment
+	// HasPendingKey is set for a partial text generation, whose Segments lack the documents of some keys.
+	// It reports whether keyRange may contain such a key.
+	HasPendingKey func(keyRange keyspace.Range) bool
+}
+
+func (g *Generation) isPartial() bool { return g.HasPendingKey != nil }
+
+func (g *Generation) canAnswer(keyRange keyspace.Range) bool {
+	return g.Range.Covers(keyRange) && (!g.isPartial() || !g.HasPendingKey(keyRange))
 }
 
 // Retain adds a reference to each segment.

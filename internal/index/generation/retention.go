@@ -69,8 +69,10 @@ func (e *entry) getPriority(now time.Time) Priority {
 	return priorityUnleased
 }
 
+func (e *entry) isCurrent() bool { return e.supersededAt.IsZero() }
+
 func (e *entry) isExpired(now time.Time) bool {
-	return now.Sub(e.supersededAt) >= historyDuration && e.getPriority(now) == priorityUnleased
+	return !e.isCurrent() && now.Sub(e.supersededAt) >= historyDuration && e.getPriority(now) == priorityUnleased
 }
 
 func (e *entry) getUnsharedBytes(successor *Generation) int64 {
@@ -91,9 +93,8 @@ func (c *Catalog) enforceRetention() (removed []*entry) {
 	now := time.Now()
 	hasSuperseded := false
 	for key, history := range c.histories {
-		current := history[len(history)-1]
 		c.histories[key] = slices.DeleteFunc(history, func(candidate *entry) bool {
-			isExpired := candidate != current && candidate.isExpired(now)
+			isExpired := candidate.isExpired(now)
 			if isExpired {
 				removed = append(removed, candidate)
 			}
@@ -122,7 +123,9 @@ func (c *Catalog) exceedsMemoryBound() bool {
 	for _, history := range c.histories {
 		availableBytes += history[len(history)-1].generation.Bindings.GetMemoryBytes()
 		for index, successor := range history[1:] {
-			availableBytes -= history[index].getUnsharedBytes(successor.generation)
+			if !history[index].isCurrent() {
+				availableBytes -= history[index].getUnsharedBytes(successor.generation)
+			}
 		}
 	}
 	return availableBytes < 0
@@ -133,7 +136,10 @@ func (c *Catalog) evictEntry(now time.Time) *entry {
 	var victim *entry
 	var victimKey historyKey
 	for key, history := range c.histories {
-		for _, candidate := range history[:len(history)-1] {
+		for _, candidate := range history {
+			if candidate.isCurrent() {
+				continue
+			}
 			if victim == nil || cmp.Or(cmp.Compare(candidate.getPriority(now), victim.getPriority(now)), candidate.supersededAt.Compare(victim.supersededAt)) < 0 {
 				victim, victimKey = candidate, key
 			}

@@ -110,6 +110,8 @@ func (c *Coordinator) Search(ctx context.Context, request *quirev1.SearchRequest
 // buildResponse advances state, which describes the earlier pages, past hits.
 func buildResponse(p *plan, state *querypb.PageToken, hits []*querypb.Hit) (response *quirev1.SearchResponse, err error) {
 	response = &quirev1.SearchResponse{Version: state.Version, Total: state.Total, TotalBytes: state.TotalBytes, Hits: make([]*quirev1.SearchHit, len(hits))}
+	statistics := decodeStatistics(state.Statistics)
+	response.Unindexed, response.UnindexedByReason = statistics.CountSkipped(), statistics.SkippedCounts
 	for index, hit := range hits {
 		response.Hits[index] = &quirev1.SearchHit{Key: hit.Key, Size: hit.Size, Version: hit.Version, Score: hit.Score}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/extraction"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/segment"
@@ -19,9 +20,10 @@ import (
 
 // textMatches is the result of a text query in one partition, before ranking. It is immutable.
 type textMatches struct {
-	// views divide the scope, and matches has an element for each.
+	// views divide the scope, and matches and names have an element for each.
 	views      []*bindings.View
 	matches    []*textquery.Matches
+	names      []nameMatches
 	statistics textquery.Statistics
 }
 
@@ -52,10 +54,13 @@ func findMatches(ctx context.Context, view *bindings.View, workerCount int, segm
 	if err != nil {
 		return nil, err
 	}
-	found := &textMatches{views: view.Split(workerCount), matches: make([]*textquery.Matches, workerCount)}
+	found := &textMatches{views: view.Split(workerCount), matches: make([]*textquery.Matches, workerCount), names: make([]nameMatches, workerCount)}
 	err = runInParallel(len(found.views), workerCount, func(index int) (err error) {
 		documents := found.views[index].GetDocuments()
 		found.matches[index], err = parsed.Evaluate(ctx, segments, textquery.Scope{Documents: documents.Documents, ExtraCounts: documents.ExtraCounts})
+		if err == nil {
+			found.names[index], err = findNameMatches(ctx, found.views[index], segments, parsed)
+		}
 		return err
 	})
 	if err != nil {
@@ -64,6 +69,7 @@ func findMatches(ctx context.Context, view *bindings.View, workerCount int, segm
 	for _, matches := range found.matches {
 		found.statistics.Add(matches.Statistics)
 	}
+	found.statistics.AddSkipped(string(extraction.NotText), view.GetTotals().Count-found.statistics.ObjectCount-found.statistics.CountSkipped())
 	return found, nil
 }
 
@@ -81,15 +87,14 @@ func (m *textMatches) rankMatches(ctx context.Context, workerCount int, request 
 	err := runInParallel(len(m.views), workerCount, func(index int) error {
 		partials[index] = &querypb.PartitionResponse{}
 		matches := m.matches[index]
-		if matches.Documents.IsEmpty() {
+		if matches.Documents.IsEmpty() && len(m.names[index].entries) == 0 {
 			return nil
 		}
-		scores := newScoreTable(matches.Documents.ToArray())
-		matches.VisitScores(statistics, scores.setScore)
+		scorer := newEntryScorer(statistics, matches, m.names[index])
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		rankEntries(m.views[index], scores, request, partials[index])
+		rankEntries(m.views[index], scorer, request, partials[index])
 		return nil
 	})
 	if err != nil {
@@ -108,16 +113,15 @@ func selectBestHits(hits []*querypb.Hit, limit int) []*querypb.Hit {
 	return hits[:min(len(hits), limit)]
 }
 
-// rankEntries fills in the totals and the hits of the keys whose documents have scores.
-func rankEntries(view *bindings.View, scores scoreTable, request *querypb.PartitionRequest, response *querypb.PartitionResponse) {
+// rankEntries fills in the totals and the hits of the keys that match.
+func rankEntries(view *bindings.View, scorer *entryScorer, request *querypb.PartitionRequest, response *querypb.PartitionResponse) {
 	best := topEntries{limit: int(request.Limit), threshold: math.Inf(-1)}
 	after := request.After
 	view.VisitEntries("", func(entry bindings.Entry) bool {
-		found := scores.findScore(entry.GetDocument())
-		if found == nil {
+		score, isMatch := scorer.scoreEntry(entry)
+		if !isMatch {
 			return true
 		}
-		score := *found
 		response.Total++
 		response.TotalBytes += entry.GetSize()
 		if after == nil || score < after.Score || score == after.Score && entry.CompareKey(after.Key) > 0 {
@@ -163,9 +167,13 @@ func (t *topEntries) truncateEntries() {
 }
 
 func encodeStatistics(statistics textquery.Statistics) *querypb.Statistics {
-	return &querypb.Statistics{ObjectCount: statistics.ObjectCount, TokenCount: statistics.TokenCount, ObjectFrequencies: statistics.ObjectFrequencies}
+	return &querypb.Statistics{
+		ObjectCount: statistics.ObjectCount, TokenCount: statistics.TokenCount, ObjectFrequencies: statistics.ObjectFrequencies, SkippedCounts: statistics.SkippedCounts,
+	}
 }
 
 func decodeStatistics(message *querypb.Statistics) textquery.Statistics {
-	return textquery.Statistics{ObjectCount: message.GetObjectCount(), TokenCount: message.GetTokenCount(), ObjectFrequencies: message.GetObjectFrequencies()}
+	return textquery.Statistics{
+		ObjectCount: message.GetObjectCount(), TokenCount: message.GetTokenCount(), ObjectFrequencies: message.GetObjectFrequencies(), SkippedCounts: message.GetSkippedCounts(),
+	}
 }

@@ -104,7 +104,7 @@ func (f *fixture) checkVersion(_ context.Context, requested uint64) (uint64, err
 func (f *fixture) Get(_ context.Context, version uint64, keys []string) (entries []object.Entry, _ error) {
 	for _, key := range keys {
 		stored := f.states[version][key]
-		descriptor := object.Descriptor{Size: uint64(len(stored.body)), ContentType: textContentType, Inline: []byte(stored.body)}
+		descriptor := object.Descriptor{Size: uint64(len(stored.body)), ContentType: textContentType, IsText: true, Inline: []byte(stored.body)}
 		if strings.HasPrefix(stored.body, "chunked") || strings.HasPrefix(stored.body, "lost") {
 			descriptor.Inline, descriptor.Chunks = nil, []object.ChunkRef{{ID: object.ChunkID{Sequence: stored.version}, Size: uint32(len(stored.body))}}
 		}
@@ -233,6 +233,12 @@ func (f *fixture) checkAllPages(request *quirev1.SearchRequest, betweenPages fun
 			expected.Version, expected.Total = response.Version, uint64(len(remaining))
 			for _, hit := range remaining {
 				expected.TotalBytes += hit.Size
+			}
+			for key, stored := range f.states[response.Version] {
+				if request.GetText() != "" && strings.HasPrefix(key, request.Scope) && stored.body == binaryBody {
+					expected.Unindexed++
+					expected.UnindexedByReason = map[string]uint64{"not_text": expected.Unindexed}
+				}
 			}
 		}
 		hitCount := min(len(remaining), int(cmp.Or(request.Limit, defaultPageSize)))

@@ -42,6 +42,12 @@ func newPlan(request *quirev1.SearchRequest) (*plan, error) {
 		keyRange: keyspace.NewPrefixRange(request.Scope), limit: int(min(cmp.Or(request.Limit, defaultPageSize), maxPageSize)),
 		minVersion: request.MinVersion, maxWaitMs: request.MaxWaitMs,
 	}
+	if request.ExactScope {
+		if err := keyspace.ValidateKey(request.Scope); err != nil {
+			return nil, err
+		}
+		p.keyRange = keyspace.Range{Start: request.Scope, End: keyspace.GetSuccessor(request.Scope)}
+	}
 	if err := p.parseQuery(request); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/index/extraction"
 	"github.com/palisade-docs/quire/internal/index/textquery"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -46,7 +47,7 @@ func (b *snippetBuilder) addSnippets(ctx context.Context, flow admission.Flow, q
 	remainingBytes := maxSnippetFetchBytes
 	for index, entry := range entries {
 		var descriptor object.Descriptor
-		if !entry.Exists() || descriptor.Decode(entry.Descriptor) != nil {
+		if !entry.Exists() || descriptor.Decode(entry.Descriptor) != nil || !extraction.IsCandidate(&descriptor) {
 			continue
 		}
 		fetchBytes := truncateChunks(&descriptor)
@@ -75,8 +76,9 @@ func (b *snippetBuilder) addSnippets(ctx context.Context, flow admission.Flow, q
 
 // truncateChunks drops the chunks beyond what a snippet can use, and returns the size of the rest.
 func truncateChunks(descriptor *object.Descriptor) (byteCount int) {
+	needsWholeBody := descriptor.IsDocument || !descriptor.IsText
 	for index, ref := range descriptor.Chunks {
-		if byteCount += int(ref.Size); byteCount >= textquery.MaxSnippetScanBytes {
+		if byteCount += int(ref.Size); byteCount >= textquery.MaxSnippetScanBytes && !needsWholeBody {
 			descriptor.Chunks = descriptor.Chunks[:index+1]
 			break
 		}
@@ -85,13 +87,13 @@ func truncateChunks(descriptor *object.Descriptor) (byteCount int) {
 }
 
 func (b *snippetBuilder) buildSnippet(ctx context.Context, flow admission.Flow, query *textquery.Query, descriptor *object.Descriptor) (textquery.Snippet, error) {
-	readers := []io.Reader{bytes.NewReader(descriptor.Inline)}
+	parts := [][]byte{descriptor.Inline}
 	for _, ref := range descriptor.Chunks {
 		data, err := b.chunks.GetChunk(ctx, ref)
 		if err != nil {
 			return textquery.Snippet{}, err
 		}
-		readers = append(readers, bytes.NewReader(data))
+		parts = append(parts, data)
 	}
 	ticket, err := b.workers.WaitForAdmission(ctx, flow, admission.SlotCost)
 	if err != nil {
@@ -101,5 +103,23 @@ func (b *snippetBuilder) buildSnippet(ctx context.Context, flow admission.Flow, 
 	if ctx.Err() != nil {
 		return textquery.Snippet{}, ctx.Err()
 	}
-	return query.BuildSnippet(io.MultiReader(readers...), descriptor.ContentType)
+	body, variant := bytes.Join(parts, nil), extraction.GetVariant(descriptor)
+	if extraction.IsPlainText(body, variant) {
+		return query.BuildSnippet(bytes.NewReader(body), descriptor.ContentType)
+	}
+	return buildExtractedSnippet(ctx, query, body, variant)
+}
+
+// buildExtractedSnippet extracts only as far as the first match.
+func buildExtractedSnippet(ctx context.Context, query *textquery.Query, body []byte, variant extraction.Variant) (textquery.Snippet, error) {
+	reader, writer := io.Pipe()
+	var extractor sync.WaitGroup
+	defer extractor.Wait()
+	defer reader.Close()
+	extractor.Go(func() {
+		// After a timeout, or at the end of a truncated body, the text so far still gives a snippet.
+		_ = extraction.WriteText(ctx, writer, body, variant)
+		_ = writer.Close()
+	})
+	return query.BuildSnippet(reader, "")
 }

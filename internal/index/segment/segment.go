@@ -34,6 +34,9 @@ type Segment struct {
 	// removeFile is set if the file is temporary.
 	removeFile func()
 
+	// skipped caches GetSkippedDocuments.
+	skipped atomic.Pointer[map[string]*roaring.Bitmap]
+
 	referenceCount atomic.Int64
 	onRelease      atomic.Pointer[func()]
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/index/analysis"
+	"github.com/palisade-docs/quire/internal/index/extraction"
 )
 
 func TestMetadataOfAnotherTokenizerVersionIsRefused(t *testing.T) {
@@ -14,8 +15,10 @@ func TestMetadataOfAnotherTokenizerVersionIsRefused(t *testing.T) {
 	if err := new(Segment).decodeMetadata(metadata); err != nil {
 		t.Fatalf("unexpected error for the current version: %v", err)
 	}
-	metadata = bytes.Replace(metadata, []byte(analysis.Version), []byte(strings.ToUpper(analysis.Version)), 1)
-	if err := new(Segment).decodeMetadata(metadata); err == nil || !strings.Contains(err.Error(), "tokenizer version") {
-		t.Errorf("error %v, expected a tokenizer version mismatch", err)
+	for _, version := range []string{analysis.Version, extraction.Version} {
+		altered := bytes.Replace(metadata, []byte(version), []byte(strings.ToUpper(version)), 1)
+		if err := new(Segment).decodeMetadata(altered); err == nil || !strings.Contains(err.Error(), "tokenizer version") {
+			t.Errorf("error %v, expected a tokenizer version mismatch", err)
+		}
 	}
 }

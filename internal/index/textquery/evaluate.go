@@ -63,7 +63,7 @@ func (q *Query) Evaluate(ctx context.Context, segments []*segment.Segment, scope
 		scope.Documents = roaring.New()
 	}
 	clauseCount := len(q.scoringClauses)
-	matches := &Matches{Documents: roaring.New(), Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}}
+	matches := &Matches{Documents: roaring.New(), skipped: roaring.New(), Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}}
 	e := evaluatorPool.Get().(*evaluator)
 	defer e.release()
 	e.ctx, e.scope, e.matches, e.uncheckedWork, e.err = ctx, scope, matches, 0, ctx.Err()
@@ -80,6 +80,7 @@ func (q *Query) Evaluate(ctx context.Context, segments []*segment.Segment, scope
 			coveredCount += count
 			e.startSegment(s)
 			e.selectScope(int(count), repeatedIDs)
+			e.removeSkippedDocuments()
 			e.evaluateRoot(q.root)
 			e.collectMatches()
 		}
@@ -157,6 +158,26 @@ func (e *evaluator) selectScope(scopeCount int, repeatedIDs *roaring.Bitmap) {
 	e.inScope, e.isUniform = inScope, scopeCount == len(ids) && e.repeated == nil
 	e.candidates = e.newSet()
 	copy(e.candidates, inScope)
+}
+
+// removeSkippedDocuments moves the segment's skipped documents from the scope to SkippedCounts.
+func (e *evaluator) removeSkippedDocuments() {
+	s, statistics := e.segment, &e.matches.Statistics
+	documentsByReason, err := s.GetSkippedDocuments()
+	e.recordError(err)
+	for reason, documents := range documentsByReason {
+		skipped := roaring.And(documents, e.scope.Documents)
+		e.matches.skipped.Or(skipped)
+		var objectCount uint64
+		s.VisitOrdinals(skipped, func(ordinal uint32) {
+			e.inScope.remove(ordinal)
+			e.candidates.remove(ordinal)
+			objectCount += 1 + uint64(e.scope.ExtraCounts[s.GetIDs()[ordinal]])
+		})
+		statistics.AddSkipped(reason, objectCount)
+		statistics.ObjectCount -= objectCount
+		statistics.TokenCount -= objectCount // A skipped document has one token.
+	}
 }
 
 // evaluateRoot reduces candidates to the matches. Only the operands of a top-level AND narrow the

@@ -33,7 +33,7 @@ type lexeme struct {
 //
 //	or     = and {"OR" and}
 //	and    = unary {["AND"] unary}
-//	unary  = "NOT" unary | "(" or ")" | clause
+//	unary  = ("NOT" | "-") unary | "(" or ")" | clause
 //	clause = (word | '"' phrase '"') ["*"]
 func Parse(text string) (*Query, error) {
 	if len(text) > MaxQueryBytes {
@@ -62,8 +62,48 @@ func newSyntaxError(offset int, format string, arguments ...any) error {
 	return errcode.New(errcode.InvalidArgument, "text query at position %d: %s", offset, fmt.Sprintf(format, arguments...))
 }
 
-func isDelimiter(character rune) bool {
-	return unicode.IsSpace(character) || strings.ContainsRune(`()"*`, character)
+// isQuote accepts every mark at both ends of a phrase, since languages pair them differently.
+func isQuote(character rune) bool { return strings.ContainsRune(`"“”„‟«»＂`, character) }
+
+func isWordEnd(character rune) bool {
+	return unicode.IsSpace(character) || strings.ContainsRune(`()*`, character)
+}
+
+func isDelimiter(character rune) bool { return isWordEnd(character) || isQuote(character) }
+
+func isAlphanumeric(character rune) bool {
+	return unicode.IsLetter(character) || unicode.IsNumber(character)
+}
+
+// cutAtQuote is strings.Cut at the first quotation mark.
+func cutAtQuote(text string) (before, after string, isFound bool) {
+	index := strings.IndexFunc(text, isQuote)
+	if index < 0 {
+		return text, "", false
+	}
+	_, size := utf8.DecodeRuneInString(text[index:])
+	return text[:index], text[index+size:], true
+}
+
+// findWordEnd returns the length of the unquoted word that starts text. A quotation mark in it is
+// punctuation, as in 5", unless it starts a phrase that has a closing mark.
+func findWordEnd(text string) int {
+	var previous rune
+	for index, character := range text {
+		rest := text[index+utf8.RuneLen(character):]
+		following, _ := utf8.DecodeRuneInString(rest)
+		if isWordEnd(character) || isQuote(character) && !unicode.IsNumber(previous) && isAlphanumeric(following) && strings.ContainsFunc(rest, isQuote) {
+			return index
+		}
+		previous = character
+	}
+	return len(text)
+}
+
+// startsWithNegation reports whether text starts with a minus sign that is attached to an operand.
+func startsWithNegation(text string) bool {
+	following, _ := utf8.DecodeRuneInString(text[1:])
+	return text[0] == '-' && (isAlphanumeric(following) || isQuote(following) || following == '(')
 }
 
 func splitLexemes(text string) ([]lexeme, error) {
@@ -94,21 +134,23 @@ func splitLexemes(text string) ([]lexeme, error) {
 // empty for punctuation that stands alone.
 func (l *lexeme) scanText(text string) (rest string, err error) {
 	var content string
-	isQuoted := text[0] == '"'
+	first, firstSize := utf8.DecodeRuneInString(text)
+	isQuoted := isQuote(first)
 	switch {
+	case startsWithNegation(text):
+		l.symbol = "NOT"
+		return text[1:], nil
 	case text[0] == '(' || text[0] == ')':
 		l.symbol = text[:1]
 		return text[1:], nil
 	case isQuoted:
 		var isClosed bool
-		if content, rest, isClosed = strings.Cut(text[1:], `"`); !isClosed {
+		if content, rest, isClosed = cutAtQuote(text[firstSize:]); !isClosed {
 			return "", newSyntaxError(l.offset, "the phrase has no closing quotation mark")
 		}
 	default:
-		content = text
-		if end := strings.IndexFunc(text, isDelimiter); end >= 0 {
-			content, rest = text[:end], text[end:]
-		}
+		end := findWordEnd(text)
+		content, rest = text[:end], text[end:]
 	}
 	rest, isPrefix := strings.CutPrefix(rest, "*")
 	if following, size := utf8.DecodeRuneInString(rest); isPrefix && size > 0 && !isDelimiter(following) {
@@ -186,6 +228,8 @@ func (p *parser) parseUnary(depth int, isScoring bool) (*node, error) {
 		if isScoring {
 			next.clause.scoringIndex = len(p.query.scoringClauses)
 			p.query.scoringClauses = append(p.query.scoringClauses, next.clause)
+		} else {
+			p.query.negatedClauses = append(p.query.negatedClauses, next.clause)
 		}
 		return &node{clause: next.clause}, nil
 	case p.acceptSymbol("NOT"):

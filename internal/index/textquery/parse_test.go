@@ -18,7 +18,7 @@ func TestMatchBody(t *testing.T) {
 		"dog OR fox": true, "dog or fox": false, "fox OR dog cat": true, "(fox OR dog) cat": false,
 		"NOT dog": true, "fox NOT quick": false, "NOT NOT fox": true, "NOT fox OR quick": true, `"AND"`: true,
 		`"quick brown"`: true, `"brown quick"`: false, `"quick bro"*`: true, "e-mail": true, "mail-e": false, "e-ma*": true,
-		"STRASSE": true, "mu\u0308ller": true, "muller": false, "привет": true,
+		"STRASSE": true, "mu\u0308ller": true, "muller": true, "mueller": false, "привет": true,
 		"東京": true, "京東": false, "ファイル": true, "東京\u3000システム": true,
 	} {
 		if parseQuery(t, text).MatchBody([]byte(exampleBody), "") != isExpected {
@@ -71,4 +71,24 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("Parse(%q): unexpected error %v", text, err)
 		}
 	})
+}
+
+func TestQueriesMatchAsTyped(t *testing.T) {
+	for _, test := range []struct{ query, matchingBody, otherBody string }{
+		{`“third quarter”`, "the third quarter", "quarter third"},
+		{`„third quarter“`, "the third quarter", "quarter third"},
+		{`budget -draft`, "budget", "budget draft"},
+		{`budget -"first draft"`, "budget draft", "budget first draft"},
+		{`budget - draft --force`, "budget draft force", "budget"},
+		{`5" disk`, `a 5" disk`, "a 3 disk"},
+		{`5"x7" or 8" print`, `print 8" or 5"x7"`, "print"},
+		{`Muller`, "Müller", "Miller"},
+		{`10042`, "10042,77001,950", "100420"},
+		{`3.14`, "is 3.14", "14.3"},
+	} {
+		parsed, err := Parse(test.query)
+		if err != nil || !parsed.MatchBody([]byte(test.matchingBody), "") || parsed.MatchBody([]byte(test.otherBody), "") {
+			t.Errorf("query %s: expected a match of %q and none of %q; error %v", test.query, test.matchingBody, test.otherBody, err)
+		}
+	}
 }

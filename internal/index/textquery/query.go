@@ -12,6 +12,7 @@ type Query struct {
 	root *node
 	// scoringClauses lists the clauses under an even number of NOT operators, in query order.
 	scoringClauses []*clause
+	negatedClauses []*clause
 }
 
 type operator uint8
@@ -53,21 +54,25 @@ func (q *Query) MatchBody(body []byte, contentType string) bool {
 }
 
 // MatchTerms is MatchBody for the result of analysis.ListTerms.
-func (q *Query) MatchTerms(terms []string) bool { return q.root.matchTerms(terms) }
+func (q *Query) MatchTerms(terms []string) bool {
+	return q.root.matchClauses(func(c *clause) bool {
+		for index := range terms {
+			if c.isAtStart(terms[index:]) {
+				return true
+			}
+		}
+		return false
+	})
+}
 
-func (n *node) matchTerms(terms []string) bool {
+func (n *node) matchClauses(hasClause func(*clause) bool) bool {
 	switch n.operator {
 	case operatorAnd:
-		return !slices.ContainsFunc(n.children, func(child *node) bool { return !child.matchTerms(terms) })
+		return !slices.ContainsFunc(n.children, func(child *node) bool { return !child.matchClauses(hasClause) })
 	case operatorOr:
-		return slices.ContainsFunc(n.children, func(child *node) bool { return child.matchTerms(terms) })
+		return slices.ContainsFunc(n.children, func(child *node) bool { return child.matchClauses(hasClause) })
 	case operatorNot:
-		return !n.children[0].matchTerms(terms)
+		return !n.children[0].matchClauses(hasClause)
 	}
-	for index := range terms {
-		if n.clause.isAtStart(terms[index:]) {
-			return true
-		}
-	}
-	return false
+	return hasClause(n.clause)
 }

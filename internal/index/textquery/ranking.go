@@ -17,6 +17,32 @@ type Statistics struct {
 	ObjectCount, TokenCount uint64
 	// ObjectFrequencies holds, for each scoring clause, the number of objects that contain it.
 	ObjectFrequencies []uint64
+	// SkippedCounts holds, by reason, the objects whose text is not indexed. The other fields omit them.
+	SkippedCounts map[string]uint64
+}
+
+// AddSkipped adds objectCount to SkippedCounts.
+func (s *Statistics) AddSkipped(reason string, objectCount uint64) {
+	if objectCount == 0 {
+		return
+	}
+	if s.SkippedCounts == nil {
+		s.SkippedCounts = map[string]uint64{}
+	}
+	s.SkippedCounts[reason] += objectCount
+}
+
+// CountSkipped returns the sum of SkippedCounts.
+func (s *Statistics) CountSkipped() (objectCount uint64) {
+	for _, count := range s.SkippedCounts {
+		objectCount += count
+	}
+	return objectCount
+}
+
+func (s *Statistics) computeInverseFrequency(clauseIndex int) float64 {
+	frequency := float64(s.ObjectFrequencies[clauseIndex])
+	return math.Log(1 + (float64(s.ObjectCount)-frequency+0.5)/(frequency+0.5))
 }
 
 // Add adds the statistics of the same query in another partition.
@@ -29,6 +55,9 @@ func (s *Statistics) Add(other Statistics) {
 		sums[index] += frequency
 	}
 	s.ObjectFrequencies = sums
+	for reason, count := range other.SkippedCounts {
+		s.AddSkipped(reason, count)
+	}
 }
 
 // Matches is the result of Evaluate. It does not refer to the segments.
@@ -37,6 +66,8 @@ type Matches struct {
 	Statistics Statistics
 
 	parts []segmentMatches
+	// skipped holds the documents in scope whose text is not indexed.
+	skipped *roaring.Bitmap
 }
 
 // segmentMatches holds the matches in one segment.
@@ -53,8 +84,8 @@ func (m *Matches) VisitScores(total Statistics, visit func(document uint32, scor
 	objectCount := float64(total.ObjectCount)
 	lengthWeight := frequencySaturation * lengthNormalization * objectCount / float64(max(1, total.TokenCount))
 	weights := make([]float64, len(m.Statistics.ObjectFrequencies))
-	for index, frequency := range total.ObjectFrequencies[:min(len(weights), len(total.ObjectFrequencies))] {
-		weights[index] = (frequencySaturation + 1) * math.Log(1+(objectCount-float64(frequency)+0.5)/(float64(frequency)+0.5))
+	for index := range min(len(weights), len(total.ObjectFrequencies)) {
+		weights[index] = (frequencySaturation + 1) * total.computeInverseFrequency(index)
 	}
 	decoders := make([]hitDecoder, len(weights))
 	var scores [512]float64

@@ -12,9 +12,9 @@ type word struct{ spelling, terms string }
 // vocabulary begins with the most frequent words.
 var vocabulary = [...]word{
 	{"the", "the"}, {"The", "the"}, {"budget", "budget"}, {"BUDGET", "budget"}, {"report", "report"}, {"Reports", "reports"},
-	{"reporting", "reporting"}, {"annual", "annual"}, {"2026", "2026"}, {"3.14", "3.14"}, {"e-mail", "e mail"}, {"mail", "mail"},
-	{"Straße", "strasse"}, {"STRASSE", "strasse"}, {"München", "münchen"}, {"Mu\u0308nchen", "münchen"}, {"Münze", "münze"},
-	{"Бюджет", "бюджет"}, {"бюджета", "бюджета"}, {"ОТЧЁТ", "отчёт"}, {"ΟΔΟΣ", "οδοσ"}, {"οδος", "οδοσ"},
+	{"reporting", "reporting"}, {"annual", "annual"}, {"2026", "2026"}, {"3.14", "3 14"}, {"e-mail", "e mail"}, {"mail", "mail"},
+	{"Straße", "strasse"}, {"STRASSE", "strasse"}, {"München", "munchen"}, {"Mu\u0308nchen", "munchen"}, {"Münze", "munze"},
+	{"Бюджет", "бюджет"}, {"бюджета", "бюджета"}, {"ОТЧЁТ", "отчет"}, {"ΟΔΟΣ", "οδοσ"}, {"οδος", "οδοσ"},
 	{"東京", "東 京"}, {"京都", "京 都"}, {"東京の予算", "東 京 の 予 算"}, {"年度预算", "年 度 预 算"}, {"报告", "报 告"},
 	{"ＢＵＤＧＥＴ", "budget"}, {"ﬁnal", "final"}, {"final", "final"}, {"ميزانية", "ميزانية"}, {"보고서", "보고서"},
 }

@@ -66,16 +66,23 @@ func (e *Expression) countOccurrences(terms []string) (count int) {
 	return count
 }
 
-func (e *Expression) matchesTerms(terms []string) bool {
+// listNameTerms returns the terms of the last segment of key, in which only ASCII letters and digits form words.
+func listNameTerms(key string) []string {
+	return strings.FieldsFunc(strings.ToLower(key[strings.LastIndexByte(key, '/')+1:]), func(character rune) bool {
+		return (character < 'a' || character > 'z') && (character < '0' || character > '9')
+	})
+}
+
+func (e *Expression) matchesTerms(terms, nameTerms []string) bool {
 	switch e.Operator {
 	case OperatorPhrase:
-		return e.countOccurrences(terms) > 0
+		return e.countOccurrences(terms) > 0 || e.countOccurrences(nameTerms) > 0
 	case OperatorNot:
-		return !e.Operands[0].matchesTerms(terms)
+		return !e.Operands[0].matchesTerms(terms, nameTerms)
 	case OperatorOr:
-		return slices.ContainsFunc(e.Operands, func(operand *Expression) bool { return operand.matchesTerms(terms) })
+		return slices.ContainsFunc(e.Operands, func(operand *Expression) bool { return operand.matchesTerms(terms, nameTerms) })
 	default:
-		return !slices.ContainsFunc(e.Operands, func(operand *Expression) bool { return !operand.matchesTerms(terms) })
+		return !slices.ContainsFunc(e.Operands, func(operand *Expression) bool { return !operand.matchesTerms(terms, nameTerms) })
 	}
 }
 
@@ -90,38 +97,47 @@ func (e *Expression) listScoringPhrases(isNegated bool) (phrases []*Expression) 
 	return phrases
 }
 
-// scoreObjects returns the text objects that match e, with BM25 over the text objects of objects.
+// scoreObjects returns the objects that match e, with BM25 over the text objects of objects. A phrase in
+// the name adds its inverse frequency, and an object that is not text needs such a phrase.
 func (e *Expression) scoreObjects(objects []Object, termsByHash map[string][]string) (matches []match) {
-	objects = slices.DeleteFunc(objects, func(object Object) bool { return !object.IsText })
 	phrases := e.listScoringPhrases(false)
 	occurrenceCounts, containingCounts := make([][]int, len(objects)), make([]float64, len(phrases))
-	objectCount, termCount := float64(len(objects)), 0.0
+	bodyTerms := make([][]string, len(objects))
+	var objectCount, termCount float64
 	for objectIndex, object := range objects {
-		terms := termsByHash[object.Hash]
-		termCount += float64(len(terms))
+		if object.IsText {
+			bodyTerms[objectIndex] = termsByHash[object.Hash]
+			objectCount, termCount = objectCount+1, termCount+float64(len(bodyTerms[objectIndex]))
+		}
 		for index, phrase := range phrases {
-			count := phrase.countOccurrences(terms)
+			count := phrase.countOccurrences(bodyTerms[objectIndex])
 			occurrenceCounts[objectIndex] = append(occurrenceCounts[objectIndex], count)
 			containingCounts[index] += float64(min(count, 1))
 		}
 	}
 	for objectIndex, object := range objects {
-		terms := termsByHash[object.Hash]
-		if !e.matchesTerms(terms) {
+		terms, nameTerms := bodyTerms[objectIndex], listNameTerms(object.Key)
+		if !e.matchesTerms(terms, nameTerms) {
 			continue
 		}
 		found := match{Hit: Hit{Key: object.Key, Size: object.Size, Version: object.Version}}
+		var namedIndexes []int
 		for index, count := range occurrenceCounts[objectIndex] {
+			inverseFrequency := math.Log(1 + (objectCount-containingCounts[index]+0.5)/(containingCounts[index]+0.5))
 			if count > 0 {
-				inverseFrequency := math.Log(1 + (objectCount-containingCounts[index]+0.5)/(containingCounts[index]+0.5))
 				relativeLength := float64(len(terms)) / (termCount / objectCount)
 				found.Score += inverseFrequency * float64(count) * (bm25K1 + 1) / (float64(count) + bm25K1*(1-bm25B+bm25B*relativeLength))
 			}
+			if phrases[index].countOccurrences(nameTerms) > 0 {
+				found.Score, namedIndexes = found.Score+inverseFrequency, append(namedIndexes, index)
+			}
 		}
 		if found.Score > 0 {
-			found.scoreInputs = fmt.Sprint(len(terms), occurrenceCounts[objectIndex])
+			found.scoreInputs = fmt.Sprint(len(terms), occurrenceCounts[objectIndex], namedIndexes)
 		}
-		matches = append(matches, found)
+		if object.IsText || len(namedIndexes) > 0 {
+			matches = append(matches, found)
+		}
 	}
 	return matches
 }

@@ -65,7 +65,7 @@ type corpus struct {
 func TestRealTextAgreesWithScan(t *testing.T) {
 	directory := os.Getenv(corpusVariable)
 	if directory == "" {
-		t.Skipf("set %s to a directory of text files", corpusVariable)
+		t.Skipf("set %s to a directory of plain text files", corpusVariable)
 	}
 	synctest.Test(t, func(t *testing.T) {
 		client := testcluster.Start(t, testcluster.Options{NodeCount: 3}).Connect()
@@ -175,7 +175,8 @@ func (c *corpus) generateQueries() (queries []corpusQuery) {
 		parsed, err := textquery.Parse(text)
 		c.requireNoError(err)
 		addQuery("text "+text, quire.MatchText(text), scope, func(key string) bool {
-			return key == sourceKey || c.objects[key].isText && parsed.MatchTerms(c.objects[key].terms)
+			// The empty term keeps a phrase from spanning the name and the body.
+			return key == sourceKey || parsed.MatchTerms(slices.Concat(analysis.ListTerms([]byte(path.Base(key)), ""), []string{""}, c.objects[key].terms))
 		})
 	}
 	largestKey := slices.MaxFunc(keys, func(a, b string) int { return len(c.objects[a].body) - len(c.objects[b].body) })

@@ -22,6 +22,8 @@ type objectJSON struct {
 	Version     uint64            `json:"version"`
 	ContentType string            `json:"content_type"`
 	Metadata    map[string]string `json:"metadata,omitempty"`
+	// TextIndex is set only by stat.
+	TextIndex string `json:"text_index,omitempty"`
 }
 
 func newObjectJSON(info quire.ObjectInfo) objectJSON {

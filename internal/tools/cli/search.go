@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,8 +41,8 @@ func (inv *invocation) newSearchCommand() *cobra.Command {
 number of segments: 'acme/**/budget*.xlsx'. The columns are size, version and key.`),
 		inv.newQueryCommand("prefix", "PREFIX", quire.MatchPrefix, "Find and count the keys that start with a prefix",
 			"The columns are size, version and key."),
-		inv.newQueryCommand("text", "QUERY", quire.MatchText, "Find the text objects that match a query, best first",
-			`QUERY consists of words, "phrases", prefixes*, AND, OR, NOT and parentheses:
+		inv.newQueryCommand("text", "QUERY", quire.MatchText, "Find the objects whose text or name matches a query, best first",
+			`QUERY consists of words, "phrases", prefixes*, -exclusions, AND, OR, NOT and parentheses:
 '"annual budget" (draft OR final) NOT 202*'. Each hit has its score, its key and a snippet.`))
 }
 
@@ -132,7 +134,11 @@ func (inv *invocation) writeSearchJSON(output *bufio.Writer, pages iter.Seq2[*qu
 			return errors.Join(err, object.finish(err))
 		}
 		if !object.isOpen {
-			fmt.Fprintf(output, `{"version":%d,"total":%d,"total_bytes":%d,"hits":[`, page.Version, page.Total, page.TotalBytes)
+			fmt.Fprintf(output, `{"version":%d,"total":%d,"total_bytes":%d,`, page.Version, page.Total, page.TotalBytes)
+			if page.Unindexed > 0 {
+				fmt.Fprintf(output, `"unindexed":%d,"unindexed_by_reason":{%s},`, page.Unindexed, formatUnindexedCounts(page, "%q:%d", ","))
+			}
+			fmt.Fprint(output, `"hits":[`)
 			object.isOpen, inv.hasUsedStdout = true, true
 		}
 		for _, hit := range page.Hits {
@@ -164,8 +170,20 @@ func (inv *invocation) writeSearchText(output *bufio.Writer, pages iter.Seq2[*qu
 	if hitCount < lastPage.Total {
 		summary += fmt.Sprintf("; %d shown, and --all shows the rest", hitCount)
 	}
+	if lastPage.Unindexed > 0 {
+		summary += fmt.Sprintf("\n%s in scope searched by name only (%s)", formatCount(lastPage.Unindexed, "object"), formatUnindexedCounts(lastPage, "%s: %d", ", "))
+	}
 	_, err := fmt.Fprintln(inv.stderr, summary)
 	return err
+}
+
+// formatUnindexedCounts applies format to each reason and its count.
+func formatUnindexedCounts(page *quire.SearchResult, format, separator string) string {
+	var counts []string
+	for _, reason := range slices.Sorted(maps.Keys(page.UnindexedByReason)) {
+		counts = append(counts, fmt.Sprintf(format, reason, page.UnindexedByReason[reason]))
+	}
+	return strings.Join(counts, separator)
 }
 
 func writeHit(output io.Writer, hit quire.SearchHit, isText bool) {

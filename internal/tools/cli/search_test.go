@@ -39,7 +39,7 @@ func TestSearchCommands(t *testing.T) {
 		{[]string{"prefix", prefix, "--limit", "2"}, 3, "a/budget.txt b/c/budget.txt"},
 		{[]string{"prefix", prefix, "--limit", "0"}, 3, ""},
 		{[]string{"prefix", prefix, "--limit", "1", "--all"}, 3, "a/budget.txt b/c/budget.txt plan.txt"},
-		{[]string{"text", "budget", "--prefix", prefix}, 2, "plan.txt a/budget.txt"},
+		{[]string{"text", "budget", "--prefix", prefix}, 3, "a/budget.txt plan.txt b/c/budget.txt"},
 		{[]string{"text", "БЮДЖЕТ", "--prefix", prefix}, 1, "b/c/budget.txt"},
 		{[]string{"text", "absent", "--prefix", prefix}, 0, ""},
 	} {
@@ -60,6 +60,15 @@ func TestSearchCommands(t *testing.T) {
 	runCommand(t, "search", "text", "(budget", "--json").requireError(exitRefused, "invalid_argument", "position")
 	runCommand(t, "search", "prefix", prefix, "--min-version", "1000000000000", "--json").requireError(exitRefused, "invalid_argument", "future")
 	runCommand(t, "search", "path", "*", "--limit", "-1", "--json").requireError(exitUsage, "usage", "--limit")
+}
+
+func TestUnindexedObjectsAreReported(t *testing.T) {
+	prefix := getNamespace(t) + "/"
+	minVersion := fmt.Sprint("--min-version=", putText(t, prefix+"plan.rtf", `{\rtf1 budget`))
+	requireContains(t, runCommand(t, "search", "text", "budget", "--prefix", prefix, minVersion).requireExitCode(0).stderr, "1 object in scope searched by name only (damaged: 1)")
+	requireContains(t, runCommand(t, "search", "text", "budget", "--prefix", prefix, "--json").requireExitCode(0).stdout, `"unindexed":1,"unindexed_by_reason":{"damaged":1},"hits":[`)
+	requireContains(t, runCommand(t, "stat", prefix+"plan.rtf").requireExitCode(0).stdout, "Text index:", "damaged")
+	requireContains(t, runCommand(t, "stat", prefix+"plan.rtf", "--json").requireExitCode(0).stdout, `"text_index":"damaged"`)
 }
 
 func TestIndexCommands(t *testing.T) {

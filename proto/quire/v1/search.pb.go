@@ -43,7 +43,9 @@ type SearchRequest struct {
 	// page's version, or the call fails with snapshot_too_old.
 	PageToken []byte `protobuf:"bytes,8,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Return a snippet with each text hit. At most 100 hits of a page get one.
-	WithSnippets  bool `protobuf:"varint,9,opt,name=with_snippets,json=withSnippets,proto3" json:"with_snippets,omitempty"`
+	WithSnippets bool `protobuf:"varint,9,opt,name=with_snippets,json=withSnippets,proto3" json:"with_snippets,omitempty"`
+	// scope is one key instead of a prefix.
+	ExactScope    bool `protobuf:"varint,10,opt,name=exact_scope,json=exactScope,proto3" json:"exact_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *SearchRequest) GetWithSnippets() bool {
 	return false
 }
 
+func (x *SearchRequest) GetExactScope() bool {
+	if x != nil {
+		return x.ExactScope
+	}
+	return false
+}
+
 type isSearchRequest_Query interface {
 	isSearchRequest_Query()
 }
@@ -188,8 +197,12 @@ type SearchResponse struct {
 	Hits       []*SearchHit `protobuf:"bytes,4,rep,name=hits,proto3" json:"hits,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,5,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a text query, the objects in scope whose text is not indexed, so that only their names were searched.
+	Unindexed uint64 `protobuf:"varint,6,opt,name=unindexed,proto3" json:"unindexed,omitempty"`
+	// The same by reason: not_text, unsupported_format, no_text_layer, encrypted, damaged or too_large.
+	UnindexedByReason map[string]uint64 `protobuf:"bytes,7,rep,name=unindexed_by_reason,json=unindexedByReason,proto3" json:"unindexed_by_reason,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -253,6 +266,20 @@ func (x *SearchResponse) GetHits() []*SearchHit {
 func (x *SearchResponse) GetNextPageToken() []byte {
 	if x != nil {
 		return x.NextPageToken
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetUnindexed() uint64 {
+	if x != nil {
+		return x.Unindexed
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetUnindexedByReason() map[string]uint64 {
+	if x != nil {
+		return x.UnindexedByReason
 	}
 	return nil
 }
@@ -1220,7 +1247,7 @@ var File_proto_quire_v1_search_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/quire/v1/search.proto\x12\bquire.v1\x1a\x1aproto/quire/v1/quire.proto\"\x8f\x02\n" +
+	"\x1bproto/quire/v1/search.proto\x12\bquire.v1\x1a\x1aproto/quire/v1/quire.proto\"\xb0\x02\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x04path\x18\x01 \x01(\tH\x00R\x04path\x12\x18\n" +
 	"\x06prefix\x18\x02 \x01(\tH\x00R\x06prefix\x12\x14\n" +
@@ -1232,15 +1259,23 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\x05limit\x18\a \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\b \x01(\fR\tpageToken\x12#\n" +
-	"\rwith_snippets\x18\t \x01(\bR\fwithSnippetsB\a\n" +
-	"\x05query\"\xb2\x01\n" +
+	"\rwith_snippets\x18\t \x01(\bR\fwithSnippets\x12\x1f\n" +
+	"\vexact_scope\x18\n" +
+	" \x01(\bR\n" +
+	"exactScopeB\a\n" +
+	"\x05query\"\xf7\x02\n" +
 	"\x0eSearchResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x04R\x05total\x12\x1f\n" +
 	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
 	"\x04hits\x18\x04 \x03(\v2\x13.quire.v1.SearchHitR\x04hits\x12&\n" +
-	"\x0fnext_page_token\x18\x05 \x01(\fR\rnextPageToken\"\xb0\x01\n" +
+	"\x0fnext_page_token\x18\x05 \x01(\fR\rnextPageToken\x12\x1c\n" +
+	"\tunindexed\x18\x06 \x01(\x04R\tunindexed\x12_\n" +
+	"\x13unindexed_by_reason\x18\a \x03(\v2/.quire.v1.SearchResponse.UnindexedByReasonEntryR\x11unindexedByReason\x1aD\n" +
+	"\x16UnindexedByReasonEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb0\x01\n" +
 	"\tSearchHit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x18\n" +
@@ -1329,7 +1364,7 @@ func file_proto_quire_v1_search_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_search_proto_rawDescData
 }
 
-var file_proto_quire_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_proto_quire_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_proto_quire_v1_search_proto_goTypes = []any{
 	(*SearchRequest)(nil),          // 0: quire.v1.SearchRequest
 	(*SearchResponse)(nil),         // 1: quire.v1.SearchResponse
@@ -1349,36 +1384,38 @@ var file_proto_quire_v1_search_proto_goTypes = []any{
 	(*DropIndexesResponse)(nil),    // 15: quire.v1.DropIndexesResponse
 	(*RebuildIndexesRequest)(nil),  // 16: quire.v1.RebuildIndexesRequest
 	(*RebuildIndexesResponse)(nil), // 17: quire.v1.RebuildIndexesResponse
-	(*ObjectInfo)(nil),             // 18: quire.v1.ObjectInfo
-	(*KeyRange)(nil),               // 19: quire.v1.KeyRange
+	nil,                            // 18: quire.v1.SearchResponse.UnindexedByReasonEntry
+	(*ObjectInfo)(nil),             // 19: quire.v1.ObjectInfo
+	(*KeyRange)(nil),               // 20: quire.v1.KeyRange
 }
 var file_proto_quire_v1_search_proto_depIdxs = []int32{
 	2,  // 0: quire.v1.SearchResponse.hits:type_name -> quire.v1.SearchHit
-	3,  // 1: quire.v1.SearchHit.highlights:type_name -> quire.v1.Highlight
-	6,  // 2: quire.v1.WatchResponse.transactions:type_name -> quire.v1.WatchedTransaction
-	7,  // 3: quire.v1.WatchedTransaction.changes:type_name -> quire.v1.Change
-	18, // 4: quire.v1.Change.object:type_name -> quire.v1.ObjectInfo
-	10, // 5: quire.v1.GetIndexStatusResponse.partitions:type_name -> quire.v1.IndexPartitionStatus
-	19, // 6: quire.v1.IndexPartitionStatus.range:type_name -> quire.v1.KeyRange
-	11, // 7: quire.v1.IndexPartitionStatus.path:type_name -> quire.v1.GenerationStatus
-	11, // 8: quire.v1.IndexPartitionStatus.text:type_name -> quire.v1.GenerationStatus
-	13, // 9: quire.v1.IndexPartitionStatus.progress:type_name -> quire.v1.RebuildProgress
-	12, // 10: quire.v1.GenerationStatus.stamp:type_name -> quire.v1.SourceStamp
-	0,  // 11: quire.v1.SearchService.Search:input_type -> quire.v1.SearchRequest
-	4,  // 12: quire.v1.SearchService.Watch:input_type -> quire.v1.WatchRequest
-	8,  // 13: quire.v1.SearchService.GetIndexStatus:input_type -> quire.v1.GetIndexStatusRequest
-	14, // 14: quire.v1.SearchService.DropIndexes:input_type -> quire.v1.DropIndexesRequest
-	16, // 15: quire.v1.SearchService.RebuildIndexes:input_type -> quire.v1.RebuildIndexesRequest
-	1,  // 16: quire.v1.SearchService.Search:output_type -> quire.v1.SearchResponse
-	5,  // 17: quire.v1.SearchService.Watch:output_type -> quire.v1.WatchResponse
-	9,  // 18: quire.v1.SearchService.GetIndexStatus:output_type -> quire.v1.GetIndexStatusResponse
-	15, // 19: quire.v1.SearchService.DropIndexes:output_type -> quire.v1.DropIndexesResponse
-	17, // 20: quire.v1.SearchService.RebuildIndexes:output_type -> quire.v1.RebuildIndexesResponse
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 1: quire.v1.SearchResponse.unindexed_by_reason:type_name -> quire.v1.SearchResponse.UnindexedByReasonEntry
+	3,  // 2: quire.v1.SearchHit.highlights:type_name -> quire.v1.Highlight
+	6,  // 3: quire.v1.WatchResponse.transactions:type_name -> quire.v1.WatchedTransaction
+	7,  // 4: quire.v1.WatchedTransaction.changes:type_name -> quire.v1.Change
+	19, // 5: quire.v1.Change.object:type_name -> quire.v1.ObjectInfo
+	10, // 6: quire.v1.GetIndexStatusResponse.partitions:type_name -> quire.v1.IndexPartitionStatus
+	20, // 7: quire.v1.IndexPartitionStatus.range:type_name -> quire.v1.KeyRange
+	11, // 8: quire.v1.IndexPartitionStatus.path:type_name -> quire.v1.GenerationStatus
+	11, // 9: quire.v1.IndexPartitionStatus.text:type_name -> quire.v1.GenerationStatus
+	13, // 10: quire.v1.IndexPartitionStatus.progress:type_name -> quire.v1.RebuildProgress
+	12, // 11: quire.v1.GenerationStatus.stamp:type_name -> quire.v1.SourceStamp
+	0,  // 12: quire.v1.SearchService.Search:input_type -> quire.v1.SearchRequest
+	4,  // 13: quire.v1.SearchService.Watch:input_type -> quire.v1.WatchRequest
+	8,  // 14: quire.v1.SearchService.GetIndexStatus:input_type -> quire.v1.GetIndexStatusRequest
+	14, // 15: quire.v1.SearchService.DropIndexes:input_type -> quire.v1.DropIndexesRequest
+	16, // 16: quire.v1.SearchService.RebuildIndexes:input_type -> quire.v1.RebuildIndexesRequest
+	1,  // 17: quire.v1.SearchService.Search:output_type -> quire.v1.SearchResponse
+	5,  // 18: quire.v1.SearchService.Watch:output_type -> quire.v1.WatchResponse
+	9,  // 19: quire.v1.SearchService.GetIndexStatus:output_type -> quire.v1.GetIndexStatusResponse
+	15, // 20: quire.v1.SearchService.DropIndexes:output_type -> quire.v1.DropIndexesResponse
+	17, // 21: quire.v1.SearchService.RebuildIndexes:output_type -> quire.v1.RebuildIndexesResponse
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_search_proto_init() }
@@ -1398,7 +1435,7 @@ func file_proto_quire_v1_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_search_proto_rawDesc), len(file_proto_quire_v1_search_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

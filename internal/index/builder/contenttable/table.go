@@ -10,13 +10,13 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/object"
-	"github.com/palisade-docs/quire/internal/index/analysis"
+	"github.com/palisade-docs/quire/internal/index/extraction"
 )
 
 const (
 	minSlotCount = 64
-	// formatVersion also covers the derivation of a ContentID.
-	formatVersion     = 2
+	// formatVersion also covers the derivation of a ContentID, and which bodies have one.
+	formatVersion     = 3
 	encodedEntryBytes = len(ContentID{}) + 4
 )
 
@@ -24,12 +24,12 @@ const (
 type ContentID [16]byte
 
 // ComputeContentID returns the id of the body that descriptor describes: the start of its SHA-256,
-// which is masked with a digest of the charset unless that is the default. Hashing the two together
+// which is masked with a digest of its extraction.Variant unless that is the default. Hashing the two together
 // would give the same id to a body that consists of them.
 func ComputeContentID(descriptor *object.Descriptor) ContentID {
 	id := ContentID(descriptor.SHA256[:])
-	if charset := analysis.GetCharset(descriptor.ContentType); charset != analysis.DefaultCharset {
-		mask := sha256.Sum256([]byte(charset))
+	if variant := extraction.GetVariant(descriptor); variant != extraction.PlainVariant {
+		mask := sha256.Sum256(fmt.Appendf(nil, "%s %t %t", variant.Charset, variant.IsHTML, variant.IsText))
 		for index := range id {
 			id[index] ^= mask[index]
 		}

@@ -185,6 +185,15 @@ func (t *Tracker) FindCompleteCheckpoint() (checkpoint Checkpoint, isFound bool)
 	return Checkpoint{}, false
 }
 
+// FindPartialCheckpoint returns the newest checkpoint, with From raised to the floor, if it lacks some
+// documents and all of them are in deferred, a subset of the queued documents.
+func (t *Tracker) FindPartialCheckpoint(deferred *roaring.Bitmap) (checkpoint Checkpoint, isFound bool) {
+	checkpoint = t.newest
+	checkpoint.From = max(checkpoint.From, t.floor)
+	deferredCount := deferred.Rank(checkpoint.nextDocument - 1)
+	return checkpoint, checkpoint.Bindings != nil && deferredCount > 0 && deferredCount == t.unindexed.Rank(checkpoint.nextDocument-1)
+}
+
 // IsAwaitingCheckpointBefore reports whether a text generation may still come from a round before
 // that of base. BeginSweep would give it up.
 func (t *Tracker) IsAwaitingCheckpointBefore(base Checkpoint) bool {

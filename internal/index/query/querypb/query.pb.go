@@ -452,8 +452,10 @@ type Statistics struct {
 	ObjectCount       uint64                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	TokenCount        uint64                 `protobuf:"varint,2,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
 	ObjectFrequencies []uint64               `protobuf:"varint,3,rep,packed,name=object_frequencies,json=objectFrequencies,proto3" json:"object_frequencies,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The objects whose text is not indexed, by reason.
+	SkippedCounts map[string]uint64 `protobuf:"bytes,4,rep,name=skipped_counts,json=skippedCounts,proto3" json:"skipped_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Statistics) Reset() {
@@ -503,6 +505,13 @@ func (x *Statistics) GetTokenCount() uint64 {
 func (x *Statistics) GetObjectFrequencies() []uint64 {
 	if x != nil {
 		return x.ObjectFrequencies
+	}
+	return nil
+}
+
+func (x *Statistics) GetSkippedCounts() map[string]uint64 {
+	if x != nil {
+		return x.SkippedCounts
 	}
 	return nil
 }
@@ -637,13 +646,17 @@ const file_internal_index_query_querypb_query_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05score\x18\x04 \x01(\x01R\x05score\"\x7f\n" +
+	"\x05score\x18\x04 \x01(\x01R\x05score\"\x9d\x02\n" +
 	"\n" +
 	"Statistics\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x1f\n" +
 	"\vtoken_count\x18\x02 \x01(\x04R\n" +
 	"tokenCount\x12-\n" +
-	"\x12object_frequencies\x18\x03 \x03(\x04R\x11objectFrequencies\"\xfb\x01\n" +
+	"\x12object_frequencies\x18\x03 \x03(\x04R\x11objectFrequencies\x12Z\n" +
+	"\x0eskipped_counts\x18\x04 \x03(\v23.quire.internal.query.Statistics.SkippedCountsEntryR\rskippedCounts\x1a@\n" +
+	"\x12SkippedCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfb\x01\n" +
 	"\tPageToken\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x04R\x05total\x12\x1f\n" +
@@ -672,7 +685,7 @@ func file_internal_index_query_querypb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_query_querypb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_query_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_index_query_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_index_query_querypb_query_proto_goTypes = []any{
 	(Step)(0),                   // 0: quire.internal.query.Step
 	(*PartitionRequest)(nil),    // 1: quire.internal.query.PartitionRequest
@@ -681,23 +694,25 @@ var file_internal_index_query_querypb_query_proto_goTypes = []any{
 	(*Hit)(nil),                 // 4: quire.internal.query.Hit
 	(*Statistics)(nil),          // 5: quire.internal.query.Statistics
 	(*PageToken)(nil),           // 6: quire.internal.query.PageToken
-	(*topologypb.KeyRange)(nil), // 7: quire.internal.topology.KeyRange
+	nil,                         // 7: quire.internal.query.Statistics.SkippedCountsEntry
+	(*topologypb.KeyRange)(nil), // 8: quire.internal.topology.KeyRange
 }
 var file_internal_index_query_querypb_query_proto_depIdxs = []int32{
-	7, // 0: quire.internal.query.PartitionRequest.range:type_name -> quire.internal.topology.KeyRange
-	0, // 1: quire.internal.query.PartitionRequest.step:type_name -> quire.internal.query.Step
-	4, // 2: quire.internal.query.PartitionRequest.after:type_name -> quire.internal.query.Hit
-	5, // 3: quire.internal.query.PartitionRequest.statistics:type_name -> quire.internal.query.Statistics
-	3, // 4: quire.internal.query.PartitionResponse.coverage:type_name -> quire.internal.query.Interval
-	4, // 5: quire.internal.query.PartitionResponse.hits:type_name -> quire.internal.query.Hit
-	5, // 6: quire.internal.query.PartitionResponse.statistics:type_name -> quire.internal.query.Statistics
-	4, // 7: quire.internal.query.PageToken.last_hit:type_name -> quire.internal.query.Hit
-	5, // 8: quire.internal.query.PageToken.statistics:type_name -> quire.internal.query.Statistics
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	8,  // 0: quire.internal.query.PartitionRequest.range:type_name -> quire.internal.topology.KeyRange
+	0,  // 1: quire.internal.query.PartitionRequest.step:type_name -> quire.internal.query.Step
+	4,  // 2: quire.internal.query.PartitionRequest.after:type_name -> quire.internal.query.Hit
+	5,  // 3: quire.internal.query.PartitionRequest.statistics:type_name -> quire.internal.query.Statistics
+	3,  // 4: quire.internal.query.PartitionResponse.coverage:type_name -> quire.internal.query.Interval
+	4,  // 5: quire.internal.query.PartitionResponse.hits:type_name -> quire.internal.query.Hit
+	5,  // 6: quire.internal.query.PartitionResponse.statistics:type_name -> quire.internal.query.Statistics
+	7,  // 7: quire.internal.query.Statistics.skipped_counts:type_name -> quire.internal.query.Statistics.SkippedCountsEntry
+	4,  // 8: quire.internal.query.PageToken.last_hit:type_name -> quire.internal.query.Hit
+	5,  // 9: quire.internal.query.PageToken.statistics:type_name -> quire.internal.query.Statistics
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_query_querypb_query_proto_init() }
@@ -711,7 +726,7 @@ func file_internal_index_query_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_query_querypb_query_proto_rawDesc), len(file_internal_index_query_querypb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

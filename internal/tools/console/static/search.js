@@ -42,7 +42,8 @@ function createResults(query, signal) {
     const answer = await callMethod("SearchService/Search", { ...query, limit: pageSize, page_token: pageToken }, signal);
     return {
       content: answer.hits ? createElement("ol", { className: "hits" }, ...answer.hits.map((hit) => createHit(hit, answer.version))) : createPlaceholder("No objects match"),
-      summary: `${formatQuantity(answer.total, "object")}, ${formatBytes(answer.total_bytes)}, at version ${formatCount(answer.version)}`,
+      summary: `${formatQuantity(answer.total, "object")}, ${formatBytes(answer.total_bytes)}, at version ${formatCount(answer.version)}` +
+        (answer.unindexed ? `; ${formatQuantity(answer.unindexed, "object")} in scope searched by name only` : ""),
       nextCursor: answer.next_page_token,
     };
   });

@@ -1,0 +1,68 @@
+package builder
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/palisade-docs/quire/internal/base/contenttype"
+	"github.com/palisade-docs/quire/internal/index/extraction"
+	"github.com/palisade-docs/quire/internal/index/segment"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
+)
+
+// addBody adds the text of body to writer, or the reason why it has none. An error is transient.
+func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document uint32, body *documentBody, limiter *throttle.Limiter) error {
+	if body.err != nil {
+		return body.err
+	}
+	descriptor, variant := &body.descriptor, extraction.GetVariant(&body.descriptor)
+	if !isStreamed(descriptor) {
+		if !extraction.IsPlainText(body.content, variant) {
+			return l.addExtractedText(ctx, writer, document, body.content, variant)
+		}
+		writer.AddBytes(document, body.content, descriptor.ContentType)
+		return nil
+	}
+	reader := bufio.NewReader(&chunkReader{ctx: ctx, blobs: l.host.config.Blobs, limiter: limiter, chunks: descriptor.Chunks})
+	switch head, err := reader.Peek(contenttype.HeadBytes); {
+	case err != nil:
+		return err
+	case extraction.IsPlainText(head, variant):
+		return l.addLongText(writer, document, reader, descriptor.ContentType)
+	case descriptor.Size > extraction.MaxDocumentBytes:
+		writer.AddSkipped(document, string(extraction.TooLarge))
+		return nil
+	}
+	content := make([]byte, descriptor.Size)
+	if _, err := io.ReadFull(reader, content); err != nil {
+		return err
+	}
+	return l.addExtractedText(ctx, writer, document, content, variant)
+}
+
+func (l *lineage) addExtractedText(ctx context.Context, writer *segment.Writer, document uint32, content []byte, variant extraction.Variant) error {
+	var text bytes.Buffer
+	var reason extraction.SkipReason
+	switch err := extraction.WriteText(ctx, &text, content, variant); {
+	case errors.As(err, &reason):
+		writer.AddSkipped(document, string(reason))
+	case err != nil:
+		return err
+	case text.Len() > maxBufferedBodyBytes:
+		return l.addLongText(writer, document, &text, "")
+	default:
+		writer.AddBytes(document, text.Bytes(), "")
+	}
+	return nil
+}
+
+// addLongText adds text whose postings may spill to files.
+func (l *lineage) addLongText(writer *segment.Writer, document uint32, text io.Reader, contentType string) error {
+	if err := l.host.config.FS.MkdirAll(l.directory.GetSpillPath(), 0o700); err != nil {
+		return err
+	}
+	return writer.AddDocument(document, text, contentType)
+}

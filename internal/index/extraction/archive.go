@@ -1,0 +1,135 @@
+package extraction
+
+import (
+	"archive/zip"
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"io"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	maxArchiveEntryCount = 100_000
+	// maxXMLTokenBytes bounds a tag or a run of text, which the decoder holds in memory.
+	maxXMLTokenBytes = 8 << 20
+	maxNestingDepth  = 1000
+)
+
+// archive is a ZIP file whose XML parts are being read.
+type archive struct {
+	*extractor
+	files []*zip.File
+	// reason is set by the first part that fails.
+	reason SkipReason
+}
+
+func (e *extractor) extractArchive(body []byte) SkipReason {
+	// The reader allocates for each entry of the central directory, whatever count the file states.
+	if bytes.Count(body, []byte("PK\x01\x02")) > maxArchiveEntryCount {
+		return TooLarge
+	}
+	reader, _ := zip.NewReader(bytes.NewReader(body), int64(len(body)))
+	if reader == nil {
+		return Damaged
+	}
+	switch a := (&archive{extractor: e, files: reader.File}); {
+	case a.hasPart("word/document*.xml"):
+		return a.writeParts(getOfficeRole, "word/document*.xml", "word/footnotes.xml", "word/endnotes.xml", "word/comments.xml",
+			"word/header*.xml", "word/footer*.xml", "word/diagrams/data*.xml", "word/charts/chart*.xml")
+	case a.hasPart("ppt/presentation.xml"):
+		return a.writeParts(getOfficeRole, "ppt/slides/*.xml", "ppt/notesSlides/*.xml", "ppt/comments/*.xml", "ppt/diagrams/data*.xml", "ppt/charts/chart*.xml")
+	case a.hasPart("xl/workbook.xml"):
+		a.writeWorkbook()
+		return a.writeParts(getOfficeRole, "xl/comments*.xml", "xl/drawings/*.xml", "xl/charts/chart*.xml")
+	case a.hasPart("xl/workbook.bin"):
+		return UnsupportedFormat
+	case a.hasEncryptedParts():
+		return Encrypted
+	case a.hasPart("content.xml") && a.hasPart(openDocumentManifest):
+		return a.writeParts(getOpenDocumentRole, "content.xml", "styles.xml", "*/content.xml")
+	}
+	return NotText
+}
+
+func (a *archive) hasPart(pattern string) bool { return len(a.findParts(pattern)) > 0 }
+
+// findParts returns the files that match pattern, with slide2.xml before slide10.xml.
+func (a *archive) findParts(pattern string) (parts []*zip.File) {
+	for _, file := range a.files {
+		if isMatch, _ := path.Match(pattern, strings.ReplaceAll(file.Name, `\`, "/")); isMatch {
+			parts = append(parts, file)
+		}
+	}
+	slices.SortStableFunc(parts, func(a, b *zip.File) int { return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name)) })
+	return parts
+}
+
+// visitTokens calls visit with the tokens of the parts that match pattern. Names have their prefixes
+// in Space, and a token is valid only during its visit.
+func (a *archive) visitTokens(pattern string, visit func(xml.Token)) {
+	for _, part := range a.findParts(pattern) {
+		if a.reason != "" || a.err != nil {
+			return
+		}
+		if err := a.decodePart(part, visit); errors.Is(err, TooLarge) {
+			a.reason = TooLarge
+		} else if err != nil {
+			a.reason = Damaged
+		}
+	}
+}
+
+func (a *archive) decodePart(part *zip.File, visit func(xml.Token)) error {
+	content, err := part.Open()
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	limited := &io.LimitedReader{R: transform.NewReader(&chargingReader{extractor: a.extractor, source: content}, unicode.BOMOverride(transform.Nop))}
+	decoder := xml.NewDecoder(limited)
+	// Both standards allow only UTF-8, and UTF-16 with a byte order mark, which is decoded above.
+	decoder.CharsetReader = func(_ string, input io.Reader) (io.Reader, error) { return input, nil }
+	for {
+		limited.N = maxXMLTokenBytes
+		switch token, err := decoder.RawToken(); {
+		case limited.N <= 0:
+			return TooLarge
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		default:
+			visit(token)
+		}
+	}
+}
+
+func getAttribute(element xml.StartElement, localName string) string {
+	for _, attribute := range element.Attr {
+		if attribute.Name.Local == localName {
+			return attribute.Value
+		}
+	}
+	return ""
+}
+
+// chargingReader charges what it reads to the extractor's expandedBytes.
+type chargingReader struct {
+	*extractor
+	source io.Reader
+}
+
+func (r *chargingReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.source.Read(buffer)
+	if !r.chargeBytes(&r.budget.expandedBytes, byteCount) {
+		return 0, r.err
+	}
+	return byteCount, err
+}

@@ -1,0 +1,2 @@
+// Package extractiontest generates small documents for tests.
+package extractiontest

@@ -1,0 +1,120 @@
+package extraction
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+
+	"github.com/palisade-docs/quire/internal/base/contenttype"
+	"github.com/palisade-docs/quire/internal/index/analysis"
+	"github.com/palisade-docs/quire/internal/index/extraction/pdfium"
+)
+
+// MaxDocumentBytes is the size of the largest body whose text is extracted. Plain text has no limit.
+const MaxDocumentBytes = 128 << 20
+
+// budget is the work that remains for one body, with its attachments.
+type budget struct {
+	textBytes int
+	// expandedBytes counts the decompressed XML, and the decoded parts of mail at every level.
+	expandedBytes int
+	pdf           pdfium.Budget
+}
+
+var defaultBudget = budget{textBytes: 64 << 20, expandedBytes: 512 << 20, pdf: pdfium.Budget{StepCount: 10e9, MemoryBytes: 512 << 20}}
+
+// extractor is the state of one WriteText.
+type extractor struct {
+	ctx    context.Context
+	output *bufio.Writer
+	budget budget
+	// nestingDepth counts the enclosing parts of mail.
+	nestingDepth int
+	// err ends the extraction, also from within an attachment. It is TooLarge or transient.
+	err error
+}
+
+// WriteText writes the text of body to output as UTF-8. The error is a SkipReason if body has no
+// text to index, in which case the caller must discard what was written.
+func WriteText(ctx context.Context, output io.Writer, body []byte, variant Variant) error {
+	return writeTextWithBudget(ctx, output, body, variant, defaultBudget)
+}
+
+func writeTextWithBudget(ctx context.Context, output io.Writer, body []byte, variant Variant, limits budget) (err error) {
+	if len(body) > MaxDocumentBytes {
+		return TooLarge
+	}
+	defer func() {
+		// A defect of a parser must not stop the builder, which would read the same body after its restart.
+		if recover() != nil {
+			err = Damaged
+		}
+	}()
+	e := extractor{ctx: ctx, output: bufio.NewWriter(output), budget: limits}
+	reason := e.extractBody(body, variant)
+	if err = cmp.Or(e.err, e.output.Flush()); err == nil && reason != "" {
+		return reason
+	}
+	return err
+}
+
+// extractBody returns an empty reason on success. The reason means nothing once e.err is set.
+func (e *extractor) extractBody(body []byte, variant Variant) SkipReason {
+	switch detectFormat(body, variant) {
+	case contenttype.PlainText:
+		e.writeBytes(decodeText(body, variant.Charset))
+	case contenttype.HTML:
+		e.extractHTML(body, variant.Charset)
+	case contenttype.Mail:
+		e.extractMailbox(body, variant.Charset)
+	case contenttype.RTF:
+		return e.extractRTF(body)
+	case contenttype.PDF:
+		return e.extractPDF(body)
+	case contenttype.Zip:
+		return e.extractArchive(body)
+	case contenttype.CompoundFile:
+		// This is the name of a stream, in UTF-16.
+		if bytes.Contains(body, []byte("E\x00n\x00c\x00r\x00y\x00p\x00t\x00e\x00d\x00P\x00a\x00c\x00k\x00a\x00g\x00e\x00")) {
+			return Encrypted
+		}
+		return UnsupportedFormat
+	default:
+		return NotText
+	}
+	return ""
+}
+
+// chargeBytes lowers remainingBytes, a field of the budget, and reports whether the extraction may continue.
+func (e *extractor) chargeBytes(remainingBytes *int, byteCount int) bool {
+	if *remainingBytes -= byteCount; e.err == nil {
+		if e.err = e.ctx.Err(); *remainingBytes < 0 {
+			e.err = TooLarge
+		}
+	}
+	return e.err == nil
+}
+
+func (e *extractor) writeBytes(text []byte) {
+	if e.chargeBytes(&e.budget.textBytes, len(text)) {
+		_, e.err = e.output.Write(text)
+	}
+}
+
+func (e *extractor) writeString(text string) {
+	if e.chargeBytes(&e.budget.textBytes, len(text)) {
+		_, e.err = e.output.WriteString(text)
+	}
+}
+
+// writeBreak separates two words.
+func (e *extractor) writeBreak() { e.writeString("\n") }
+
+// decodeText converts body to UTF-8. An empty or unknown charset means UTF-8.
+func decodeText(body []byte, charset string) []byte {
+	// A bytes.Reader does not fail, and the decoders substitute U+FFFD for invalid input.
+	text, _ := io.ReadAll(analysis.NewDecodingReader(bytes.NewReader(body), charset))
+	return text
+}

@@ -1,0 +1,87 @@
+package extraction
+
+import "encoding/xml"
+
+const openDocumentManifest = "META-INF/manifest.xml"
+
+// elementRole is a set of flags that says what an XML element means for the text.
+type elementRole uint8
+
+const (
+	// roleText makes the character data in the element text.
+	roleText elementRole = 1 << iota
+	// roleBreak separates words at both tags of the element.
+	roleBreak
+	// roleHidden omits everything in the element.
+	roleHidden
+)
+
+// getOfficeRole covers WordprocessingML and DrawingML, which split words over runs at will.
+func getOfficeRole(localName string) elementRole {
+	switch localName {
+	case "t":
+		return roleText
+	case "text":
+		return roleText | roleBreak
+	case "p", "br", "cr", "tab", "ptab", "noBreakHyphen", "sym", "footnoteReference", "endnoteReference":
+		return roleBreak
+	case "Fallback", "moveFrom", "rt", "rPh": // Repeated content, and phonetic guides.
+		return roleHidden
+	}
+	return 0
+}
+
+func getOpenDocumentRole(localName string) elementRole {
+	switch localName {
+	case "p", "h":
+		return roleText | roleBreak
+	case "s", "tab", "line-break", "note", "annotation", "frame", "title", "desc", "creator":
+		return roleBreak
+	case "tracked-changes", "binary-data", "ruby-text":
+		return roleHidden
+	}
+	return 0
+}
+
+// writeParts writes the text of the parts that match patterns, and returns a.reason.
+func (a *archive) writeParts(getRole func(localName string) elementRole, patterns ...string) SkipReason {
+	for _, pattern := range patterns {
+		textDepth, hiddenDepth, hasText := 0, 0, false
+		applyTag := func(name xml.Name, depthChange int) {
+			role := getRole(name.Local)
+			if role&roleText != 0 {
+				textDepth += depthChange
+			}
+			if role&roleHidden != 0 {
+				hiddenDepth += depthChange
+			}
+			if role&roleBreak != 0 && hasText {
+				a.writeBreak()
+				hasText = false
+			}
+		}
+		a.visitTokens(pattern, func(token xml.Token) {
+			switch token := token.(type) {
+			case xml.StartElement:
+				applyTag(token.Name, 1)
+			case xml.EndElement:
+				applyTag(token.Name, -1)
+			case xml.CharData:
+				if textDepth > 0 && hiddenDepth == 0 {
+					a.writeBytes(token)
+					hasText = true
+				}
+			}
+		})
+	}
+	return a.reason
+}
+
+// hasEncryptedParts reports whether the archive is an OpenDocument file with a password.
+func (a *archive) hasEncryptedParts() (isEncrypted bool) {
+	a.visitTokens(openDocumentManifest, func(token xml.Token) {
+		element, isStart := token.(xml.StartElement)
+		isEncrypted = isEncrypted || isStart && element.Name.Local == "encryption-data"
+	})
+	return isEncrypted
+}

@@ -1,0 +1,114 @@
+package pdfium
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	_ "unsafe" // For go:linkname.
+
+	_ "github.com/klippa-app/go-pdfium/webassembly" // Links the package of embeddedModule.
+	"github.com/klippa-app/go-pdfium/webassembly/imports"
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
+	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
+)
+
+// embeddedModule is the build of PDFium in go-pdfium, which does not export it. addMetering needs its bytes.
+//
+//go:linkname embeddedModule github.com/klippa-app/go-pdfium/internal/pdfium_wasm.Module
+var embeddedModule []byte
+
+const (
+	probeName = "FPDF_GetLastError"
+	// coresPerCompiler leaves most cores to commits.
+	coresPerCompiler = 4
+)
+
+type engine struct {
+	runtime wazero.Runtime
+	module  wazero.CompiledModule
+}
+
+// loadEngine compiles the module once for the process.
+var loadEngine = sync.OnceValues(func() (*engine, error) {
+	metered, err := addMetering(embeddedModule, probeName)
+	if err != nil {
+		return nil, err
+	}
+	ctx := experimental.WithCompilationWorkers(context.Background(), max(1, runtime.GOMAXPROCS(0)/coresPerCompiler))
+	e := &engine{runtime: wazero.NewRuntimeWithConfig(ctx, newRuntimeConfig().WithCoreFeatures(api.CoreFeaturesV2|experimental.CoreFeaturesExceptionHandling))}
+	if _, err = wasi_snapshot_preview1.Instantiate(ctx, e.runtime); err != nil {
+		return nil, err
+	}
+	if e.module, err = e.runtime.CompileModule(experimental.WithFunctionListenerFactory(ctx, experimental.FunctionListenerFactoryFunc(selectListener)), metered); err != nil {
+		return nil, err
+	}
+	_, err = imports.Instantiate(ctx, e.runtime, e.module)
+	return e, err
+})
+
+type instanceKey struct{}
+
+func selectListener(function api.FunctionDefinition) experimental.FunctionListener {
+	if names := function.ExportNames(); len(names) == 0 || names[0] != probeName {
+		return nil
+	}
+	return experimental.FunctionListenerFunc(func(ctx context.Context, _ api.Module, _ api.FunctionDefinition, _ []uint64, _ experimental.StackIterator) {
+		// wazero returns the value of a panic as the error of the call.
+		running := ctx.Value(instanceKey{}).(*instance)
+		if running.budget.StepCount -= stepsPerProbe; running.budget.StepCount < 0 {
+			panic(ErrLimitExceeded)
+		}
+		if err := ctx.Err(); err != nil {
+			panic(err)
+		}
+	})
+}
+
+// instance is a running module. After a call has failed, err is set and later calls return 0.
+type instance struct {
+	ctx       context.Context
+	budget    *Budget
+	memory    *linearMemory
+	module    api.Module
+	functions map[string]api.Function
+	err       error
+}
+
+func startInstance(ctx context.Context, budget *Budget) (*instance, error) {
+	e, err := loadEngine()
+	if err != nil {
+		return nil, fmt.Errorf("compile PDFium: %w", err)
+	}
+	i := &instance{budget: budget, functions: map[string]api.Function{}}
+	if i.memory, err = newLinearMemory(budget.MemoryBytes); err != nil {
+		return nil, fmt.Errorf("reserve %d bytes for PDFium: %w", budget.MemoryBytes, err)
+	}
+	i.ctx = context.WithValue(ctx, instanceKey{}, i)
+	allocator := experimental.MemoryAllocatorFunc(func(_, _ uint64) experimental.LinearMemory { return i.memory })
+	config := wazero.NewModuleConfig().WithName("").WithStartFunctions()
+	if i.module, err = e.runtime.InstantiateModule(experimental.WithMemoryAllocator(i.ctx, allocator), e.module, config); err != nil {
+		i.memory.Free()
+		return nil, fmt.Errorf("instantiate PDFium: %w", err)
+	}
+	i.callFunction("_initialize")
+	i.callFunction("FPDF_InitLibrary")
+	return i, nil
+}
+
+// callFunction returns the 32-bit result of an exported function, or 0 if it has none.
+func (i *instance) callFunction(name string, arguments ...uint64) uint64 {
+	if i.err != nil {
+		return 0
+	}
+	if i.functions[name] == nil {
+		i.functions[name] = i.module.ExportedFunction(name)
+	}
+	var results []uint64
+	if results, i.err = i.functions[name].Call(i.ctx, arguments...); i.err != nil || len(results) == 0 {
+		return 0
+	}
+	return uint64(uint32(results[0]))
+}

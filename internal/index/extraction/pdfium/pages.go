@@ -1,0 +1,75 @@
+package pdfium
+
+import (
+	"context"
+	"errors"
+)
+
+// Errors that are a function of the file. Any other error of VisitPages is transient.
+var (
+	ErrDamaged       = errors.New("the PDF file is malformed")
+	ErrEncrypted     = errors.New("the PDF file needs a password")
+	ErrLimitExceeded = errors.New("the PDF file exceeds the step or memory budget")
+)
+
+// Results of FPDF_GetLastError.
+const (
+	errorPassword = 4
+	errorSecurity = 5
+)
+
+// Budget bounds the work of VisitPages.
+type Budget struct {
+	// StepCount is the number of loop iterations that remain. VisitPages lowers it.
+	StepCount int64
+	// MemoryBytes includes a copy of the file. It must cover the initial memory of the module.
+	MemoryBytes int
+}
+
+// LineEndHyphen stands in the text of a page for a hyphen between letters, and the line break after it.
+const LineEndHyphen = '\ufffe'
+
+// VisitPages calls visit with the text of each page of file, until visit returns false.
+func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(text string) bool) error {
+	i, err := startInstance(ctx, budget)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = i.module.Close(ctx) }()
+	switch err = i.visitPages(file, visit); {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case budget.StepCount < 0 || i.memory.isExhausted:
+		return ErrLimitExceeded
+	case i.err != nil:
+		return ErrDamaged
+	}
+	return err
+}
+
+func (i *instance) visitPages(file []byte, visit func(text string) bool) error {
+	address := i.callFunction("malloc", uint64(len(file)))
+	if address == 0 || !i.module.Memory().Write(uint32(address), file) {
+		return ErrLimitExceeded
+	}
+	document := i.callFunction("FPDF_LoadMemDocument", address, uint64(len(file)), 0)
+	if document == 0 {
+		if code := i.callFunction("FPDF_GetLastError"); code == errorPassword || code == errorSecurity {
+			return ErrEncrypted
+		}
+		return ErrDamaged
+	}
+	for pageIndex := range i.callFunction("FPDF_GetPageCount", document) {
+		page := i.callFunction("FPDF_LoadPage", document, pageIndex)
+		if page == 0 {
+			return ErrDamaged
+		}
+		textPage := i.callFunction("FPDFText_LoadPage", page)
+		if !visit(i.readText(textPage)) {
+			break
+		}
+		i.callFunction("FPDFText_ClosePage", textPage)
+		i.callFunction("FPDF_ClosePage", page)
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package segment
+
+import (
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/palisade-docs/quire/internal/index/analysis"
+)
+
+// skippedTermPrefix and a reason form the only term of a skipped document, so merges and files carry
+// the reason like any term. No word starts with it.
+const skippedTermPrefix = "\x02"
+
+// AddSkipped is AddBytes for a body whose text is not indexed for reason.
+func (w *Writer) AddSkipped(id uint32, reason string) {
+	if w.startDocument(id) {
+		w.addBatch(analysis.NewTermBatch(skippedTermPrefix + reason))
+	}
+}
+
+// GetSkippedDocuments returns the ids of AddSkipped by reason. The caller must not modify the result.
+func (s *Segment) GetSkippedDocuments() (map[string]*roaring.Bitmap, error) {
+	if cached := s.skipped.Load(); cached != nil {
+		return *cached, nil
+	}
+	skipped := map[string]*roaring.Bitmap{}
+	var terms TermIterator
+	var postings PostingIterator
+	terms.Reset(s)
+	postings.Reset(s)
+	for hasTerm := terms.Seek([]byte(skippedTermPrefix)); hasTerm; hasTerm = terms.Next() {
+		reason, isSkipped := strings.CutPrefix(string(terms.Term), skippedTermPrefix)
+		if !isSkipped {
+			break
+		}
+		skipped[reason] = roaring.New()
+		postings.Start(terms.Info)
+		for target := uint32(0); postings.Seek(target); target = postings.GetOrdinal() + 1 {
+			skipped[reason].Add(s.ids[postings.GetOrdinal()])
+		}
+		if err := postings.Err(); err != nil {
+			return nil, err
+		}
+	}
+	if err := terms.Err(); err != nil {
+		return nil, err
+	}
+	s.skipped.Store(&skipped)
+	return skipped, nil
+}

@@ -1,0 +1,134 @@
+package textquery
+
+import (
+	"bytes"
+	"context"
+	"math/bits"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/palisade-docs/quire/internal/index/analysis"
+	"github.com/palisade-docs/quire/internal/index/segment"
+)
+
+// maxLiteralBytes keeps the digest of an abbreviated term out of a literal.
+const maxLiteralBytes = 32
+
+// ClauseSet has one bit for each clause of a query, in the order of listClauses.
+type ClauseSet uint64
+
+func (q *Query) listClauses() []*clause { return slices.Concat(q.scoringClauses, q.negatedClauses) }
+
+// NameMatcher finds the clauses of a query in file names. It belongs to one goroutine.
+type NameMatcher struct {
+	clauses []*clause
+	// literals has, for each clause, bytes that an ASCII name with the clause contains in lower case.
+	literals  [][]byte
+	lowered   []byte
+	tokenizer analysis.Tokenizer
+}
+
+// NewNameMatcher returns a NameMatcher for q.
+func (q *Query) NewNameMatcher() *NameMatcher {
+	m := &NameMatcher{clauses: q.listClauses()}
+	for _, c := range m.clauses {
+		longest := slices.MaxFunc(c.terms, func(a, b string) int { return len(a) - len(b) })
+		m.literals = append(m.literals, []byte(longest[:min(len(longest), maxLiteralBytes)]))
+	}
+	return m
+}
+
+// FindClauses returns the clauses that occur in name.
+func (m *NameMatcher) FindClauses(name []byte) (found ClauseSet) {
+	if !m.mayContainClause(name) {
+		return 0
+	}
+	m.tokenizer.TokenizeBytes(name, "", func(batch *analysis.Batch) bool {
+		for clauseIndex, c := range m.clauses {
+			for tokenIndex := range batch.Tokens {
+				if c.isAtToken(batch, tokenIndex) {
+					found |= 1 << clauseIndex
+				}
+			}
+		}
+		return true
+	})
+	return found
+}
+
+func (m *NameMatcher) mayContainClause(name []byte) bool {
+	m.lowered = slices.Grow(m.lowered[:0], len(name))
+	lowered := m.lowered[:len(name)]
+	var union byte
+	for index, value := range name {
+		lowered[index] = value | 0x20 // Digits have this bit already.
+		union |= value
+	}
+	for _, literal := range m.literals {
+		if bytes.Contains(lowered, literal) {
+			return true
+		}
+	}
+	return union >= utf8.RuneSelf
+}
+
+// NamedMatches evaluates a query for the objects that have one of its clauses in their names. A clause
+// holds for such an object if it occurs in the name or in the body.
+type NamedMatches struct {
+	// Matches holds the documents with any clause. Their scores are those that Evaluate would give.
+	*Matches
+	query   *Query
+	clauses []*clause
+	// clausesByDocument holds the clauses that occur in each body.
+	clausesByDocument map[uint32]ClauseSet
+}
+
+// EvaluateNamed finds the clauses in the bodies of documents.
+func (q *Query) EvaluateNamed(ctx context.Context, segments []*segment.Segment, documents *roaring.Bitmap) (*NamedMatches, error) {
+	named := &NamedMatches{query: q, clauses: q.listClauses(), clausesByDocument: map[uint32]ClauseSet{}}
+	// The negated clauses come last in the union, where VisitScores gives them no weight.
+	union := &Query{root: &node{operator: operatorOr}}
+	for index, c := range named.clauses {
+		recorded := &clause{terms: c.terms, isPrefix: c.isPrefix, scoringIndex: index}
+		union.root.children, union.scoringClauses = append(union.root.children, &node{clause: recorded}), append(union.scoringClauses, recorded)
+	}
+	var err error
+	if named.Matches, err = union.Evaluate(ctx, segments, Scope{Documents: documents}); err != nil {
+		return nil, err
+	}
+	for _, part := range named.parts {
+		for clauseIndex, encoded := range part.encodedHits {
+			decoder := hitDecoder{encoded: encoded}
+			decoder.decodeHit()
+			for index, ordinal := range part.ordinals {
+				if ordinal == decoder.ordinal {
+					named.clausesByDocument[part.ids[index]] |= 1 << clauseIndex
+					decoder.decodeHit()
+				}
+			}
+		}
+	}
+	return named, nil
+}
+
+// MatchObject reports whether an object matches. document is 0 if its body is not text. An object without
+// indexed text needs a clause in its name that is not negated.
+func (m *NamedMatches) MatchObject(document uint32, nameClauses ClauseSet) bool {
+	if (document == 0 || m.skipped.Contains(document)) && bits.TrailingZeros64(uint64(nameClauses)) >= len(m.query.scoringClauses) {
+		return false
+	}
+	found := nameClauses | m.clausesByDocument[document]
+	return m.query.root.matchClauses(func(c *clause) bool { return found>>slices.Index(m.clauses, c)&1 != 0 })
+}
+
+// ScoreName returns what nameClauses add to a score: each as much as one occurrence in a body of mean length.
+func ScoreName(total Statistics, nameClauses ClauseSet) (score float64) {
+	for index := range total.ObjectFrequencies {
+		if nameClauses>>index&1 != 0 {
+			score += total.computeInverseFrequency(index)
+		}
+	}
+	return score
+}

@@ -1,0 +1,103 @@
+package quire_test
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+func TestDocumentsAreFoundWhateverTheirDeclaredType(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		var version quire.Version
+		var objectCount int64
+		for toolType, body := range map[string][]byte{
+			"application/vnd.openxmlformats-officedocument.wordprocessingml.document": extractiontest.BuildDocx("Die Kündigung gilt"),
+			"application/pdf":      append(extractiontest.BuildPDF(`Die K\374ndigung gilt`), bytes.Repeat([]byte("\n"), 100)...),
+			"text/html":            []byte("<html><p>Die <b>K&uuml;ndigung</b> gilt<!--" + strings.Repeat("x", 2<<20) + "-->"),
+			"application/rtf":      []byte(`{\rtf1 Die K\'fcndigung gilt}`),
+			"message/rfc822":       []byte("From: a\nContent-Transfer-Encoding: quoted-printable\n\nDie K=C3=BCndigung gilt"),
+			"application/x-subrip": []byte("BMW\v Die Kündigung gilt\x1a"),
+		} {
+			for _, declaredType := range []string{"", "application/octet-stream", toolType} {
+				objectCount++
+				result, err := client.Put(t.Context(), fmt.Sprint("acme/", objectCount), body, quire.WithContentType(declaredType))
+				requireNoError(t, err)
+				version = result.Version
+			}
+		}
+		searchHits := func() []quire.SearchHit {
+			result, err := client.Search(t.Context(), quire.MatchText(`“kundigung gilt”`), quire.WithMinVersion(version), quire.WithSnippets())
+			requireNoError(t, err)
+			requireEqual(t, "total", result.Total, objectCount)
+			requireEqual(t, "unindexed objects", result.Unindexed, 0)
+			return result.Hits
+		}
+		hits := searchHits()
+		for _, hit := range hits {
+			requireEqual(t, "highlights of "+hit.Snippet, len(hit.Highlights), 1)
+			requireEqual(t, "highlight", hit.Snippet[hit.Highlights[0].Start:hit.Highlights[0].End], "Kündigung gilt")
+		}
+		requireNoError(t, client.DropIndexes(t.Context()))
+		if rebuilt := searchHits(); !reflect.DeepEqual(rebuilt, hits) {
+			t.Errorf("hits after a rebuild %+v, expected %+v", rebuilt, hits)
+		}
+	})
+}
+
+func TestUnindexedObjectsAreReported(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		var version quire.Version
+		for _, test := range []struct {
+			key      string
+			body     []byte
+			expected quire.TextStatus
+		}{
+			{"acme/a", []byte("budget"), quire.TextIndexed},
+			{"acme/a.png", []byte("\x89PNG\r\n\x1a\n\x00"), quire.TextNotText},
+			{"acme/a.zip", extractiontest.BuildZip("a.txt", "budget"), quire.TextNotText},
+			{"acme/a.docx", extractiontest.BuildDocx("budget")[:50], quire.TextDamaged},
+			{"acme/b.docx", extractiontest.BuildDocx("budget")[:50], quire.TextDamaged},
+			{"zeta/a.doc", []byte("\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1"), quire.TextUnsupportedFormat},
+			{"zeta/a", nil, quire.TextIndexed},
+		} {
+			result, err := client.Put(t.Context(), test.key, test.body)
+			requireNoError(t, err)
+			version = result.Version
+			status, err := client.GetTextStatus(t.Context(), test.key, quire.WithMinVersion(version))
+			requireNoError(t, err)
+			requireEqual(t, "status of "+test.key, status, test.expected)
+		}
+		_, err := client.GetTextStatus(t.Context(), "acme/b")
+		requireError(t, err, quire.ErrNotFound)
+		for scope, expected := range map[string]string{"": "2 5 map[damaged:2 not_text:2 unsupported_format:1]", "zeta/": "1 1 map[unsupported_format:1]"} {
+			for page, err := range client.SearchPages(t.Context(), quire.MatchText("-absent"), quire.InScope(scope), quire.WithMinVersion(version), quire.WithPageSize(1)) {
+				requireNoError(t, err)
+				requireEqual(t, "total and unindexed objects in scope "+scope, fmt.Sprint(page.Total, page.Unindexed, page.UnindexedByReason), expected)
+			}
+		}
+	})
+}
+
+func TestTextSearchMatchesFileNames(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		putText(t, client, "plans/Q3_Forecast.DOCX", string(extractiontest.BuildDocx("annual budget")))
+		putText(t, client, "plans/draft", "budget forecast")
+		putText(t, client, "plans/Müller.png", "\x89PNG\r\n\x1a\n\x00")
+		for query, expected := range map[string]string{
+			"forecast": "plans/Q3_Forecast.DOCX plans/draft", "forec* annual": "plans/Q3_Forecast.DOCX", `"q3 forecast"`: "plans/Q3_Forecast.DOCX",
+			"budget -draft": "plans/Q3_Forecast.DOCX", "forecast -annual": "plans/draft", "muller": "plans/Müller.png",
+			"plans": "", `"docx annual"`: "", "-(png budget) -forecast": "",
+		} {
+			requireEqual(t, "keys for "+query, searchKeys(t, client, "", query), expected)
+		}
+		_, err := client.Move(t.Context(), "plans/Q3_Forecast.DOCX", "plans/Outlook.docx")
+		requireNoError(t, err)
+		requireEqual(t, "keys after a move", searchKeys(t, client, "", "outlook annual -q3"), "plans/Outlook.docx")
+	})
+}
