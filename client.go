@@ -79,7 +79,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	if config.DirectReads && !config.DisableDiscovery {
 		client.direct = &directReader{client: client}
-		client.tasks.StartPeriodic(locateInterval, client.direct.locateShards)
+		client.router.RequestLocations()
 	}
 	return client, nil
 }
@@ -136,7 +136,7 @@ func (c *Client) Close() error {
 }
 
 func (c *Client) openSession(context.Context) (*session, error) {
-	return &session{client: c, gateway: c.router.PickForRead()}, nil
+	return &session{client: c, gateway: c.router.PickCommitGateway(nil)}, nil
 }
 
 // sendRequest is routing.Call with an error of type *Error.

@@ -64,9 +64,8 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	if request.Snapshot, err = t.GetSnapshot(ctx); err != nil {
 		return err
 	}
-	if t.session.gateway == nil {
-		t.session.gateway = t.session.client.router.PickForTransaction(nil)
-	}
+	t.session.turn.addSealedSources(request.Writes)
+	t.session.gateway = t.session.client.router.PickCommitGateway(t.session.gateway)
 	request.Id, request.TurnTicket, t.request = t.ID(), t.session.turn.ticket, request
 	return nil
 }

@@ -3,9 +3,7 @@ package quire
 import (
 	"context"
 	"math/rand/v2"
-	"sort"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/client/routing"
@@ -16,7 +14,6 @@ import (
 )
 
 const (
-	locateInterval       = 10 * time.Second
 	versionRoundInterval = time.Millisecond
 	// After directReadTimeout the read goes to a gateway. It is far shorter than a forced recovery, so
 	// the replica's version and the snapshot belong to one history.
@@ -26,8 +23,7 @@ const (
 // directReader sends a read to a replica while a gateway takes its snapshot. The replica's answer
 // stands if the folder has not changed since the version that the replica had applied.
 type directReader struct {
-	client    *Client
-	locations atomic.Pointer[quirev1.LocateShardsResponse]
+	client *Client
 
 	mutex       sync.Mutex
 	nextRound   *versionRound
@@ -42,20 +38,12 @@ type versionRound struct {
 	response *quirev1.ResolveVersionsResponse
 }
 
-func (d *directReader) locateShards(ctx context.Context) {
-	if response, err := sendRequest(ctx, d.client, &routing.Options{}, api.LocateShards.Call, &quirev1.LocateShardsRequest{}); err == nil {
-		d.locations.Store(response)
-	}
-}
-
 // pickReplica returns a random replica of key's shard, or nil if none is known or it is not healthy.
 func (d *directReader) pickReplica(key string) *transport.Peer {
-	shards := d.locations.Load().GetShards()
-	index := sort.Search(len(shards), func(index int) bool { return string(shards[index].End) > key })
-	if index == len(shards) || len(shards[index].Addresses) == 0 {
+	addresses := d.client.router.FindReplicas(key)
+	if len(addresses) == 0 {
 		return nil
 	}
-	addresses := shards[index].Addresses
 	if peer := d.client.pool.GetPeer(transport.Target{Address: addresses[rand.IntN(len(addresses))]}); peer.IsHealthy() {
 		return peer
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
@@ -29,6 +30,9 @@ const (
 // have no effect outside the Tx. Any other error, including one of function, ends the call. The
 // errors of the commit are those of Tx.Commit.
 //
+// If its first read lists a whole folder, function may see a snapshot that lacks the latest commits.
+// Transact returns only from an attempt whose reads were still current after the call began.
+//
 // A transaction without writes commits nothing, and its Result.Version is its snapshot.
 func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options ...TransactOption) (Result, error) {
 	ticket, err := c.transactions.WaitForAdmission(ctx, admission.Flow{}, 1)
@@ -36,7 +40,7 @@ func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options
 		return Result{}, newContextError(ctx)
 	}
 	defer c.transactions.Release(ticket)
-	run := transaction{client: c, function: function}
+	run := transaction{client: c, function: function, minSnapshot: keyspace.InitialVersion}
 	defer func() { run.bodies.releaseUploads() }()
 	if key := applyOptions(options).idempotencyKey; key != nil {
 		return run.runIdempotently(ctx, *key)
@@ -56,10 +60,12 @@ type transaction struct {
 	gateway      *routing.Gateway
 	nextSnapshot Version
 	turnTicket   uint64
+	// minSnapshot is as in sessionTurn. It applies if nextSnapshot is 0.
+	minSnapshot Version
 	// contention and attemptDuration describe the previous attempt.
 	contention      *quirev1.Contention
 	attemptDuration time.Duration
-	// hasLostReadTurn reports a conflict on the folder for which the attempt's first read had a turn.
+	// hasLostReadTurn reports a conflict on the folder for which the attempt's first read asked for a turn.
 	hasLostReadTurn bool
 }
 
@@ -71,8 +77,8 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			return result, err
 		}
 		if t.hasLostReadTurn {
-			// Only a read that takes a fresh snapshot takes a turn.
-			t.nextSnapshot = 0
+			// Only a read that chooses its snapshot takes a turn.
+			t.minSnapshot, t.nextSnapshot = t.nextSnapshot, 0
 		} else if (t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()) && !t.takeTurn(ctx) {
 			lifetime.Sleep(ctx, rand.N(backoff))
 			t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
@@ -89,7 +95,8 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryable bool, err error) {
 	t.attemptCount++
 	tx := t.client.Begin()
-	tx.canRetry, tx.bodies, tx.session.turn = true, t.bodies, sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket}
+	tx.canRetry, tx.bodies = true, t.bodies
+	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, minSnapshot: t.minSnapshot, isRetry: t.hasLostReadTurn}
 	startTime := time.Now()
 	tx.session.gateway, tx.session.version, tx.session.isVerified = t.gateway, t.nextSnapshot, t.nextSnapshot != 0
 	if t.ids != nil {
@@ -102,15 +109,20 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	}
 	tx.isSealed = true
 	if tx.session.turn.ticket != 0 && tx.request == nil {
-		tx.session.endUnusedTurn()
+		tx.session.endUnusedTurn(ctx.Err() != nil || err != nil || tx.session.turn.listedFolder == nil)
 	}
 	listedFolder := tx.session.turn.listedFolder
 	if listedFolder != nil {
 		startTime = tx.session.turn.grantTime
 	}
-	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
+	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket, t.minSnapshot = tx.bodies, tx.session.gateway, 0, 0, 0
 	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)
 	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
+	if tx.session.mayBeStale && tx.decision == nil {
+		if staleErr := t.confirmFreshness(ctx, tx, &result, err); staleErr != nil {
+			return Result{}, errors.Is(staleErr, errStaleSnapshot), staleErr
+		}
+	}
 	if functionErr != nil {
 		return Result{}, tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld), functionErr
 	}

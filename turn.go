@@ -1,9 +1,13 @@
 package quire
 
 import (
+	"cmp"
 	"context"
+	"math"
+	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -23,31 +27,66 @@ type sessionTurn struct {
 	holdMs uint32
 	// ticket is the turn that the attempt has or waits for, or 0.
 	ticket uint64
-	// listedFolder and grantTime are set once a read has returned with a turn.
+	// minSnapshot is the oldest snapshot that a read with a turn accepts, or 0 if it must be fresh.
+	minSnapshot Version
+	// isRetry reports that the previous attempt had a conflict on the folder that it listed first.
+	isRetry bool
+	// These are set once a first read that asked for a turn has returned.
 	listedFolder *string
 	grantTime    time.Time
+	listing      *quirev1.ListResult
 }
 
-// sendReadInTurn sends request, and repeats it while its turn is pending.
+// sendReadInTurn sends request. If it takes a turn, it goes to the folder's home, and is repeated while
+// the turn is pending.
 func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 	if s.turn.holdMs == 0 || s.version != 0 || len(request.Lists) == 0 || !isWholeListing(request.Lists[0]) {
 		return sendRequest(ctx, s.client, options, api.Read.Call, request)
 	}
-	request.TurnHoldMs = s.turn.holdMs
+	request.TurnHoldMs, request.MinSnapshot, request.TurnRetry = s.turn.holdMs, s.turn.minSnapshot, s.turn.isRetry
+	if deadline, isSet := ctx.Deadline(); isSet {
+		request.TimeoutMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
+	}
+	options.Gateway, options.IsForHome = s.client.router.PickHome(request.Lists[0].Prefix), true
 	for method := api.Read; ; method = api.ReadPending {
 		response, err := sendRequest(ctx, s.client, options, method.Call, request)
 		if err != nil {
 			return nil, err
 		}
-		s.gateway, s.turn.ticket = options.Gateway, response.TurnTicket
-		if !response.TurnPending {
-			if s.turn.ticket != 0 {
-				s.turn.listedFolder, s.turn.grantTime = &request.Lists[0].Prefix, time.Now()
+		if response.IsForwarded {
+			s.client.router.RequestLocations()
+		}
+		switch s.gateway, s.turn.ticket = options.Gateway, response.TurnTicket; {
+		case response.TurnRefusal != "":
+			return nil, newError(CodeOverloaded, "%s", response.TurnRefusal)
+		case !response.TurnPending:
+			s.turn.listedFolder, s.turn.grantTime = &request.Lists[0].Prefix, time.Now()
+			if len(response.Lists) > 0 {
+				s.turn.listing = response.Lists[0]
 			}
 			return response, nil
 		}
 		request.TurnTicket = response.TurnTicket
 	}
+}
+
+// addSealedSources copies the descriptors that a replica has sealed into the transfers of their keys.
+func (t *sessionTurn) addSealedSources(writes []*quirev1.Write) {
+	if len(t.listing.GetSealedTails()) == 0 {
+		return
+	}
+	transfers := make(map[string]*quirev1.Transfer, initialWriteCapacity)
+	for _, next := range writes {
+		if transfer := cmp.Or(next.GetMove(), next.GetCopy()); transfer != nil && !transfer.Recursive {
+			transfers[transfer.From] = transfer
+		}
+	}
+	// The gateway reads a source that has no sealed descriptor.
+	_ = object.VisitDescriptors(t.listing.PackedEntries, t.listing.SealedTails, func(key, header, sealedTail []byte, hasTail bool) {
+		if transfer := transfers[string(key)]; transfer != nil && hasTail {
+			transfer.SealedSource = slices.Concat(header, sealedTail)
+		}
+	})
 }
 
 func isWholeListing(list *quirev1.List) bool {
@@ -73,6 +112,6 @@ func (t *transaction) takeTurn(ctx context.Context) bool {
 }
 
 // endUnusedTurn lets the next transaction begin without waiting for the turn's timeout.
-func (s *session) endUnusedTurn() {
-	_ = api.EndTurn.Send(s.gateway.GetPeer(), &quirev1.EndTurnRequest{Ticket: s.turn.ticket})
+func (s *session) endUnusedTurn(isAbandoned bool) {
+	_ = api.EndTurn.Send(s.gateway.GetPeer(), &quirev1.EndTurnRequest{Ticket: s.turn.ticket, IsAbandoned: isAbandoned})
 }

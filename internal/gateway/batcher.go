@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -40,27 +42,42 @@ type batchItem struct {
 	recipients     []topology.NodeID
 	// deadline is zero for a commit that is not small.
 	deadline time.Time
-	// confirmRecord, if set, is called between storing the bundle and proposing the record, and must not
-	// block. If it returns false the record is replaced by an empty one, which the certifier ignores.
-	confirmRecord func() bool
+	// checkRecord, if set, runs while the bundle is stored. The record is proposed only if it returns nil.
+	checkRecord func() error
 }
 
 // commitBatch is the transactions that share one bundle batch and one log entry.
 type commitBatch struct {
 	queue     *batchQueue
 	bundles   blob.Batch
-	records   [][]byte
 	byteCount int
-	// confirmations has the confirmRecord of each record.
-	confirmations []func() bool
+	// records has one element for each bundle. One whose check has not passed is empty, which the
+	// certifier ignores. The batcher's mutex guards it until isSealed is set.
+	records  [][]byte
+	isSealed bool
+	// ref and storeErr are set before isSealed.
+	ref      object.BatchRef
+	storeErr error
 	// deadline is the earliest of its items, or zero.
 	deadline time.Time
 
-	// The results are set when done is closed.
-	done     chan struct{}
+	// result is set when done is closed.
+	done   chan struct{}
+	result entryResult
+}
+
+// entryResult is the decision of one log entry.
+type entryResult struct {
 	outcomes []certifier.Outcome
 	version  keyspace.Version
 	err      error
+}
+
+func (r entryResult) getOutcome(index int) (certifier.Outcome, keyspace.Version, error) {
+	if r.err != nil {
+		return certifier.Outcome{}, 0, r.err
+	}
+	return r.outcomes[index], r.version, nil
 }
 
 // newCommitBatch returns a batch with room for somewhat more commits than the latest one of queue.
@@ -68,7 +85,7 @@ func newCommitBatch(queue *batchQueue) *commitBatch {
 	capacity := queue.latest.Size + queue.latest.Size/4
 	return &commitBatch{
 		queue: queue, bundles: blob.Batch{Bundles: make([][]byte, 0, capacity), Recipients: make([][]topology.NodeID, 0, capacity)},
-		records: make([][]byte, 0, capacity), confirmations: make([]func() bool, 0, capacity), done: make(chan struct{}),
+		records: make([][]byte, 0, capacity), done: make(chan struct{}),
 	}
 }
 
@@ -81,13 +98,15 @@ type batchQueue struct {
 	latest pacing.Batch
 }
 
-// batcher groups commits. The goroutine that opens a batch also stores and proposes it.
+// batcher groups commits. Each batch is stored and proposed by a goroutine of its own.
 type batcher struct {
 	blobs      *blob.Client
 	sequencer  *sequencer.Client
 	background *throttle.Limiter
 	metrics    *metrics
 	bulkSlot   chan struct{}
+	// meanDuration is a moving average of the time to store and certify a batch, in nanoseconds.
+	meanDuration atomic.Int64
 
 	mutex sync.Mutex
 	// Records without a bundle have their own batches, which need no blob holder.
@@ -103,9 +122,35 @@ func newBatcher(blobs *blob.Client, sequencerClient *sequencer.Client, backgroun
 	}
 }
 
-// submit returns the outcome of item and the version after its batch. It takes no context: a batch
-// serves many callers, and every step of it has a timeout. Nothing reads the slices of item afterwards.
+func (b *batcher) getMeanDuration() time.Duration { return time.Duration(b.meanDuration.Load()) }
+
+// submit returns the outcome of item and the version after its log entry. It takes no context: a batch
+// serves many callers, and every step of it has a timeout. It returns only after the batch has ended.
 func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, error) {
+	batch, index := b.addItem(item)
+	defer func() { <-batch.done }()
+	if item.checkRecord != nil {
+		if err := item.checkRecord(); err != nil {
+			return certifier.Outcome{}, 0, err
+		}
+		b.mutex.Lock()
+		isLate := batch.isSealed
+		if !isLate {
+			batch.records[index] = item.record
+		}
+		b.mutex.Unlock()
+		if isLate {
+			// The record takes a log entry of its own, which names the same stored batch.
+			b.metrics.lateCount.Inc()
+			return b.proposeRecords(batch, append(make([][]byte, index), item.record), item.deadline).getOutcome(index)
+		}
+	}
+	<-batch.done
+	return batch.result.getOutcome(index)
+}
+
+// addItem returns the batch that item has joined, and its index there.
+func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 	queue, byteCount := &b.withBundles, len(item.record)+len(item.bundle)
 	if item.bundle == nil {
 		queue = &b.withoutBundles
@@ -127,7 +172,9 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 		}
 	}
 	index := len(batch.records)
-	batch.records, batch.confirmations = append(batch.records, item.record), append(batch.confirmations, item.confirmRecord)
+	if batch.records = append(batch.records, nil); item.checkRecord == nil {
+		batch.records[index] = item.record
+	}
 	batch.bundles.Bundles = append(batch.bundles.Bundles, item.bundle)
 	batch.bundles.Recipients = append(batch.bundles.Recipients, item.recipients)
 	batch.bundles.NewestSnapshot = max(batch.bundles.NewestSnapshot, item.snapshot)
@@ -138,18 +185,16 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 	b.mutex.Unlock()
 
 	if isOwner {
-		previous.WaitForNext(b.sequencer.ScaleInterval(batchInterval, maxBatchesPerSecond))
-		batch.err = b.runBatch(batch, byteCount)
-		close(batch.done)
+		go func() {
+			defer close(batch.done)
+			previous.WaitForNext(b.sequencer.ScaleInterval(batchInterval, maxBatchesPerSecond))
+			batch.result = b.runBatch(batch, byteCount)
+		}()
 	}
-	<-batch.done
-	if batch.err != nil {
-		return certifier.Outcome{}, 0, batch.err
-	}
-	return batch.outcomes[index], batch.version, nil
+	return batch, index
 }
 
-func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) error {
+func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) entryResult {
 	startTime := time.Now()
 	storeContext, cancelStore := context.WithTimeout(context.Background(), storeTimeout+time.Duration(firstItemBytes>>20)*storeTimeoutPerMiB)
 	defer cancelStore()
@@ -157,33 +202,41 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) error {
 	if firstItemBytes > maxBatchBytes {
 		slots = b.bulkSlot
 	}
-	if err := b.closeBatch(storeContext, batch, slots); err != nil {
-		return err
+	if batch.storeErr = b.closeBatch(storeContext, batch, slots); batch.storeErr == nil {
+		defer func() { <-slots }()
+		batch.ref, batch.storeErr = b.storeBundles(storeContext, batch)
 	}
-	defer func() { <-slots }()
-	ref, err := b.storeBundles(storeContext, batch)
-	if err != nil {
-		return err
-	}
-	for index, confirmRecord := range batch.confirmations {
-		if confirmRecord != nil && !confirmRecord() {
-			batch.records[index] = nil
-			b.metrics.droppedCount.Inc()
-		}
+	b.mutex.Lock()
+	batch.isSealed = true
+	b.mutex.Unlock()
+	if !slices.ContainsFunc(batch.records, func(record []byte) bool { return record != nil }) {
+		return entryResult{}
 	}
 	b.metrics.batchRecords.Observe(float64(len(batch.records)))
+	result := b.proposeRecords(batch, batch.records, batch.deadline)
+	if result.err == nil && slots == b.withBundles.slots {
+		duration := time.Since(startTime)
+		b.background.ObserveLatency(throttle.SourceCommit, duration)
+		mean := cmp.Or(b.getMeanDuration(), duration)
+		b.meanDuration.Store(int64(mean + (duration-mean)/8))
+	}
+	return result
+}
+
+// proposeRecords appends one log entry, whose records have the indexes of their bundles in the sealed batch.
+func (b *batcher) proposeRecords(batch *commitBatch, records [][]byte, deadline time.Time) (result entryResult) {
+	if batch.storeErr != nil {
+		return entryResult{err: batch.storeErr}
+	}
 	defer startStage(b.metrics.certifySeconds).stop()
 	ctx := context.Background()
-	if !batch.deadline.IsZero() {
+	if !deadline.IsZero() {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, batch.deadline)
+		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 	}
-	batch.outcomes, batch.version, err = b.sequencer.Certify(ctx, certifier.EncodeBatch(ref, batch.records))
-	if err == nil && slots == b.withBundles.slots {
-		b.background.ObserveLatency(throttle.SourceCommit, time.Since(startTime))
-	}
-	return err
+	result.outcomes, result.version, result.err = b.sequencer.Certify(ctx, certifier.EncodeBatch(batch.ref, records))
+	return result
 }
 
 // closeBatch takes one of slots, unless it returns an error, and closes the batch in either case.

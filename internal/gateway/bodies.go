@@ -81,7 +81,7 @@ func encodeBodies(attempt *commitAttempt, written []keyState) error {
 		if body.origin != nil {
 			body.descriptor.Inline, body.descriptor.Chunks = body.origin.descriptor.Inline, body.origin.descriptor.Chunks
 		}
-		body.encoded = attempt.appendEncoding(len(body.descriptor.Inline)+96, body.descriptor.Append)
+		body.encoded = body.descriptor.Append(make([]byte, 0, len(body.descriptor.Inline)+96))
 		if encodedBytes += len(body.encoded); encodedBytes > keyspace.MaxBundleBytes {
 			return newBundleLimitError(encodedBytes)
 		}

@@ -8,6 +8,8 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -15,11 +17,9 @@ import (
 // Commit decides a transaction.
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	startTime := time.Now()
-	attempt := acquireAttempt()
-	defer releaseAttempt(attempt)
-	attempt.id, attempt.turnTicket = request.Id, request.TurnTicket
+	attempt := &commitAttempt{id: request.Id, turnTicket: turn.Ticket(request.TurnTicket)}
 	response, err := g.decideRequest(ctx, request, attempt)
-	g.turns.EndTurn(attempt.turnTicket, attempt.nextSnapshot, attempt.isTurnWriter)
+	g.endOwnTurn(attempt)
 	latency := time.Since(startTime)
 	g.metrics.commitSeconds.Observe(latency.Seconds())
 	switch {
@@ -46,8 +46,8 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	prepareContext := ctx
 	if isSmallCommit(request, requestBytes) {
 		startTime := time.Now()
-		bounded := &lazyDeadline{parent: ctx, deadline: startTime.Add(prepareTimeout)}
-		defer bounded.stopTimer()
+		bounded, cancel := context.WithTimeout(ctx, prepareTimeout)
+		defer cancel()
 		prepareContext, attempt.deadline = bounded, startTime.Add(commitTimeout)
 	}
 	tickets, err := g.admitCommit(prepareContext, request, requestBytes)
@@ -69,7 +69,7 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	if err != nil {
 		return nil, err
 	}
-	return attempt.buildResponse(g.describeContention(&attempt.record, &attempt.outcome))
+	return attempt.buildResponse()
 }
 
 // isRejection reports whether err is due to the content or age of a request.
@@ -85,7 +85,7 @@ func isRejection(err error) bool {
 
 func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitRequest, attempt *commitAttempt) error {
 	record := &attempt.record
-	writes, err := g.parseWrites(ctx, attempt.arrays.writes[:0], request.Writes)
+	writes, err := g.parseWrites(ctx, request.Writes)
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if snapshot == 0 && len(request.Reads) > 0 {
 		return errcode.New(errcode.InvalidArgument, "snapshot is required when the transaction has reads")
 	}
-	if record.Snapshot, err = g.ChooseSnapshot(ctx, snapshot); err != nil {
+	if record.Snapshot, err = g.chooseCommitSnapshot(ctx, snapshot, writes); err != nil {
 		return err
 	}
 	if attempt.id == "" {
@@ -134,6 +134,21 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	return err
 }
 
+// chooseCommitSnapshot opens the sealed sources of writes, and is otherwise ChooseSnapshot. A version that
+// a replica has sealed or applied is not in the future, even if this node has not heard of it from the leader.
+func (g *Gateway) chooseCommitSnapshot(ctx context.Context, requested keyspace.Version, writes []write) (keyspace.Version, error) {
+	isSealed, err := g.sealer.openSources(requested, writes)
+	if err != nil {
+		return 0, err
+	}
+	known := g.config.Sequencer.GetKnownVersion()
+	isApplied := isSealed || len(writes) > 0 && requested <= g.config.Shards.GetLocalVersion(writes[0].key)
+	if requested > known && isApplied && g.config.Sequencer.IsVersionConfirmed(known) {
+		return requested, nil
+	}
+	return g.ChooseSnapshot(ctx, requested)
+}
+
 func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutation) (batchItem, error) {
 	record := &attempt.record
 	// These sizes are upper bounds for all but the longest keys and descriptors.
@@ -146,17 +161,15 @@ func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutati
 		return batchItem{}, newBundleLimitError(descriptorBytes)
 	}
 	item := batchItem{
-		snapshot: record.Snapshot,
-		bundle: attempt.appendEncoding(keyBytes/2+descriptorBytes+128, func(buffer []byte) []byte {
-			return object.AppendBundle(buffer, mutations)
-		}),
-		recipients: appendRecipients(attempt.arrays.recipients[:0], g.config.View.GetState().Map, mutations),
+		snapshot:   record.Snapshot,
+		bundle:     object.AppendBundle(make([]byte, 0, keyBytes/2+descriptorBytes+128), mutations),
+		recipients: appendRecipients(make([]topology.NodeID, 0, 6), g.config.View.GetState().Map, mutations),
 	}
 	if len(item.bundle) > keyspace.MaxBundleBytes {
 		return batchItem{}, newBundleLimitError(len(item.bundle))
 	}
 	record.BundleHash = object.HashBundle(item.bundle)
-	item.record = attempt.appendEncoding(keyBytes/2+384, func(buffer []byte) []byte { return certifier.AppendRecord(buffer, record) })
+	item.record = certifier.AppendRecord(make([]byte, 0, keyBytes/2+768), record)
 	if len(item.record) > keyspace.MaxRecordBytes {
 		return batchItem{}, errcode.New(errcode.TooLarge, "the transaction's keys and ranges take %d bytes after prefix compression; the limit is %d",
 			len(item.record), keyspace.MaxRecordBytes)
@@ -168,7 +181,7 @@ func newBundleLimitError(byteCount int) error {
 	return errcode.New(errcode.TooLarge, "the transaction's keys and descriptors take at least %d bytes; the limit is %d", byteCount, keyspace.MaxBundleBytes)
 }
 
-func (a *commitAttempt) buildResponse(contention *quirev1.Contention) (*quirev1.CommitResponse, error) {
+func (a *commitAttempt) buildResponse() (*quirev1.CommitResponse, error) {
 	outcome, err := encodeOutcome(a.id, a.outcome)
 	if err != nil {
 		return nil, err
@@ -180,7 +193,7 @@ func (a *commitAttempt) buildResponse(contention *quirev1.Contention) (*quirev1.
 		Snapshot:     a.record.Snapshot,
 		ConflictKey:  a.outcome.ConflictKey,
 		NextSnapshot: a.nextSnapshot,
-		Contention:   contention,
+		Contention:   a.describeContention(),
 	}
 	if conflict := a.outcome.ConflictRange; !conflict.IsEmpty() {
 		response.ConflictRange = &quirev1.KeyRange{Start: []byte(conflict.Start), End: []byte(conflict.End)}

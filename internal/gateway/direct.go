@@ -9,12 +9,17 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// LocateShards returns the replicas of every shard.
-func (g *Gateway) LocateShards(context.Context, *quirev1.LocateShardsRequest) (*quirev1.LocateShardsResponse, error) {
-	state := g.config.View.GetState()
+// LocateShards returns the replicas of the shards under a prefix.
+func (g *Gateway) LocateShards(_ context.Context, request *quirev1.LocateShardsRequest) (*quirev1.LocateShardsResponse, error) {
+	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
+		return nil, err
+	}
+	state, remaining := g.config.View.GetState(), keyspace.NewPrefixRange(request.Prefix)
 	response := &quirev1.LocateShardsResponse{}
-	for _, shard := range state.Map.Shards {
-		location := &quirev1.ShardLocation{End: shard.Range.GetEnd()}
+	for !remaining.IsEmpty() {
+		shard, shardRange := state.Map.FindShard(remaining.Start)
+		remaining.Start = min(shardRange.End, remaining.End)
+		location := &quirev1.ShardLocation{End: []byte(remaining.Start)}
 		for _, id := range shard.Replicas {
 			if member := state.Map.FindNode(id); member != nil && !state.IsDown(id) {
 				location.Addresses = append(location.Addresses, member.Address)
@@ -55,5 +60,5 @@ func (g *Gateway) ReadApplied(ctx context.Context, request *quirev1.ReadRequest)
 	if err := reserveReadMemory(ctx, request); err != nil {
 		return nil, err
 	}
-	return g.readAtSnapshot(ctx, request, version, true, nil)
+	return g.readAtSnapshot(ctx, request, version, true, false)
 }

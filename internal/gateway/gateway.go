@@ -2,7 +2,8 @@ package gateway
 
 import (
 	"context"
-	"sync/atomic"
+
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -20,9 +21,10 @@ type Config struct {
 	environment.Environment
 	Sequencer *sequencer.Client
 	Shards    *shard.Router
+	Turns     *turn.Table
 	Blobs     *blob.Client
 	Garbage   GarbageHints
-	// TokenSecret authenticates upload tokens. It is the same on every node.
+	// TokenSecret authenticates upload tokens and sealed descriptors. It is the same on every node.
 	TokenSecret []byte
 }
 
@@ -36,9 +38,8 @@ type Gateway struct {
 	metrics *metrics
 	batcher *batcher
 	queues
-	turns *turn.Table
-	homes atomic.Pointer[homeList]
-	probe quorumProbe
+	sealer descriptorSealer
+	probe  quorumProbe
 }
 
 // New returns a Gateway and registers the calls of other gateways. It starts no goroutine that outlives a call.
@@ -48,9 +49,14 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, config.Background, metrics),
 		queues: newQueues(config.Metrics),
-		turns:  turn.NewTable(),
+		sealer: newDescriptorSealer(config.TokenSecret),
 	}
-	g.serveRemoteWrites(config.Server)
+	readAtHomeMethod.Handle(config.Server, func(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+		return g.readAtHome(ctx, request, true, nil)
+	})
+	takeTurnMethod.Handle(config.Server, g.takeTurnAtHome)
+	beginWriteMethod.Handle(config.Server, g.handleBeginWrite)
+	endCommitMethod.HandleInOrder(config.Server, g.handleEndCommit)
 	return g
 }
 

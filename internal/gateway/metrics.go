@@ -11,9 +11,9 @@ type metrics struct {
 	turnSeconds, snapshotSeconds, readSeconds    prometheus.Observer
 	resolveSeconds, chunkSeconds, queueSeconds   prometheus.Observer
 	bundleSeconds, certifySeconds, commitSeconds prometheus.Observer
-	batchRecords                                 prometheus.Observer
+	batchRecords, registerSeconds                prometheus.Observer
 	committedCount, abortedCount, undecidedCount prometheus.Counter
-	droppedCount                                 prometheus.Counter
+	lateCount                                    prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -27,6 +27,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "quire_gateway_commit_requests_total", Help: "Commit requests by result.",
 	}, []string{"result"})
 	return &metrics{
+		registerSeconds: stages.WithLabelValues("register"),
 		turnSeconds:     stages.WithLabelValues("turn"),
 		snapshotSeconds: stages.WithLabelValues("snapshot"),
 		readSeconds:     stages.WithLabelValues("read"),
@@ -40,8 +41,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "quire_gateway_batch_records", Help: "Records in each proposed batch.",
 			Buckets: prometheus.ExponentialBuckets(1, 2, 11),
 		}),
-		droppedCount: factory.NewCounter(prometheus.CounterOpts{
-			Name: "quire_gateway_dropped_records_total", Help: "Records that left their batch because a concurrent check had not passed.",
+		lateCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "quire_gateway_late_records_total", Help: "Records that were proposed after their batch, because their check had not ended.",
 		}),
 		committedCount: results.WithLabelValues("committed"),
 		abortedCount:   results.WithLabelValues("aborted"),

@@ -5,13 +5,11 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
-	"github.com/palisade-docs/quire/internal/data/turn"
 )
 
 // maxOperandBytes leaves room for a full bundle whose sources are loaded and then given new attributes.
@@ -46,8 +44,6 @@ type planner struct {
 	// operandBytes counts the keys and descriptors that the plan has loaded or derived.
 	operandBytes int
 	expansion    expansionMeter
-	// listing answers for the keys that it covers.
-	listing turn.Listing
 	// uncheckedKeys are destinations that the plan takes to be absent without having read them. The
 	// record may be proposed only if they are.
 	uncheckedKeys []string
@@ -55,14 +51,14 @@ type planner struct {
 
 // planCommit resolves writes, stores their bodies, and fills the keys and ranges of attempt.record.
 func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes []write) ([]object.Mutation, error) {
-	record, reads, p, arrays := &attempt.record, &attempt.reads, &attempt.planner, &attempt.arrays
-	clientReadKeys := sortDistinct(append(arrays.clientReadKeys[:0], reads.keys...))
+	record, reads, p := &attempt.record, &attempt.reads, &attempt.planner
+	clientReadKeys := sortDistinct(slices.Clone(reads.keys))
 	*p = planner{
-		shards: g.shards, snapshot: record.Snapshot, reads: reads, listing: g.turns.GetListing(attempt.turnTicket),
-		states: slices.Grow(arrays.states[:0], 2*len(writes)), expansion: expansionMeter{ctx: ctx},
+		shards: g.shards, snapshot: record.Snapshot, reads: reads,
+		states: make([]keyState, 0, 2*len(writes)), expansion: expansionMeter{ctx: ctx},
 	}
 	timer := startStage(g.metrics.resolveSeconds)
-	if err := p.applyWrites(ctx, writes, arrays.operands[:0]); err != nil {
+	if err := p.applyWrites(ctx, writes); err != nil {
 		// An earlier write may have failed.
 		return nil, cmp.Or(checkAbsence(ctx, g.shards, p.snapshot, p.uncheckedKeys), err)
 	}
@@ -77,7 +73,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if readCount := len(record.ReadKeys) + 2*len(record.ReadRanges); readCount > keyspace.MaxReadCount {
 		return nil, newReadLimitError(readCount)
 	}
-	record.WriteKeys = slices.Grow(arrays.writeKeys[:0], len(written))
+	record.WriteKeys = make([]string, 0, len(written))
 	for _, state := range written {
 		record.WriteKeys = append(record.WriteKeys, state.key)
 	}
@@ -87,10 +83,10 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if err := g.placeBodies(ctx, attempt, written, clientReadKeys); err != nil {
 		return nil, err
 	}
-	if err := setChangeTimes(attempt, written); err != nil {
+	if err := setChangeTimes(written); err != nil {
 		return nil, err
 	}
-	mutations := slices.Grow(arrays.mutations[:0], len(written))[:len(written)]
+	mutations := make([]object.Mutation, len(written))
 	for index, state := range written {
 		mutations[index] = object.Mutation{Key: state.key, Descriptor: state.descriptor}
 		if state.body != nil {
@@ -113,8 +109,8 @@ func sortDistinct(keys []string) []string {
 	return slices.Compact(keys)
 }
 
-func (p *planner) applyWrites(ctx context.Context, writes []write, keyBuffer []string) error {
-	if err := p.loadOperands(ctx, writes, keyBuffer); err != nil {
+func (p *planner) applyWrites(ctx context.Context, writes []write) error {
+	if err := p.loadOperands(ctx, writes); err != nil {
 		return err
 	}
 	p.reads.keys = slices.Grow(p.reads.keys, 2*len(writes))
@@ -139,46 +135,29 @@ func (p *planner) applyWrites(ctx context.Context, writes []write, keyBuffer []s
 	return nil
 }
 
-// loadOperands loads the sources and destinations of the transfers that are not recursive. If the
-// listing has every source, it leaves the other destinations to a check that overlaps the bundle write.
-func (p *planner) loadOperands(ctx context.Context, writes []write, keyBuffer []string) error {
-	operands := keyBuffer[:0]
+// loadOperands loads the sources and destinations of the transfers that are not recursive. Unless a
+// source needs another node anyway, destinations on other nodes are left to a check that overlaps the
+// bundle write.
+func (p *planner) loadOperands(ctx context.Context, writes []write) error {
+	isRemote := func(key string) bool { return p.shards.router.GetLocalVersion(key) == 0 }
+	needsRoundTrip := len(writes) > maxSmallWriteCount ||
+		slices.ContainsFunc(writes, func(w write) bool { return w.isSingleTransfer() && w.source == nil && isRemote(w.key) })
+	operands := make([]string, 0, 2*len(writes))
 	for _, w := range writes {
-		if w.isSingleTransfer() {
-			if operands = append(operands, w.key); !w.isOverwrite {
-				operands = append(operands, w.destination)
-			}
+		if !w.isSingleTransfer() {
+			continue
+		}
+		if w.source == nil {
+			operands = append(operands, w.key)
+		} else {
+			state := p.findState(w.key)
+			state.descriptor, state.isLoaded = w.source, true
+		}
+		if !w.isOverwrite && (needsRoundTrip || !isRemote(w.destination)) {
+			operands = append(operands, w.destination)
 		}
 	}
-	if p.listing.Snapshot != p.snapshot {
-		return p.loadKeys(ctx, operands)
-	}
-	if err := p.loadListedKeys(operands); err != nil {
-		return err
-	}
-	isLoaded := func(key string) bool { return p.findState(key).isLoaded }
-	operands = slices.DeleteFunc(operands, isLoaded)
-	lacksSource := slices.ContainsFunc(writes, func(w write) bool { return w.isSingleTransfer() && !isLoaded(w.key) })
-	if lacksSource || len(operands) > maxSmallWriteCount {
-		return p.loadKeys(ctx, operands)
-	}
-	return nil
-}
-
-// loadListedKeys loads those of keys for which the listing has a descriptor or proves that there is none.
-func (p *planner) loadListedKeys(keys []string) error {
-	for _, key := range keys {
-		p.findState(key).isLoaded = keyspace.GetFolder(key) == p.listing.Folder
-	}
-	return object.VisitDescriptors(p.listing.PackedEntries, p.listing.Tails, func(key, header, tail []byte, hasTail bool) {
-		if index, isOperand := p.findIndex(unsafe.String(unsafe.SliceData(key), len(key))); isOperand {
-			if state := &p.states[index]; hasTail {
-				state.descriptor, state.isLoaded = slices.Concat(header, tail), true
-			} else {
-				state.isLoaded = false
-			}
-		}
-	})
+	return p.loadKeys(ctx, operands)
 }
 
 // checkAbsence returns AlreadyExists for the first of keys that exists at snapshot.

@@ -38,8 +38,12 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 		return nil, err
 	}
 	if canTakeTurn(ctx, request) {
-		defer func() { g.requests.Release(issued) }()
-		return g.readInTurn(ctx, request, &issued)
+		releaseSlot := func() {
+			g.requests.Release(issued)
+			issued = admission.Ticket{}
+		}
+		defer releaseSlot()
+		return g.readInTurn(ctx, request, releaseSlot)
 	}
 	queue := g.requests
 	if request.Snapshot == 0 && !g.isLocalRead(request) {
@@ -51,12 +55,11 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 		}
 	}
 	defer queue.Release(issued)
-	return g.serveRead(ctx, request, request.Snapshot, nil)
+	return g.serveRead(ctx, request, request.Snapshot)
 }
 
-// serveRead performs request at snapshot, or at a fresh one for 0. firstPage, unless it is nil,
-// receives the first listing with its tails.
-func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version, firstPage *shard.Page) (*quirev1.ReadResponse, error) {
+// serveRead performs request at snapshot, or at a fresh one for 0.
+func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version) (*quirev1.ReadResponse, error) {
 	keys := make([]string, 0, len(request.Lists)+len(request.Gets))
 	for _, list := range request.Lists {
 		keys = append(keys, list.GetPrefix())
@@ -66,20 +69,20 @@ func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, s
 	}
 	isLocal := g.isLocalRead(request)
 	if recent, isCurrent := g.shards.writes.GetThrough(); snapshot == 0 && isCurrent && !isLocal {
-		return g.readSpeculatively(ctx, request, recent, keys, firstPage)
+		return g.readSpeculatively(ctx, request, recent, keys)
 	}
 	snapshot, err := g.ChooseSnapshot(ctx, snapshot)
 	if err != nil {
 		return nil, err
 	}
-	return g.readAtSnapshot(ctx, request, snapshot, isLocal, firstPage)
+	return g.readAtSnapshot(ctx, request, snapshot, isLocal, false)
 }
 
 // readSpeculatively reads at a recent version while the fresh snapshot is on its way, and reads again
 // only if a commit between the two may have written under keys.
-func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRequest, recent keyspace.Version, keys []string, firstPage *shard.Page) (*quirev1.ReadResponse, error) {
+func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRequest, recent keyspace.Version, keys []string) (*quirev1.ReadResponse, error) {
 	round := g.config.Sequencer.BeginReadVersion()
-	response, readErr := g.readAtSnapshot(ctx, request, recent, false, firstPage)
+	response, readErr := g.readAtSnapshot(ctx, request, recent, false, false)
 	timer := startStage(g.metrics.snapshotSeconds)
 	snapshot, err := round.WaitForVersion(ctx)
 	timer.stop()
@@ -89,13 +92,14 @@ func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRe
 	case errcode.Has(readErr, errcode.Unavailable):
 		return nil, readErr
 	case readErr != nil || g.shards.writes.FindEquivalentVersion(snapshot, keys...) > recent:
-		return g.readAtSnapshot(ctx, request, snapshot, false, firstPage)
+		return g.readAtSnapshot(ctx, request, snapshot, false, false)
 	}
 	response.Snapshot = snapshot
 	return response, nil
 }
 
-func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal bool, firstPage *shard.Page) (*quirev1.ReadResponse, error) {
+// readAtSnapshot seals the descriptors of the first listing if shouldSeal.
+func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal, shouldSeal bool) (*quirev1.ReadResponse, error) {
 	defer startStage(g.metrics.readSeconds).stop()
 	response := &quirev1.ReadResponse{Snapshot: snapshot, Lists: make([]*quirev1.ListResult, len(request.Lists))}
 	// Task i is listing i, and the last task is all the gets.
@@ -108,15 +112,14 @@ func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadReque
 			response.Gets, err = g.getObjects(ctx, snapshot, request.Gets)
 			return err
 		}
-		isKept := index == 0 && firstPage != nil
-		page, err := g.listPage(ctx, snapshot, request.Lists[index], maxListedBytes/len(request.Lists), isKept)
+		isSealed := index == 0 && shouldSeal
+		page, err := g.listPage(ctx, snapshot, request.Lists[index], maxListedBytes/len(request.Lists), isSealed)
 		if err != nil {
 			return err
 		}
-		if isKept {
-			*firstPage = page
+		if response.Lists[index], err = encodePage(request.Lists[index], page); err == nil && isSealed {
+			response.Lists[index].SealedTails, err = g.sealer.sealTails(snapshot, page)
 		}
-		response.Lists[index], err = encodePage(request.Lists[index], page)
 		return err
 	})
 }

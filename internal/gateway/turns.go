@@ -3,15 +3,16 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/turn"
-	"github.com/palisade-docs/quire/internal/ordering/certifier"
-	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -20,47 +21,32 @@ const (
 	maxTurnWait = 10 * time.Second
 	// turnPollInterval bounds the wait of one read for a turn. It is below the client's hedge delay.
 	turnPollInterval = 100 * time.Millisecond
+	// After forwardTimeout a read whose home is silent goes on without a turn.
+	forwardTimeout = 3 * turnPollInterval
 	// A first read that queues beyond maxFirstReadPosition returns at once, so that its caller waits on
 	// another connection than that of ordinary reads.
 	maxFirstReadPosition = 4
 )
 
-// TakeTurn waits for a turn and then takes a fresh snapshot.
-func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest) (*quirev1.TakeTurnResponse, error) {
-	if err := keyspace.ValidatePrefix(request.Name); err != nil {
-		return nil, err
-	}
-	ticket, _, err := g.turns.RequestTurn(request.Name, time.Duration(request.HoldMs)*time.Millisecond, false)
-	if err != nil {
-		return nil, err
-	}
-	state, snapshot, err := g.waitForTurn(ctx, ticket, maxTurnWait)
-	if err == nil && state == turn.StateWaiting {
-		err = errcode.New(errcode.Overloaded, "no turn on %q within %v: more transactions arrive than can commit one after another", request.Name, maxTurnWait)
-	}
-	if err != nil {
-		g.turns.EndTurn(ticket, 0, false)
-		return nil, err
-	}
-	return &quirev1.TakeTurnResponse{Ticket: ticket, Snapshot: snapshot}, nil
-}
+// A node forwards these to the home of their folder, which serves them whether or not it agrees.
+var (
+	readAtHomeMethod = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse]("gateway.ReadAtHome", transport.LaneRead)
+	takeTurnMethod   = transport.NewMethod[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse]("gateway.TakeTurn", transport.LaneRead)
+)
 
-// EndTurn ends a turn whose transaction will not commit.
-func (g *Gateway) EndTurn(_ context.Context, request *quirev1.EndTurnRequest) (*quirev1.EndTurnResponse, error) {
-	g.turns.EndTurn(request.Ticket, 0, false)
-	return &quirev1.EndTurnResponse{}, nil
-}
-
-// waitForTurn returns a fresh snapshot, which includes the predecessors of a granted turn. The read
-// round overlaps the wait, since any committed version above a fresh one is fresh too.
-func (g *Gateway) waitForTurn(ctx context.Context, ticket turn.Ticket, timeout time.Duration) (turn.State, keyspace.Version, error) {
-	defer startStage(g.metrics.turnSeconds).stop()
-	round := g.config.Sequencer.BeginReadVersion()
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	state, predecessorVersion := g.turns.WaitForTurn(waitContext, ticket)
-	freshVersion, err := round.WaitForVersion(ctx)
-	return state, max(freshVersion, predecessorVersion, g.config.Sequencer.GetKnownVersion()), err
+// findHome returns the replica that holds the turns of folder, or this node if none is reachable.
+func (g *Gateway) findHome(state *topology.State, folder string) topology.NodeID {
+	folderShard, _ := state.Map.FindShard(folder)
+	index := turn.FindHome(folder, len(folderShard.Replicas), func(index int) string {
+		if id := folderShard.Replicas[index]; !state.IsDown(id) && g.config.Peers.IsHealthy(id) {
+			return state.Map.FindNode(id).Address
+		}
+		return ""
+	})
+	if index < 0 {
+		return g.config.NodeID
+	}
+	return folderShard.Replicas[index]
 }
 
 // canTakeTurn reports whether a read asks for a turn and may have one.
@@ -73,53 +59,128 @@ func canTakeTurn(ctx context.Context, request *quirev1.ReadRequest) bool {
 	return principal.Rights.Has(auth.RightWrite) && keyspace.GetFolder(prefix) == prefix
 }
 
-// readInTurn serves a read in a turn on the folder of its first listing, if that folder gives one.
-// The read holds issued on entry and on return, but not while it waits.
-func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest, issued *admission.Ticket) (response *quirev1.ReadResponse, err error) {
-	ticket, position := request.TurnTicket, 0
+// readInTurn serves a read in a turn on the folder of its first listing. beforeWait is called before
+// the read waits for the turn or for another node.
+func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest, beforeWait func()) (*quirev1.ReadResponse, error) {
+	state := g.config.View.GetState()
+	home := g.findHome(state, request.Lists[0].Prefix)
+	if home == g.config.NodeID {
+		// A commit gateway also gets the commit, and then reads the sources from its replica.
+		return g.readAtHome(ctx, request, !state.Map.FindNode(home).GetIsCommitGateway(), beforeWait)
+	}
+	beforeWait()
+	callContext, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	response, err := readAtHomeMethod.Call(callContext, g.config.Peers.GetPeer(home), request)
+	if err != nil {
+		return g.serveRead(ctx, request, 0)
+	}
+	response.IsForwarded = true
+	return response, nil
+}
+
+// readAtHome takes the turn on this node. beforeWait may be nil.
+func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, shouldSeal bool, beforeWait func()) (response *quirev1.ReadResponse, err error) {
+	list, turns := request.Lists[0], g.config.Turns
+	if !g.config.Shards.IsLocalCurrent(list.Prefix) {
+		return g.serveRead(ctx, request, 0)
+	}
+	ticket, position := turn.Ticket(request.TurnTicket), 1
 	if ticket == 0 {
-		// A full table costs only the turn.
-		ticket, position, _ = g.turns.RequestTurn(request.Lists[0].GetPrefix(), time.Duration(request.TurnHoldMs)*time.Millisecond, true)
+		turnRequest := turn.Request{Name: list.Prefix, Hold: time.Duration(request.TurnHoldMs) * time.Millisecond, IsExclusive: request.TurnRetry, IsRetry: request.TurnRetry}
+		if request.TimeoutMs != 0 {
+			turnRequest.Deadline = time.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
+		}
+		if ticket, position, err = turns.RequestTurn(turnRequest); err != nil && request.TimeoutMs != 0 {
+			return &quirev1.ReadResponse{TurnRefusal: errcode.From(err).Message}, nil
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	if position > maxFirstReadPosition {
-		return &quirev1.ReadResponse{TurnTicket: ticket, TurnPending: true}, nil
+		return &quirev1.ReadResponse{TurnTicket: uint64(ticket), TurnPending: true}, nil
 	}
-	snapshot := keyspace.Version(0)
-	if request.TurnTicket != 0 || position > 0 {
-		g.requests.Release(*issued)
-		var state turn.State
-		state, snapshot, err = g.waitForTurn(ctx, ticket, turnPollInterval)
-		*issued = g.requests.AdmitAtOnce(classifyRead(ctx, request))
-		if err == nil && state == turn.StateWaiting && ctx.Err() == nil {
-			return &quirev1.ReadResponse{TurnTicket: ticket, TurnPending: true}, nil
-		}
-		if state == turn.StateEnded {
-			ticket = 0
-		}
+	if position > 0 && beforeWait != nil {
+		beforeWait()
 	}
-	// A commit reads from the local replica for less than it would cost to keep the listing.
-	var page *shard.Page
-	list := request.Lists[0]
-	if ticket != 0 && list.GetPacked() && string(list.Start) <= list.Prefix && !g.isLocalKey(list.Prefix) {
-		page = new(shard.Page)
-	}
-	if err == nil {
-		response, err = g.serveRead(ctx, request, snapshot, page)
+	state, snapshot, err := g.waitForTurn(ctx, ticket, request.MinSnapshot, turnPollInterval)
+	switch {
+	case err != nil:
+	case state == turn.StateWaiting:
+		response = &quirev1.ReadResponse{TurnPending: true}
+	case state == turn.StateRefused:
+		return &quirev1.ReadResponse{TurnRefusal: fmt.Sprintf("the turn on %q came too late for the caller's deadline", list.Prefix)}, nil
+	case state == turn.StateEnded:
+		return g.serveRead(ctx, request, 0)
+	default:
+		response, err = g.readAtSnapshot(ctx, request, snapshot, true, shouldSeal && list.Packed && request.MinSnapshot != 0)
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
-		g.turns.EndTurn(ticket, 0, false)
+		turns.EndTurn(ticket, 0, false)
 		return nil, err
 	}
-	if page != nil && page.NextStart == "" {
-		g.turns.SetListing(ticket, turn.Listing{Folder: list.Prefix, Snapshot: response.Snapshot, PackedEntries: page.PackedEntries, Tails: page.Tails})
-	}
-	response.TurnTicket = ticket
+	response.TurnTicket, response.MayBeStale = uint64(ticket), request.MinSnapshot != 0
 	return response, nil
+}
+
+// waitForTurn returns the snapshot of a granted turn, which is at least minSnapshot, or fresh for 0.
+func (g *Gateway) waitForTurn(ctx context.Context, ticket turn.Ticket, minSnapshot keyspace.Version, timeout time.Duration) (turn.State, keyspace.Version, error) {
+	if ticket == 0 {
+		return turn.StateEnded, 0, nil
+	}
+	minSnapshot, err := g.ChooseSnapshot(ctx, minSnapshot)
+	if err != nil {
+		return turn.StateEnded, 0, err
+	}
+	defer startStage(g.metrics.turnSeconds).stop()
+	state, snapshot := g.config.Turns.WaitForTurn(ctx, ticket, minSnapshot, timeout)
+	return state, max(snapshot, minSnapshot), nil
+}
+
+// TakeTurn waits for a turn and then takes a fresh snapshot.
+func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest) (*quirev1.TakeTurnResponse, error) {
+	if err := keyspace.ValidatePrefix(request.Name); err != nil {
+		return nil, err
+	}
+	home := g.findHome(g.config.View.GetState(), keyspace.GetFolder(request.Name))
+	return takeTurnMethod.Call(ctx, g.config.Peers.GetPeer(home), request)
+}
+
+func (g *Gateway) takeTurnAtHome(ctx context.Context, request *quirev1.TakeTurnRequest) (*quirev1.TakeTurnResponse, error) {
+	ticket, _, err := g.config.Turns.RequestTurn(turn.Request{Name: request.Name, Hold: time.Duration(request.HoldMs) * time.Millisecond, IsExclusive: true})
+	if err != nil {
+		return nil, err
+	}
+	state, snapshot, err := g.waitForTurn(ctx, ticket, 0, maxTurnWait)
+	if err == nil && state == turn.StateWaiting {
+		err = errcode.New(errcode.Overloaded, "no turn on %q within %v: more transactions arrive than can commit one after another", request.Name, maxTurnWait)
+	}
+	if err != nil {
+		g.config.Turns.EndTurn(ticket, 0, false)
+		return nil, err
+	}
+	return &quirev1.TakeTurnResponse{Ticket: uint64(ticket), Snapshot: snapshot}, nil
+}
+
+// EndTurn ends a turn whose transaction will not commit.
+func (g *Gateway) EndTurn(_ context.Context, request *quirev1.EndTurnRequest) (*quirev1.EndTurnResponse, error) {
+	g.endTurn(turn.Ticket(request.Ticket), 0, !request.IsAbandoned)
+	return &quirev1.EndTurnResponse{}, nil
+}
+
+// endTurn tells the node that issued ticket. A turn whose end is lost expires.
+func (g *Gateway) endTurn(ticket turn.Ticket, version keyspace.Version, isReader bool) {
+	for _, node := range g.config.View.GetState().Map.Nodes {
+		if ticket.IsFromNode(node.Id) {
+			_ = endCommitMethod.Send(g.config.Peers.GetPeer(node.Id), &gatewaypb.EndCommitRequest{Ticket: uint64(ticket), Version: version, IsReader: isReader})
+		}
+	}
 }
 
 // describeContention names the turn that would have avoided a conflict: the folder if the
 // transaction listed it, and otherwise the key. It returns nil for any other outcome.
-func (g *Gateway) describeContention(record *certifier.Record, outcome *certifier.Outcome) *quirev1.Contention {
+func (a *commitAttempt) describeContention() *quirev1.Contention {
+	record, outcome := &a.record, &a.outcome
 	name := outcome.ConflictKey
 	switch {
 	case name == "" && outcome.ConflictRange.IsEmpty():
@@ -133,8 +194,5 @@ func (g *Gateway) describeContention(record *certifier.Record, outcome *certifie
 		// A range bound need not be UTF-8.
 		return nil
 	}
-	if writesUnder(record.WriteKeys, name) {
-		g.turns.ResetSharing(name)
-	}
-	return &quirev1.Contention{Name: name, HasQueue: g.turns.IsContended(name)}
+	return &quirev1.Contention{Name: name, HasQueue: a.isContended}
 }

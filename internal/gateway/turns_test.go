@@ -57,8 +57,17 @@ func (f *separatedFixture) requireOneAttempt(result quire.Result, err error) {
 	}
 }
 
+// openConnections uses every path, since a dial delays a transaction by two round trips.
+func (f *separatedFixture) openConnections() {
+	for index := range 100 {
+		time.Sleep(time.Duration(index%7) * time.Millisecond)
+		f.requireOneAttempt(f.transactInFolder([]string{"hot/", fmt.Sprintf("source%d/", index%12)}[index%2], 0, func(tx *quire.Tx) { tx.Put("hot/manifest", nil) }))
+	}
+}
+
 func TestWritersFromOtherGatewaysAbortNoTransaction(t *testing.T) {
 	runWithSeparateRoles(t, func(f *separatedFixture) {
+		f.openConnections()
 		var clients sync.WaitGroup
 		for index := range 12 {
 			clients.Go(func() {
@@ -84,8 +93,7 @@ func TestLongQueueKeepsItsOrder(t *testing.T) {
 	runWithSeparateRoles(t, func(f *separatedFixture) {
 		var clients sync.WaitGroup
 		var versions [60]quire.Version
-		// This opens the connections.
-		f.requireOneAttempt(f.transactInFolder("hot/", 0, func(tx *quire.Tx) { tx.Put("hot/manifest", nil) }))
+		f.openConnections()
 		for index := range versions {
 			clients.Go(func() {
 				result, err := f.transactInFolder("hot/", 0, func(tx *quire.Tx) { tx.Put("hot/manifest", nil) })

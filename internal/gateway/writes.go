@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -34,6 +33,8 @@ type write struct {
 	body                     *newBody
 	// attributes, if set, replaces those of a transfer's source.
 	attributes *quirev1.Attributes
+	// source is the descriptor of key at the snapshot, once sealedSource has been verified.
+	sealedSource, source []byte
 }
 
 func (w *write) isSingleTransfer() bool { return w.kind >= writeMove && !w.isRecursive }
@@ -52,12 +53,12 @@ type newBody struct {
 	encoded []byte
 }
 
-// parseWrites returns one write for each message, in the memory of buffer if they fit.
-func (g *Gateway) parseWrites(ctx context.Context, buffer []write, messages []*quirev1.Write) ([]write, error) {
+// parseWrites returns one write for each message.
+func (g *Gateway) parseWrites(ctx context.Context, messages []*quirev1.Write) ([]write, error) {
 	if len(messages) > keyspace.MaxWriteCount {
 		return nil, newWriteLimitError()
 	}
-	writes := slices.Grow(buffer[:0], len(messages))[:len(messages)]
+	writes := make([]write, len(messages))
 	recursiveCount := 0
 	for index, message := range messages {
 		var err error
@@ -102,7 +103,7 @@ func (g *Gateway) parseWrite(ctx context.Context, message *quirev1.Write) (write
 
 func parseTransfer(kind writeKind, message *quirev1.Transfer) (write, error) {
 	parsed := write{
-		kind: kind, key: message.GetFrom(), destination: message.GetTo(),
+		kind: kind, key: message.GetFrom(), destination: message.GetTo(), sealedSource: message.GetSealedSource(),
 		isRecursive: message.GetRecursive(), isOverwrite: message.GetOverwrite(), attributes: message.GetAttributes(),
 	}
 	scope := keyspace.RecursiveScope{AllowsPartialName: message.GetAllowPartialName(), AllowsWholeStore: message.GetAllowWholeStore()}
@@ -176,14 +177,11 @@ func replaceAttributes(source value, attributes *quirev1.Attributes) (value, err
 }
 
 // setChangeTimes gives the destination of each move and copy the current time as its change time.
-func setChangeTimes(attempt *commitAttempt, written []keyState) (err error) {
+func setChangeTimes(written []keyState) (err error) {
 	nowMs := uint64(time.Now().UnixMilli())
 	for index := 0; index < len(written) && err == nil; index++ {
 		if source := written[index].descriptor; len(source) > 0 {
-			written[index].descriptor = attempt.appendEncoding(len(source)+object.MaxChangeTimeBytes, func(buffer []byte) []byte {
-				buffer, err = object.AppendWithChangeTime(buffer, source, nowMs)
-				return buffer
-			})
+			written[index].descriptor, err = object.AppendWithChangeTime(make([]byte, 0, len(source)+object.MaxChangeTimeBytes), source, nowMs)
 		}
 	}
 	return err

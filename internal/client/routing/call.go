@@ -54,6 +54,8 @@ type Options struct {
 	IsDecision bool
 	// IsCostly ends the call once maxCostlyLossCount connections have failed under its request.
 	IsCostly bool
+	// IsForHome repeats the request at an overloaded gateway, because any other would forward it there.
+	IsForHome bool
 	// HasUnknownEffect is set by Call if a failed attempt may have taken effect.
 	HasUnknownEffect bool
 }
@@ -145,7 +147,7 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 // ended or the client is closed.
 func (c *call[Request, Response]) runAttempts(target *Gateway) {
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRetryBackoff), maxRetryBackoff) {
-		isStaying := false
+		shouldRepeatTarget := false
 		if target != nil {
 			response, err := c.send(c.ctx, target.peer, c.request)
 			if isFinal := c.endAttempt(target, response, err); isFinal {
@@ -153,8 +155,7 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 			}
 			if errcode.Has(err, errcode.Overloaded) {
 				backoff = max(backoff, minRetryBackoff)
-				// The other gateways would only pass the excess on to this node, at a higher cost.
-				isStaying = target == c.router.list.Load().forTransactions
+				shouldRepeatTarget = c.options.IsForHome
 			}
 		}
 		if !lifetime.Sleep(c.ctx, lifetime.AddJitter(backoff)) || c.router.IsClosed() {
@@ -169,7 +170,7 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 			<-c.ctx.Done()
 			return
 		}
-		if isStaying && !c.records[c.findRecord(target)].isInFlight {
+		if shouldRepeatTarget && !c.records[c.findRecord(target)].isInFlight {
 			c.beginAttempt(target)
 		} else {
 			target = c.beginNextAttempt()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -82,33 +81,24 @@ type gatewayList struct {
 	all []*Gateway
 	// preferred holds the gateways of rankCommitGateway.
 	preferred []*Gateway
-	// homes has the same indexes as preferred.
-	homes turn.Homes
-	// forTransactions is the gateway at which transactions start, or nil to spread them too.
-	forTransactions *Gateway
+	byAddress map[string]*Gateway
 }
 
 // setEndpoints replaces the discovered gateways. It must not run concurrently with itself.
 func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
-	existing := map[string]*Gateway{}
-	for _, target := range r.list.Load().all {
-		existing[target.address] = target
-	}
-	list, isAdded := &gatewayList{}, map[string]bool{}
+	existing, list := r.list.Load().byAddress, &gatewayList{byAddress: map[string]*Gateway{}}
 	addGateway := func(address string, rank gatewayRank) {
-		if isAdded[address] {
+		if list.byAddress[address] != nil {
 			return
 		}
-		isAdded[address] = true
 		target := existing[address]
 		if target == nil {
 			target = &Gateway{address: address, peer: r.pool.GetPeer(transport.Target{Address: address})}
 		}
 		target.discoveredRank.Store(rank)
-		list.all = append(list.all, target)
+		list.all, list.byAddress[address] = append(list.all, target), target
 		if rank == rankCommitGateway {
 			list.preferred = append(list.preferred, target)
-			list.homes.AddGateway(address)
 		}
 	}
 	for _, endpoint := range endpoints {
@@ -117,9 +107,6 @@ func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
 			addGateway(endpoint.Address, rankReportedDown)
 		case endpoint.IsCommitGateway:
 			addGateway(endpoint.Address, rankCommitGateway)
-			if endpoint.IsTransactionGateway {
-				list.forTransactions = list.all[len(list.all)-1]
-			}
 		default:
 			addGateway(endpoint.Address, rankOther)
 		}

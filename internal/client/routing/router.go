@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -31,9 +30,11 @@ type Router struct {
 	timeout time.Duration
 	seeds   []string
 	// readSliceOrigin is random, so that clients do not rotate in step.
-	readSliceOrigin time.Time
-	list            atomic.Pointer[gatewayList]
-	refreshRequests chan struct{}
+	readSliceOrigin  time.Time
+	list             atomic.Pointer[gatewayList]
+	refreshRequests  chan struct{}
+	locations        atomic.Pointer[shardLocations]
+	locationRequests lifetime.Signal
 	// otherMemberTime is the time of the last attempt at a member that is no commit gateway.
 	otherMemberTime atomic.Pointer[time.Time]
 	// fallback is the other member that last answered in place of a failed gateway, or nil.
@@ -44,7 +45,7 @@ type Router struct {
 func NewRouter(pool *transport.Pool, tasks *lifetime.Group, seeds []string, timeout time.Duration) *Router {
 	r := &Router{
 		pool: pool, tasks: tasks, timeout: timeout, seeds: slices.Clone(seeds), refreshRequests: make(chan struct{}, 1),
-		readSliceOrigin: time.Now().Add(-rand.N(time.Hour)),
+		locationRequests: lifetime.NewSignal(), readSliceOrigin: time.Now().Add(-rand.N(time.Hour)),
 	}
 	r.list.Store(&gatewayList{})
 	r.setEndpoints(nil)
@@ -62,6 +63,7 @@ func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 	if shouldDiscover {
 		r.setEndpoints(response.Endpoints)
 		r.tasks.Start(r.runDiscovery)
+		r.tasks.Start(r.runLocation)
 	}
 	return nil
 }
@@ -69,32 +71,18 @@ func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 // IsClosed reports whether the client's tasks have been stopped.
 func (r *Router) IsClosed() bool { return r.tasks.GetContext().Err() != nil }
 
-// PickForRead sends the reads that begin within one readSliceDuration to one gateway, where they share
-// packets and a read round. The slices rotate over the commit gateways. It returns nil if there are none.
-func (r *Router) PickForRead() *Gateway {
+// PickCommitGateway returns current if that is a commit gateway. Otherwise the calls that begin within
+// one readSliceDuration get the same one, where they share packets, a read round and a batch. The slices
+// rotate over the commit gateways. It returns nil if there are none.
+func (r *Router) PickCommitGateway(current *Gateway) *Gateway {
+	if current != nil && current.isCommitGateway() {
+		return current
+	}
 	preferred := r.list.Load().preferred
 	if len(preferred) == 0 {
 		return nil
 	}
 	return preferred[uint64(time.Since(r.readSliceOrigin)/readSliceDuration)%uint64(len(preferred))]
-}
-
-// PickForTransaction returns the gateway of a transaction whose first read is request, or nil for
-// any. Transactions on one folder meet at one gateway, where they can take turns.
-func (r *Router) PickForTransaction(request *quirev1.ReadRequest) *Gateway {
-	list := r.list.Load()
-	var folder string
-	switch {
-	case list.forTransactions != nil || len(list.preferred) == 0:
-		return list.forTransactions
-	case len(request.GetLists()) > 0:
-		folder = request.Lists[0].Prefix
-	case len(request.GetGets()) > 0:
-		folder = keyspace.GetFolder(request.Gets[0].Key)
-	default:
-		return nil
-	}
-	return list.preferred[list.homes.FindIndex(folder)]
 }
 
 func (r *Router) fetchEndpoints(ctx context.Context) (*quirev1.GetEndpointsResponse, error) {

@@ -84,11 +84,6 @@ func (m *Map) GetAssignedRanges(id NodeID) keyspace.RangeSet {
 	return keyspace.NewRangeSet(ranges...)
 }
 
-// HoldsEveryShard reports whether the node is a replica of all shards.
-func (m *Map) HoldsEveryShard(id NodeID) bool {
-	return !slices.ContainsFunc(m.Shards, func(shard *topologypb.Shard) bool { return !slices.Contains(shard.Replicas, id) })
-}
-
 // GetVoterIDs returns the nodes that should be Raft voters, in ascending order.
 func (m *Map) GetVoterIDs() []NodeID {
 	var ids []NodeID

@@ -136,7 +136,7 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 		<-pollContext.Done()
 		return block, feed.Page{}, errPollSuperseded
 	}
-	if pause := time.Until(r.progress.nextPollTime); !isUrgent && pause > 0 && !lifetime.Sleep(pollContext, pause) {
+	if !isUrgent && !r.progress.waitForNextPoll(pollContext) {
 		return block, feed.Page{}, errPollSuperseded
 	}
 	pollTime := time.Now()
@@ -251,6 +251,7 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 		r.progressSignal.Send()
 		return nil
 	}
+	r.Turns.ObserveCommits(block.Commits)
 	byteCount := 0
 	for _, commit := range block.Commits {
 		byteCount += changejournal.GetCommitBytes(commit)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 // progress publishes the applied version to waiting reads, and their demand to the feed poll.
@@ -15,6 +16,9 @@ type progress struct {
 	applied atomic.Uint64
 	// nextPollTime is the earliest start of a poll that is not urgent. It belongs to the polling goroutine.
 	nextPollTime time.Time
+	// promptCount counts the calls of BeginPrompting without an EndPrompting. promptSignal ends a pause.
+	promptCount  atomic.Int64
+	promptSignal lifetime.Signal
 
 	mutex   sync.Mutex
 	waiters []*waiter
@@ -107,3 +111,19 @@ func (p *progress) cancelPollLocked() {
 		p.cancelPoll = nil
 	}
 }
+
+// waitForNextPoll returns at nextPollTime, or earlier if the replica is prompted. It returns false if ctx has ended.
+func (p *progress) waitForNextPoll(ctx context.Context) bool {
+	p.promptSignal.Clear()
+	pause := time.Until(p.nextPollTime)
+	return pause <= 0 || p.promptCount.Load() > 0 || p.promptSignal.WaitWithTimeout(ctx, pause)
+}
+
+// BeginPrompting implements turn.Replica.
+func (r *Replica) BeginPrompting() {
+	r.progress.promptCount.Add(1)
+	r.progress.promptSignal.Send()
+}
+
+// EndPrompting implements turn.Replica.
+func (r *Replica) EndPrompting() { r.progress.promptCount.Add(-1) }

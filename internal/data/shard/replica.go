@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
+	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -64,6 +65,9 @@ type rangeState struct {
 
 // Replica holds the shards of one node.
 type Replica struct {
+	// Turns holds the queues of the folders whose home is this replica.
+	Turns *turn.Table
+
 	env       environment.Environment
 	options   Options
 	directory string
@@ -125,6 +129,7 @@ func RecoverReplica(env environment.Environment, directory string, options Optio
 		flushSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{}, olderChangesRecovered: make(chan struct{}),
 	}
 	r.backfills.Store(&backfillState{})
+	r.Turns, r.progress.promptSignal = turn.NewTable(env.NodeID, r), lifetime.NewSignal()
 	if err := r.recoverState(r.tasks.GetContext()); err != nil {
 		r.tasks.Stop()
 		return nil, errors.Join(fmt.Errorf("open shard replica %s: %w", directory, err), r.closeFiles())

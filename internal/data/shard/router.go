@@ -58,6 +58,11 @@ func (r *Router) GetLocalVersion(key string) keyspace.Version {
 	return r.local.progress.getApplied()
 }
 
+// IsLocalCurrent reports whether the local replica holds key and is not known to lag or to be stalled.
+func (r *Router) IsLocalCurrent(key string) bool {
+	return r.GetLocalVersion(key) != 0 && !r.isLocalLagging() && !r.env.Disk.IsStalled()
+}
+
 // isLocalReady reports whether the local replica is complete through version, after a short wait
 // unless it is known to lag.
 func (r *Router) isLocalReady(ctx context.Context, version keyspace.Version) bool {

@@ -2,13 +2,14 @@
 //
 // A transaction aborts if another one writes into the folder that it has listed. So it takes a turn
 // before its snapshot, and the turn begins when the previous holder and the registered writers have
-// been decided. A writer that registers later waits until the holder's record is ahead of its own.
-// Each folder has one home gateway, whose Table holds its turns and its writers.
+// been applied. A writer that registers later waits for the holder.
 //
-// Turns are advisory. Certification does not know of them, so a lost, expired or ignored turn costs
-// only a retry. Every turn and every write has a timeout.
+// Each folder has one home among the replicas of its shard, whose Table holds its turns and its
+// writers. That replica applies their commits, so a successful transaction ends them without a message.
 //
-// A writer waits for a holder that is itself blocked only if that holder began its commit later, and a
-// turn waits only for transactions that have begun theirs. So commits that write into one folder
-// besides their own never wait in a cycle. A cycle of other commits ends at a timeout.
+// Invariants:
+//   - Turns are advisory. Certification does not know of them, so a lost, expired or ignored turn costs
+//     only a retry. Every turn and every write has a timeout.
+//   - The end of a turn, for whatever reason, grants at most one other turn. Only holders that report
+//     that they merely read make a folder shared, which releases its queue.
 package turn

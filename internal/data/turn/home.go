@@ -1,35 +1,23 @@
 package turn
 
-// Homes assigns each folder to one of a list of gateways. It uses rendezvous hashing, so two lists
-// that differ in one gateway agree on the folders of all others. Clients and gateways must use the
-// same hash.
-type Homes []uint64
+import "github.com/cespare/xxhash/v2"
 
-// AddGateway appends a gateway to the list.
-func (h *Homes) AddGateway(address string) { *h = append(*h, computeStableHash(address)) }
-
-// FindIndex returns the index of the home gateway of folder. h must not be empty.
-func (h Homes) FindIndex(folder string) int {
-	if len(h) == 1 {
-		return 0
-	}
-	folderHash, bestIndex, bestScore := computeStableHash(folder), 0, uint64(0)
-	for index, gatewayHash := range h {
-		if score := mixBits(gatewayHash ^ folderHash); score > bestScore {
+// FindHome returns the index of the home of folder among replicaCount replicas, or -1 if getAddress
+// returns "" for all. It uses rendezvous hashing, so the loss of a replica moves only its own folders.
+// Clients and nodes must compute the same result.
+func FindHome(folder string, replicaCount int, getAddress func(index int) string) int {
+	folderHash, bestIndex, bestScore := computeStableHash(folder), -1, uint64(0)
+	for index := range replicaCount {
+		address := getAddress(index)
+		if score := mixBits(computeStableHash(address) ^ folderHash); address != "" && score >= bestScore {
 			bestIndex, bestScore = index, score
 		}
 	}
 	return bestIndex
 }
 
-// computeStableHash is FNV-1a followed by mixBits. Unlike Table.hashName it is equal in every process.
-func computeStableHash(name string) uint64 {
-	hash := uint64(14695981039346656037)
-	for index := range len(name) {
-		hash = (hash ^ uint64(name[index])) * 1099511628211
-	}
-	return mixBits(hash)
-}
+// computeStableHash is equal in every process.
+func computeStableHash(name string) uint64 { return xxhash.Sum64String(name) }
 
 // mixBits is the finalizer of SplitMix64.
 func mixBits(value uint64) uint64 {

@@ -1,6 +1,7 @@
 package turn
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +15,7 @@ const (
 	// maxEntryCount bounds the turns of a partition, and separately its writes.
 	maxEntryCount = 4096
 	// A folder is shared once sharedTurnCount consecutive turns have not written into it. Its readers
-	// do not conflict with each other, so it gets no optional turns until ResetSharing.
+	// do not conflict with each other, so it gives only exclusive turns until a holder writes.
 	sharedTurnCount  = 4
 	sharingSlotCount = 64
 )
@@ -23,12 +24,10 @@ const (
 type partition struct {
 	keyQueueCount *atomic.Int64
 
-	mutex sync.Mutex
-	// queues is indexed by the seeded hash of the name. Names that collide would only share a queue.
-	queues       map[uint64]*queue
-	turns        map[Ticket]*turn
-	writes       map[Ticket]*write
-	listingBytes int
+	mutex  sync.Mutex
+	queues map[string]*queue
+	turns  map[Ticket]*turn
+	writes map[writeID]*write
 	// expiryTimer fires at expiryTime, which is not after any deadline, or is zero if none is set.
 	expiryTimer *time.Timer
 	expiryTime  time.Time
@@ -50,24 +49,33 @@ type queue struct {
 	// The next turn begins when no write is active.
 	blockedWrites    []*write
 	activeWriteCount int
+	// overtakeCount counts the writes that have registered since the last turn while a turn was waiting.
+	overtakeCount int
+	// meanInterval is a moving average of the time from one grant to the next while turns are waiting.
+	meanInterval time.Duration
+	grantTime    time.Time
 	// version is the newest that a turn or a write has ended with.
 	version keyspace.Version
 }
 
 type turn struct {
-	ticket     Ticket
-	queue      *queue
-	hold       time.Duration
-	isOptional bool
-	phase      Phase
-	// deadline is set by the grant.
+	ticket                          Ticket
+	queue                           *queue
+	hold                            time.Duration
+	isExclusive, isRetry, isRefused bool
+	callerDeadline                  time.Time
+	// deadline is set by the grant, and snapshot when the holder learns of it.
 	deadline time.Time
+	snapshot keyspace.Version
 	// waitEnded is closed when a waiter is granted or removed. It is nil if the turn never waited.
 	waitEnded chan struct{}
 	// A waiter is removed if it has been outside WaitForTurn for longer than hold when its turn comes.
 	waitCallCount int
 	leftAt        time.Time
-	listing       Listing
+}
+
+func (t *turn) missesDeadline(remainingWork time.Duration) bool {
+	return !t.callerDeadline.IsZero() && time.Until(t.callerDeadline) < remainingWork
 }
 
 // scheduleExpiry returns the deadline that is timeout from now, and makes the timer fire by then.
@@ -100,7 +108,7 @@ func (p *partition) lockAndExpire() {
 	}
 	for _, own := range p.turns {
 		if checkExpiry(own.deadline) {
-			p.endTurn(own, 0, false)
+			p.endTurn(own, 0)
 		}
 	}
 	for _, own := range p.writes {
@@ -110,24 +118,14 @@ func (p *partition) lockAndExpire() {
 	}
 }
 
-// findHolder returns the turn of ticket if it is granted, or nil.
-func (p *partition) findHolder(ticket Ticket) *turn {
-	if own := p.turns[ticket]; own != nil && own.queue.holder == own {
-		return own
-	}
-	return nil
-}
-
-func (p *partition) endTurn(own *turn, version keyspace.Version, isWriter bool) {
+func (p *partition) endTurn(own *turn, version keyspace.Version) {
 	q := own.queue
 	if q.holder != own {
 		p.removeWaiters(q, func(waiter *turn) bool { return waiter == own })
 	} else {
 		delete(p.turns, own.ticket)
-		p.listingBytes -= own.listing.getByteCount()
 		q.holder, q.version = nil, max(q.version, version)
 		p.releaseWrites(q)
-		p.updateSharing(q, isWriter)
 	}
 	p.advanceQueue(q)
 }
@@ -142,27 +140,28 @@ func (p *partition) resetSharing(nameHash uint64) {
 	}
 }
 
-func (p *partition) updateSharing(q *queue, isWriter bool) {
-	if isWriter {
-		p.resetSharing(q.nameHash)
-		return
-	}
+func (p *partition) isShared(nameHash uint64) bool {
+	slot := p.getSharingSlot(nameHash)
+	return slot.nameHash == nameHash && slot.readOnlyTurnCount >= sharedTurnCount
+}
+
+func (p *partition) countReader(q *queue) {
 	slot := p.getSharingSlot(q.nameHash)
 	if slot.nameHash != q.nameHash {
 		*slot = sharingSlot{nameHash: q.nameHash}
 	}
 	if slot.readOnlyTurnCount++; slot.readOnlyTurnCount >= sharedTurnCount {
-		p.removeWaiters(q, func(waiter *turn) bool { return waiter.isOptional })
+		p.removeWaiters(q, func(waiter *turn) bool { return !waiter.isExclusive })
 	}
 }
 
 func isKeyName(name string) bool { return name != "" && name[len(name)-1] != keyspace.Delimiter }
 
 func (p *partition) openQueue(name string, nameHash uint64) *queue {
-	q := p.queues[nameHash]
+	q := p.queues[name]
 	if q == nil {
 		q = &queue{name: strings.Clone(name), nameHash: nameHash}
-		p.queues[nameHash] = q
+		p.queues[q.name] = q
 		if isKeyName(name) {
 			p.keyQueueCount.Add(1)
 		}
@@ -171,7 +170,14 @@ func (p *partition) openQueue(name string, nameHash uint64) *queue {
 }
 
 func (p *partition) grantTurn(next *turn) {
-	next.queue.holder, next.deadline = next, p.scheduleExpiry(next.hold)
+	q := next.queue
+	q.holder, next.deadline = next, p.scheduleExpiry(next.hold)
+	now := next.deadline.Add(-next.hold)
+	if interval := now.Sub(q.grantTime); !q.grantTime.IsZero() {
+		q.meanInterval = cmp.Or(q.meanInterval, interval)
+		q.meanInterval += (interval - q.meanInterval) / 8
+	}
+	q.grantTime = now
 }
 
 func (p *partition) removeWaiters(q *queue, isRemoved func(*turn) bool) {
@@ -190,7 +196,9 @@ func (p *partition) advanceQueue(q *queue) {
 	for q.holder == nil && q.activeWriteCount == 0 && len(q.waiters) > 0 {
 		next := q.waiters[0]
 		q.waiters[0], q.waiters = nil, q.waiters[1:]
-		if next.waitCallCount > 0 || time.Since(next.leftAt) <= next.hold {
+		// The last waiter gets its turn in any case, since it takes it from nobody.
+		next.isRefused = len(q.waiters) > 0 && next.missesDeadline(q.meanInterval)
+		if !next.isRefused && (next.waitCallCount > 0 || time.Since(next.leftAt) <= next.hold) {
 			p.grantTurn(next)
 		} else {
 			delete(p.turns, next.ticket)
@@ -201,7 +209,7 @@ func (p *partition) advanceQueue(q *queue) {
 		return
 	}
 	if p.releaseWrites(q); q.activeWriteCount == 0 {
-		delete(p.queues, q.nameHash)
+		delete(p.queues, q.name)
 		if isKeyName(q.name) {
 			p.keyQueueCount.Add(-1)
 		}

@@ -2,80 +2,107 @@ package turn
 
 import (
 	"context"
-	"hash/maphash"
-	"math/rand/v2"
+	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 )
 
 const (
-	// MaxHold bounds the time from the grant of a turn to its commit.
+	// MaxHold bounds the time from the grant of a turn until its commit is applied.
 	MaxHold = 2 * time.Second
-	// maxCommitHold bounds how long a commit without a decision delays the next turn.
-	maxCommitHold = 250 * time.Millisecond
-	// partitionCount is a power of 2. A commit locks a partition eight times.
+	// writeTimeout bounds how long a write that is never applied delays the next turn.
+	writeTimeout = 250 * time.Millisecond
+	// partitionCount divides 65,536, so that a ticket selects the partition of its name.
 	partitionCount = 64
 )
 
-// Ticket identifies a turn or a write. 0 is none. The low bits of a turn's ticket select its partition.
-type Ticket = uint64
+// Replica is the node's shard replica.
+type Replica interface {
+	GetAppliedVersion() keyspace.Version
+	// BeginPrompting makes the replica apply commits without delay until the matching EndPrompting.
+	BeginPrompting()
+	EndPrompting()
+}
 
-// NewTicket returns a ticket that cannot be guessed.
-func NewTicket() Ticket { return rand.Uint64() | 1<<63 }
-
-// Table holds the queues of one gateway.
+// Table holds the queues of the folders whose home is one node.
 type Table struct {
-	seed maphash.Seed
+	nodeID  uint64
+	replica Replica
 	// keyQueueCount counts the queues whose name is a key, so that most commits look up only folders.
 	keyQueueCount atomic.Int64
 	partitions    [partitionCount]partition
 }
 
-// NewTable returns an empty Table.
-func NewTable() *Table {
-	t := &Table{seed: maphash.MakeSeed()}
+// NewTable returns an empty Table. The replica must pass the commits that it applies to ObserveCommits.
+func NewTable(nodeID uint64, replica Replica) *Table {
+	t := &Table{nodeID: nodeID, replica: replica}
 	for index := range t.partitions {
 		p := &t.partitions[index]
-		p.keyQueueCount, p.queues, p.turns, p.writes = &t.keyQueueCount, map[uint64]*queue{}, map[Ticket]*turn{}, map[Ticket]*write{}
+		p.keyQueueCount, p.queues, p.turns, p.writes = &t.keyQueueCount, map[string]*queue{}, map[Ticket]*turn{}, map[writeID]*write{}
 	}
 	return t
 }
 
-func (t *Table) hashName(name string) uint64 { return maphash.String(t.seed, name) }
-
-// lockPartition returns the locked partition of a name's hash or of a turn's ticket.
+// lockPartition returns the locked partition of a name's hash or of a ticket.
 func (t *Table) lockPartition(selector uint64) *partition {
 	p := &t.partitions[selector%partitionCount]
 	p.mutex.Lock()
 	return p
 }
 
-// RequestTurn queues a turn on name, which is a folder or a key. The turn ends with EndTurn, or hold
-// after its grant unless BeginCommit was called. The ticket is 0 if isOptional and name is shared.
-// position is 0 for a turn that is granted at once, and 1 for the first waiter.
-func (t *Table) RequestTurn(name string, hold time.Duration, isOptional bool) (ticket Ticket, position int, err error) {
-	nameHash := t.hashName(name)
-	own := &turn{ticket: NewTicket()&^(partitionCount-1) | nameHash%partitionCount, hold: min(hold, MaxHold), isOptional: isOptional}
+// Request asks for a turn.
+type Request struct {
+	// Name is a folder or a key.
+	Name string
+	// Hold is the time from the grant at which the turn expires.
+	Hold time.Duration
+	// Deadline, unless it is zero, is when the caller gives up.
+	Deadline time.Time
+	// IsExclusive marks a transaction that has had a conflict. Writers wait for the whole of its turn,
+	// and it gets one on a shared folder too.
+	IsExclusive bool
+	// IsRetry puts the turn ahead of first attempts, behind which it has queued already.
+	IsRetry bool
+}
+
+// RequestTurn queues a turn. The ticket is 0 if the folder is shared. position is 0 for a turn that is
+// granted at once, and 1 for the first waiter. The error is Overloaded.
+func (t *Table) RequestTurn(request Request) (ticket Ticket, position int, err error) {
+	nameHash := computeStableHash(request.Name)
+	own := &turn{
+		ticket: newTicket(t.nodeID, request.Name), hold: min(request.Hold, MaxHold), callerDeadline: request.Deadline,
+		isExclusive: request.IsExclusive, isRetry: request.IsRetry,
+	}
 	p := t.lockPartition(nameHash)
 	defer p.mutex.Unlock()
-	if slot := p.getSharingSlot(nameHash); isOptional && slot.nameHash == nameHash && slot.readOnlyTurnCount >= sharedTurnCount {
+	if !request.IsExclusive && p.isShared(nameHash) {
 		return 0, 0, nil
 	}
 	if len(p.turns) >= maxEntryCount {
-		return 0, 0, errcode.New(errcode.Overloaded, "at least %d transactions have or wait for a turn at the gateway", maxEntryCount)
+		return 0, 0, errcode.New(errcode.Overloaded, "no turn on %q: at least %d transactions have or wait for a turn at its node", request.Name, maxEntryCount)
 	}
-	q := p.openQueue(name, nameHash)
-	own.queue, p.turns[own.ticket] = q, own
-	if q.holder == nil && q.activeWriteCount == 0 {
+	q := p.openQueue(request.Name, nameHash)
+	if own.queue = q; q.holder == nil && q.activeWriteCount == 0 {
+		p.turns[own.ticket] = own
 		p.grantTurn(own)
 		return own.ticket, 0, nil
 	}
+	index := len(q.waiters)
+	if request.IsRetry {
+		index = sort.Search(index, func(index int) bool { return !q.waiters[index].isRetry })
+	}
+	if wait := time.Duration(index+1) * q.meanInterval; index > 0 && own.missesDeadline(wait+q.meanInterval) {
+		return 0, 0, errcode.New(errcode.Overloaded, "%d transactions wait for a turn on %q, which takes about %v and exceeds the caller's deadline",
+			index, request.Name, wait.Round(time.Millisecond))
+	}
 	own.waitEnded, own.leftAt = make(chan struct{}), time.Now()
-	q.waiters = append(q.waiters, own)
-	return own.ticket, len(q.waiters), nil
+	p.turns[own.ticket], q.waiters = own, slices.Insert(q.waiters, index, own)
+	return own.ticket, index + 1, nil
 }
 
 // State is the state of a requested turn.
@@ -86,71 +113,92 @@ const (
 	StateEnded State = iota
 	StateWaiting
 	StateGranted
+	// StateRefused is a turn that came too late for its caller's deadline.
+	StateRefused
 )
 
-// WaitForTurn returns when the turn no longer waits, or ctx ends. It may be repeated. The version
-// includes the commits for which a granted turn has waited.
-func (t *Table) WaitForTurn(ctx context.Context, ticket Ticket) (State, keyspace.Version) {
-	p := t.lockPartition(ticket)
+// WaitForTurn returns when the turn no longer waits, timeout passes or ctx ends. It may be repeated.
+// The holder reads at the returned version, which is at least minVersion and includes its predecessors.
+func (t *Table) WaitForTurn(ctx context.Context, ticket Ticket, minVersion keyspace.Version, timeout time.Duration) (State, keyspace.Version) {
+	p := t.lockPartition(uint64(ticket))
 	defer p.mutex.Unlock()
 	own := p.turns[ticket]
-	if own != nil && own.queue.holder != own {
+	if own == nil {
+		return StateEnded, 0
+	}
+	if own.queue.holder != own {
 		own.waitCallCount++
-		p.mutex.Unlock()
-		select {
-		case <-own.waitEnded:
-		case <-ctx.Done():
-		}
-		p.mutex.Lock()
+		t.waitUnlocked(ctx, p, own.waitEnded, timeout)
 		own.waitCallCount, own.leftAt = own.waitCallCount-1, time.Now()
 	}
 	switch {
+	case own.isRefused:
+		return StateRefused, 0
 	case p.turns[ticket] == nil:
 		return StateEnded, 0
 	case own.queue.holder != own:
 		return StateWaiting, 0
 	}
-	return StateGranted, own.queue.version
+	own.snapshot = max(minVersion, own.queue.version, t.replica.GetAppliedVersion())
+	return StateGranted, own.snapshot
 }
 
-// BeginCommit returns the name of the turn, if ticket holds one. The holder then reports its
-// progress with SetPhase.
-func (t *Table) BeginCommit(ticket Ticket) (name string, isHeld bool) {
-	p := t.lockPartition(ticket)
-	defer p.mutex.Unlock()
-	own := p.findHolder(ticket)
-	if own == nil {
-		return "", false
+// waitUnlocked releases the mutex of p until ended is closed, timeout passes or ctx ends.
+func (t *Table) waitUnlocked(ctx context.Context, p *partition, ended <-chan struct{}, timeout time.Duration) {
+	p.mutex.Unlock()
+	defer p.mutex.Lock()
+	t.replica.BeginPrompting()
+	defer t.replica.EndPrompting()
+	select {
+	case <-ended:
+	case <-time.After(timeout):
+	case <-ctx.Done():
 	}
-	if own.phase == phaseReading {
-		own.phase, own.deadline = phaseCommitting, p.scheduleExpiry(maxCommitHold)
-	}
-	return own.queue.name, true
 }
 
-// EndTurn ends a turn or the wait for it, and ignores an unknown ticket. version is 0 or includes
-// the holder's commit. isWriter reports that the holder has tried to write under the turn's name.
-func (t *Table) EndTurn(ticket Ticket, version keyspace.Version, isWriter bool) {
-	p := t.lockPartition(ticket)
+// EndTurn ends a turn or the wait for it, and ignores an unknown ticket. version is 0 or includes the
+// holder's commit. isReader reports a holder that has finished without writing under the turn's name.
+func (t *Table) EndTurn(ticket Ticket, version keyspace.Version, isReader bool) {
+	p := t.lockPartition(uint64(ticket))
 	defer p.mutex.Unlock()
 	if own := p.turns[ticket]; own != nil {
-		p.endTurn(own, version, isWriter)
+		if isReader && own.queue.holder == own {
+			p.countReader(own.queue)
+		}
+		p.endTurn(own, version)
 	}
 }
 
-// ResetSharing reports a transaction that has read name and writes under it.
-func (t *Table) ResetSharing(name string) {
-	nameHash := t.hashName(name)
-	p := t.lockPartition(nameHash)
-	defer p.mutex.Unlock()
-	p.resetSharing(nameHash)
+// ObserveCommits ends the writes of commits that the replica has applied and published. It also ends
+// the turns under which they wrote: either a commit is the holder's, or the holder will abort.
+func (t *Table) ObserveCommits(commits []object.Commit) {
+	hasKeyQueues := t.keyQueueCount.Load() > 0
+	for _, commit := range commits {
+		previousFolder := keyspace.MaxBound
+		for _, mutation := range commit.Mutations {
+			if folder := keyspace.GetFolder(mutation.Key); folder != previousFolder {
+				t.observeWrite(folder, mutation.Key, commit.Version)
+				previousFolder = folder
+			}
+			if hasKeyQueues {
+				t.observeWrite(mutation.Key, mutation.Key, commit.Version)
+			}
+		}
+	}
 }
 
-// IsContended reports whether a transaction waits for a turn on name, or has one that is not optional.
-func (t *Table) IsContended(name string) bool {
-	nameHash := t.hashName(name)
-	p := t.lockPartition(nameHash)
+func (t *Table) observeWrite(name, key string, version keyspace.Version) {
+	p := t.lockPartition(computeStableHash(name))
 	defer p.mutex.Unlock()
-	q := p.queues[nameHash]
-	return q != nil && (len(q.waiters) > 0 || q.holder != nil && !q.holder.isOptional)
+	q := p.queues[name]
+	if q == nil {
+		return
+	}
+	if holder := q.holder; holder != nil && holder.snapshot != 0 && holder.snapshot < version {
+		p.resetSharing(q.nameHash)
+		p.endTurn(holder, version)
+	}
+	if own := p.writes[writeID{q, key}]; own != nil && own.released == nil {
+		p.endWrite(own, version)
+	}
 }

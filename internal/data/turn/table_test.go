@@ -1,209 +1,220 @@
 package turn
 
 import (
-	"context"
+	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 )
 
-func requestTurn(t *testing.T, table *Table, name string, hold time.Duration) Ticket {
-	t.Helper()
-	ticket, _, err := table.RequestTurn(name, hold, true)
+const folder = "hot/"
+
+// fixture is a Table whose replica applies commits on request.
+type fixture struct {
+	*testing.T
+	*Table
+	applied     atomic.Uint64
+	promptCount atomic.Int64
+}
+
+func (f *fixture) GetAppliedVersion() keyspace.Version { return f.applied.Load() }
+func (f *fixture) BeginPrompting()                     { f.promptCount.Add(1) }
+func (f *fixture) EndPrompting()                       { f.promptCount.Add(-1) }
+
+func runWithTable(t *testing.T, test func(f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{T: t}
+		f.Table = NewTable(7, f)
+		f.applied.Store(1)
+		test(f)
+		time.Sleep(time.Hour)
+		for index := range f.partitions {
+			p := f.lockPartition(uint64(index))
+			if len(p.queues)+len(p.turns)+len(p.writes) > 0 {
+				t.Errorf("%d queues, %d turns and %d writes never expired", len(p.queues), len(p.turns), len(p.writes))
+			}
+			p.mutex.Unlock()
+		}
+		if f.promptCount.Load() != 0 || f.keyQueueCount.Load() != 0 {
+			t.Errorf("promptCount is %d and keyQueueCount %d, expected 0", f.promptCount.Load(), f.keyQueueCount.Load())
+		}
+	})
+}
+
+func (f *fixture) requestTurn(request Request) Ticket {
+	request.Name, request.Hold = cmp.Or(request.Name, folder), cmp.Or(request.Hold, time.Second)
+	ticket, _, err := f.RequestTurn(request)
 	if err != nil {
-		t.Error(err)
+		f.Fatal(err)
 	}
 	return ticket
 }
 
-func requireState(t *testing.T, table *Table, ticket Ticket, expected State) {
-	t.Helper()
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	if state, _ := table.WaitForTurn(ctx, ticket); state != expected {
-		t.Fatalf("the state of the turn is %d, expected %d", state, expected)
+func (f *fixture) expectState(ticket Ticket, expected State) {
+	f.Helper()
+	if state, _ := f.WaitForTurn(f.Context(), ticket, 0, time.Microsecond); state != expected {
+		f.Fatalf("the turn has state %d, expected %d", state, expected)
 	}
 }
 
-func requireBlocked(t *testing.T, released <-chan struct{}, expected bool) {
-	t.Helper()
-	isBlocked := released != nil
-	select {
-	case <-released:
-		isBlocked = false
-	default:
-	}
-	if isBlocked != expected {
-		t.Fatalf("the write is blocked: %t, expected %t", isBlocked, expected)
-	}
+func (f *fixture) applyCommit(key string) {
+	f.ObserveCommits([]object.Commit{{Version: f.applied.Add(1), Mutations: []object.Mutation{{Key: key}}}})
 }
 
-func TestWritersRunBetweenTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table := NewTable()
-		first, second := requestTurn(t, table, "a/", time.Second), requestTurn(t, table, "a/", time.Second)
-		earlyWrite := table.BeginWrite(1, "a/", true)
-		requireBlocked(t, table.BeginWrite(2, "a/deeper/", true), false)
-		table.BeginCommit(first)
-		requireBlocked(t, earlyWrite, true)
-		localWrite := table.BeginWrite(5, "a/", false)
-		requireBlocked(t, localWrite, true)
-		table.SetPhase(first, PhaseSubmitted)
-		requireBlocked(t, localWrite, false)
-		table.EndWrite(5, "a/", 0)
-		requireBlocked(t, earlyWrite, true)
-		table.SetPhase(first, PhaseProposed)
-		requireBlocked(t, earlyWrite, false)
-		requireBlocked(t, table.BeginWrite(3, "a/", true), false)
+func (f *fixture) timeWrite(key string) (Registration, time.Duration) {
+	startTime := time.Now()
+	return f.BeginWrite(f.Context(), Write{Keys: []string{key}, MaxWait: 10 * time.Millisecond}), time.Since(startTime)
+}
 
-		table.EndTurn(first, 10, true)
-		table.EndWrite(1, "a/", 12)
-		requireState(t, table, second, StateWaiting)
-		// A writer that came now and did not wait could postpone the second turn forever.
-		lateWrite := table.BeginWrite(4, "a/", true)
-		table.EndWrite(3, "a/", 11)
-		if state, version := table.WaitForTurn(t.Context(), second); state != StateGranted || version != 12 {
-			t.Fatalf("the second turn has state %d and version %d, expected a grant at version 12", state, version)
+func TestAppliedCommitsEndTurnsAndWrites(t *testing.T) {
+	runWithTable(t, func(f *fixture) {
+		f.timeWrite(folder + "a")
+		first, second := f.requestTurn(Request{}), f.requestTurn(Request{})
+		f.applyCommit(folder + "child/a")
+		f.expectState(first, StateWaiting)
+		f.applyCommit(folder + "a")
+		if state, version := f.WaitForTurn(f.Context(), first, 0, 0); state != StateGranted || version != 3 {
+			f.Fatalf("the turn has state %d at version %d, expected a grant at 3", state, version)
 		}
-		requireBlocked(t, lateWrite, true)
-		table.EndTurn(second, 0, false)
-		requireBlocked(t, lateWrite, false)
+		// The snapshot includes this commit.
+		f.ObserveCommits([]object.Commit{{Version: 3, Mutations: []object.Mutation{{Key: folder + "b"}}}})
+		f.expectState(second, StateWaiting)
+		f.applyCommit(folder + "b")
+		f.expectState(second, StateGranted)
 	})
 }
 
-func TestHoldersThatWriteIntoEachOthersFoldersDoNotDeadlock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table := NewTable()
-		first, second := requestTurn(t, table, "a/", time.Second), requestTurn(t, table, "b/", time.Second)
-		table.BeginCommit(first)
-		earlyWrite := table.BeginWrite(1, "b/", true)
-		table.BeginCommit(second)
-		lateWrite := table.BeginWrite(2, "a/", true)
-		requireBlocked(t, lateWrite, true)
-		table.SetPhase(first, PhaseBlocked)
-		table.SetPhase(second, PhaseBlocked)
-		requireBlocked(t, earlyWrite, true)
-		requireBlocked(t, lateWrite, false)
-	})
-}
-
-func TestAbandonedTurnsAndWritesExpire(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table, startTime := NewTable(), time.Now()
-		requestTurn(t, table, "a/", time.Hour)
-		absentWaiter := requestTurn(t, table, "a/", time.Second)
-		table.BeginWrite(1, "a/", true)
-		state, _ := table.WaitForTurn(t.Context(), requestTurn(t, table, "a/", time.Second))
-		if waited := time.Since(startTime); state != StateGranted || waited != MaxHold+maxCommitHold {
-			t.Errorf("the last turn has state %d after %v, expected a grant after %v", state, waited, MaxHold+maxCommitHold)
+func TestWriterWaitsForAYoungOrExclusiveTurn(t *testing.T) {
+	runWithTable(t, func(f *fixture) {
+		first := f.requestTurn(Request{})
+		time.Sleep(4 * time.Millisecond)
+		if result, elapsed := f.timeWrite(folder + "a"); result.IsBlocked || elapsed != 6*time.Millisecond {
+			f.Errorf("the write returned %+v after %v, expected to proceed after 6ms", result, elapsed)
 		}
-		requireState(t, table, absentWaiter, StateEnded)
+		second, retry := f.requestTurn(Request{}), f.requestTurn(Request{IsExclusive: true, IsRetry: true})
+		f.EndTurn(first, 0, false)
+		f.EndWrite([]string{folder + "a"}, 0)
+		f.expectState(retry, StateGranted)
+		f.expectState(second, StateWaiting)
+		if result, _ := f.timeWrite(folder + "b"); !result.IsBlocked || !result.IsContended {
+			f.Errorf("the write returned %+v during an exclusive turn", result)
+		}
 	})
 }
 
-func TestFolderThatIsOnlyReadGivesNoOptionalTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table := NewTable()
+func TestOnlyReadersReleaseAQueue(t *testing.T) {
+	runWithTable(t, func(f *fixture) {
 		var tickets []Ticket
-		for range 2*sharedTurnCount + 1 {
-			tickets = append(tickets, requestTurn(t, table, "a/", time.Second))
+		for range 4 * sharedTurnCount {
+			tickets = append(tickets, f.requestTurn(Request{}))
 		}
-		for index, ticket := range tickets[:2*sharedTurnCount] {
-			requireState(t, table, ticket, StateGranted)
-			table.EndTurn(ticket, 0, index == sharedTurnCount-1)
+		last := tickets[len(tickets)-1]
+		for index, ticket := range tickets[:3*sharedTurnCount] {
+			f.expectState(ticket, StateGranted)
+			if index < sharedTurnCount {
+				time.Sleep(600 * time.Millisecond)
+			}
+			for _, waiter := range tickets[index+1:] {
+				f.expectState(waiter, StateWaiting)
+			}
+			// The first turns expire, the next are abandoned, and the last only read.
+			if index < sharedTurnCount {
+				time.Sleep(401 * time.Millisecond)
+			} else {
+				f.EndTurn(ticket, 0, index >= 2*sharedTurnCount)
+			}
 		}
-		requireState(t, table, tickets[2*sharedTurnCount], StateEnded)
-		if requestTurn(t, table, "a/", time.Second) != 0 {
-			t.Error("a shared folder gave an optional turn")
+		if f.expectState(last, StateEnded); f.requestTurn(Request{}) != 0 {
+			f.Error("a shared folder gave a turn")
 		}
-		table.ResetSharing("a/")
-		requireState(t, table, requestTurn(t, table, "a/", time.Second), StateGranted)
+		f.expectState(f.requestTurn(Request{IsExclusive: true}), StateGranted)
+		f.applyCommit(folder + "a")
+		f.expectState(f.requestTurn(Request{}), StateGranted)
+	})
+}
+
+func TestOverloadedFolderKeepsItsSerialRate(t *testing.T) {
+	const turnDuration, callerTimeout, arrivalCount = 20 * time.Millisecond, 200 * time.Millisecond, 5000
+	runWithTable(t, func(f *fixture) {
+		var commitCount, lateCount atomic.Int64
+		var callers sync.WaitGroup
+		for range arrivalCount {
+			callers.Go(func() {
+				deadline := time.Now().Add(callerTimeout)
+				ticket, _, err := f.RequestTurn(Request{Name: folder, Hold: time.Second, Deadline: deadline})
+				if err != nil {
+					if !errcode.Has(err, errcode.Overloaded) || !strings.Contains(err.Error(), folder) {
+						f.Errorf("the refusal is %v", err)
+					}
+					return
+				}
+				if state, _ := f.WaitForTurn(f.Context(), ticket, 0, time.Hour); state == StateGranted {
+					time.Sleep(turnDuration)
+					f.applyCommit(folder + "a")
+					if commitCount.Add(1); time.Now().After(deadline) {
+						lateCount.Add(1)
+					}
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		callers.Wait()
+		if serialCount := int64(arrivalCount * time.Millisecond / turnDuration); commitCount.Load() < serialCount || lateCount.Load() > 1 {
+			f.Errorf("%d of %d possible transactions committed, %d after their deadline", commitCount.Load(), serialCount, lateCount.Load())
+		}
 	})
 }
 
 func TestRandomTrafficLeavesNothingBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table, names := NewTable(), []string{"a/", "b/", "a/key"}
-		var group sync.WaitGroup
-		for seed := range uint64(32) {
-			group.Go(func() {
-				random := rand.New(rand.NewPCG(seed, 0))
-				drawDuration := func() time.Duration { return time.Duration(1+random.IntN(20)) * time.Millisecond }
-				for range 50 {
-					ticket, _, _ := table.RequestTurn(names[random.IntN(len(names))], drawDuration(), random.IntN(2) == 0)
-					ctx, cancel := context.WithTimeout(t.Context(), 20*drawDuration())
-					table.WaitForTurn(ctx, ticket)
-					time.Sleep(drawDuration())
-					table.BeginCommit(ticket)
-					writeTicket, writeName := NewTicket(), names[random.IntN(len(names))]
-					if released := table.BeginWrite(writeTicket, writeName, random.IntN(2) == 0); released != nil {
-						select {
-						case <-released:
-						case <-ctx.Done():
-						}
-					}
-					cancel()
-					table.SetPhase(ticket, PhaseBlocked+Phase(random.IntN(3)))
-					time.Sleep(drawDuration())
-					if random.IntN(8) > 0 {
-						table.EndWrite(writeTicket, writeName, 0)
-						table.EndTurn(ticket, 0, random.IntN(2) == 0)
-					}
+	rapid.Check(t, func(r *rapid.T) {
+		steps := rapid.SliceOfN(rapid.IntRange(0, 1<<20), 1, 100).Draw(r, "steps")
+		runWithTable(t, func(f *fixture) {
+			tickets := []Ticket{0}
+			for _, step := range steps {
+				key, ticket, flag := folder+strconv.Itoa(step>>4%3), tickets[step>>8%len(tickets)], step>>7&1 == 0
+				switch step % 8 {
+				case 0, 1:
+					tickets = append(tickets, f.requestTurn(Request{Name: []string{folder, key}[step%2], IsExclusive: flag, IsRetry: flag}))
+				case 2:
+					go f.WaitForTurn(f.Context(), ticket, 0, time.Second)
+				case 3:
+					f.EndTurn(ticket, 0, flag)
+				case 4, 5:
+					go f.BeginWrite(f.Context(), Write{Keys: []string{key}, Ticket: ticket, MaxWait: 10 * time.Millisecond})
+				case 6:
+					f.EndWrite([]string{key}, 0)
+				default:
+					f.applyCommit(key)
 				}
-			})
-		}
-		group.Wait()
-		time.Sleep(time.Minute)
-		for index := range uint64(partitionCount) {
-			p := table.lockPartition(index)
-			if len(p.queues)+len(p.turns)+len(p.writes) != 0 || table.keyQueueCount.Load() != 0 {
-				t.Errorf("%d queues, %d turns and %d writes remain in partition %d", len(p.queues), len(p.turns), len(p.writes), index)
+				time.Sleep(3 * time.Millisecond)
 			}
-			p.mutex.Unlock()
-		}
+		})
 	})
 }
 
-func TestRemovingAGatewayMovesOnlyItsFolders(t *testing.T) {
-	var homes Homes
-	for index := range 5 {
-		homes.AddGateway(fmt.Sprintf("10.0.0.%d:7400", index))
-	}
-	folderCounts := make([]int, len(homes))
+func TestLosingAReplicaMovesOnlyItsFolders(t *testing.T) {
+	getAddress := func(index int) string { return fmt.Sprintf("10.0.0.%d:7400", index) }
+	folderCounts := make([]int, 5)
 	for number := range 5000 {
-		folder := fmt.Sprintf("tenant/%d/", number)
-		index := homes.FindIndex(folder)
-		if folderCounts[index]++; index < 4 && homes[:4].FindIndex(folder) != index {
-			t.Fatalf("folder %q left gateway %d", folder, index)
+		name := fmt.Sprintf("tenant/%d/", number)
+		index := FindHome(name, 5, getAddress)
+		if folderCounts[index]++; index < 4 && FindHome(name, 4, getAddress) != index {
+			t.Fatalf("folder %q left replica %d", name, index)
 		}
 	}
 	if slices.Min(folderCounts) < 900 {
-		t.Errorf("the gateways have %v folders, expected about 1,000 each", folderCounts)
+		t.Errorf("the replicas have %v folders, expected about 1,000 each", folderCounts)
 	}
-}
-
-// BenchmarkUncontendedCommit makes the calls of one folder transaction.
-func BenchmarkUncontendedCommit(b *testing.B) {
-	table, folders := NewTable(), make([]string, 1<<16)
-	for index := range folders {
-		folders[index] = fmt.Sprintf("tenant-0001/projects/reports/%d/", index)
-	}
-	b.ReportAllocs()
-	b.RunParallel(func(loop *testing.PB) {
-		for loop.Next() {
-			ticket, _, _ := table.RequestTurn(folders[rand.IntN(len(folders))], time.Second, true)
-			writeTicket, destination := NewTicket(), folders[rand.IntN(len(folders))]
-			table.GetListing(ticket)
-			table.BeginCommit(ticket)
-			table.BeginWrite(writeTicket, destination, false)
-			table.SetPhase(ticket, PhaseSubmitted)
-			table.SetPhase(ticket, PhaseProposed)
-			table.EndWrite(writeTicket, destination, 1)
-			table.EndTurn(ticket, 1, true)
-		}
-	})
 }

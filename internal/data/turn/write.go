@@ -1,104 +1,125 @@
 package turn
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
-// Phase is the progress of a holder, which decides the writers that wait for it.
-type Phase uint8
+// maxOvertakeCount bounds the writers that pass a waiter while it waits for earlier writers.
+const maxOvertakeCount = 2
 
-const (
-	// All writers wait in these two phases.
-	phaseReading Phase = iota
-	phaseCommitting
-	// PhaseBlocked is a holder that may be waiting for another turn. Writers that registered after its
-	// BeginCommit proceed, since that turn could be theirs.
-	PhaseBlocked
-	// PhaseSubmitted is a holder that joins a batch. Local writers proceed, since they join behind it.
-	PhaseSubmitted
-	// PhaseProposed is a holder whose record goes to the leader. All writers proceed.
-	PhaseProposed
-)
+// writeID identifies a write by the first key that its commit writes under the name of queue.
+// Concurrent commits with the same first key share a write.
+type writeID struct {
+	queue *queue
+	key   string
+}
 
 // write is a commit that writes under the name of its queue without holding the turn.
 type write struct {
-	ticket Ticket
-	queue  *queue
+	writeID
 	// released is nil unless the write is blocked. It is closed when the write becomes active or ends.
 	released chan struct{}
-	// isLate is set if the write registered after the holder began its commit.
-	isLate   bool
-	isRemote bool
 	// deadline is set when the write becomes active.
 	deadline time.Time
 }
 
-func (w *write) isBlocked() bool {
-	holder := w.queue.holder
-	switch {
-	case holder == nil:
-		// A steady stream of writers would otherwise starve the waiters.
-		return len(w.queue.waiters) > 0
-	case holder.phase == PhaseBlocked:
-		return !w.isLate
-	case holder.phase == PhaseSubmitted:
-		return w.isRemote
-	}
-	return holder.phase != PhaseProposed
+// Write describes what one commit writes directly into one folder.
+type Write struct {
+	// Keys is not empty, and holds the commit's first keys in that folder, in ascending order.
+	Keys []string
+	// Ticket is the commit's own turn, or 0.
+	Ticket Ticket
+	// MaxWait is the age of a turn up to which the commit waits for it, and bounds the wait of one call
+	// for an exclusive turn. It also ends a cycle of commits that write into each other's folders.
+	MaxWait time.Duration
 }
 
-// SetPhase records the progress of a holder that has called BeginCommit, and ignores any other ticket.
-func (t *Table) SetPhase(ticket Ticket, phase Phase) {
-	p := t.lockPartition(ticket)
-	defer p.mutex.Unlock()
-	if own := p.findHolder(ticket); own != nil {
-		own.phase = phase
-		p.releaseWrites(own.queue)
-	}
+// Registration is the result of BeginWrite.
+type Registration struct {
+	// IsBlocked reports an exclusive holder that has outlasted MaxWait. The caller may call again.
+	IsBlocked bool
+	// IsContended reports that transactions queue for the folder or for one of the keys.
+	IsContended bool
 }
 
-// BeginWrite registers a commit that writes directly into the folder name, or writes the key name.
-// The commit may be proposed once released is closed, or at once if it is nil. The caller chooses
-// ticket with NewTicket, may repeat the call, and calls EndWrite when the commit is decided.
-func (t *Table) BeginWrite(ticket Ticket, name string, isRemote bool) (released <-chan struct{}) {
-	nameHash := t.hashName(name)
+// BeginWrite registers a commit, and returns when it may be proposed. The write ends when the commit
+// is applied, or with EndWrite.
+func (t *Table) BeginWrite(ctx context.Context, w Write) (result Registration) {
+	t.registerWrite(ctx, keyspace.GetFolder(w.Keys[0]), w.Keys[0], w, &result)
+	if t.keyQueueCount.Load() > 0 {
+		for _, key := range w.Keys {
+			t.registerWrite(ctx, key, key, w, &result)
+		}
+	}
+	return result
+}
+
+func (t *Table) registerWrite(ctx context.Context, name, key string, w Write, result *Registration) {
+	nameHash := computeStableHash(name)
 	p := t.lockPartition(nameHash)
 	defer p.mutex.Unlock()
-	if own := p.writes[ticket]; own != nil {
-		return own.released
-	}
-	if len(p.writes) >= maxEntryCount {
-		return nil
+	if len(p.writes) >= maxEntryCount || isKeyName(name) && p.queues[name] == nil {
+		return
 	}
 	q := p.openQueue(name, nameHash)
-	own := &write{ticket: ticket, queue: q, isRemote: isRemote, isLate: q.holder != nil && q.holder.phase != phaseReading}
-	p.writes[ticket] = own
-	if own.isBlocked() {
-		own.released, q.blockedWrites = make(chan struct{}), append(q.blockedWrites, own)
-	} else {
+	result.IsContended = result.IsContended || len(q.waiters) > 0 || q.holder != nil && q.holder.isExclusive
+	if q.holder != nil && q.holder.ticket == w.Ticket {
+		return
+	}
+	own := p.writes[writeID{q, key}]
+	if own == nil {
+		own = &write{writeID: writeID{q, strings.Clone(key)}}
+		p.writes[own.writeID] = own
+		if q.overtakeCount += min(len(q.waiters), 1); q.holder != nil || q.overtakeCount > maxOvertakeCount {
+			own.released, q.blockedWrites = make(chan struct{}), append(q.blockedWrites, own)
+		} else {
+			p.activateWrite(own)
+		}
+	}
+	timeout := w.MaxWait
+	if q.holder != nil && !q.holder.isExclusive {
+		timeout -= time.Since(q.grantTime)
+	}
+	if own.released != nil && timeout > 0 {
+		t.waitUnlocked(ctx, p, own.released, timeout)
+	}
+	switch {
+	case own.released == nil:
+	case q.holder != nil && q.holder.isExclusive:
+		result.IsBlocked = true
+	default:
+		q.unblockWrite(own)
 		p.activateWrite(own)
 	}
-	return own.released
 }
 
-// EndWrite ends a write, and ignores an unknown ticket. version is 0 or includes its commit.
-func (t *Table) EndWrite(ticket Ticket, name string, version keyspace.Version) {
-	p := t.lockPartition(t.hashName(name))
-	defer p.mutex.Unlock()
-	if own := p.writes[ticket]; own != nil {
-		p.endWrite(own, version)
+// EndWrite ends the registration of keys. version is 0 or includes their commit.
+func (t *Table) EndWrite(keys []string, version keyspace.Version) {
+	endUnder := func(name, key string) {
+		p := t.lockPartition(computeStableHash(name))
+		defer p.mutex.Unlock()
+		if own := p.writes[writeID{p.queues[name], key}]; own != nil {
+			p.endWrite(own, version)
+		}
+	}
+	endUnder(keyspace.GetFolder(keys[0]), keys[0])
+	if t.keyQueueCount.Load() > 0 {
+		for _, key := range keys {
+			endUnder(key, key)
+		}
 	}
 }
 
 func (p *partition) endWrite(own *write, version keyspace.Version) {
-	delete(p.writes, own.ticket)
+	delete(p.writes, own.writeID)
 	q := own.queue
 	if own.released != nil {
-		close(own.released)
-		q.blockedWrites = slices.DeleteFunc(q.blockedWrites, func(other *write) bool { return other == own })
+		q.unblockWrite(own)
 	} else {
 		q.activeWriteCount--
 	}
@@ -106,30 +127,22 @@ func (p *partition) endWrite(own *write, version keyspace.Version) {
 	p.advanceQueue(q)
 }
 
-// FindContendedKey returns one of keys for which IsContended is true.
-func (t *Table) FindContendedKey(keys []string) (key string, isFound bool) {
-	if t.keyQueueCount.Load() > 0 {
-		if index := slices.IndexFunc(keys, func(key string) bool { return isKeyName(key) && t.IsContended(key) }); index >= 0 {
-			return keys[index], true
-		}
-	}
-	return "", false
+func (q *queue) unblockWrite(own *write) {
+	close(own.released)
+	own.released, q.blockedWrites = nil, slices.DeleteFunc(q.blockedWrites, func(other *write) bool { return other == own })
 }
 
 func (p *partition) activateWrite(own *write) {
 	own.queue.activeWriteCount++
-	own.deadline = p.scheduleExpiry(maxCommitHold)
+	own.deadline = p.scheduleExpiry(writeTimeout)
 }
 
-// releaseWrites activates the writes that need not wait any longer. The end of a turn releases all.
+// releaseWrites activates the blocked writes of a queue without a holder.
 func (p *partition) releaseWrites(q *queue) {
-	q.blockedWrites = slices.DeleteFunc(q.blockedWrites, func(blocked *write) bool {
-		if q.holder != nil && blocked.isBlocked() {
-			return false
-		}
+	for _, blocked := range q.blockedWrites {
 		close(blocked.released)
 		blocked.released = nil
 		p.activateWrite(blocked)
-		return true
-	})
+	}
+	q.blockedWrites, q.overtakeCount = nil, 0
 }

@@ -111,11 +111,18 @@ func (x *UploadToken) GetSha256() []byte {
 	return nil
 }
 
-// BeginWriteRequest registers a commit at the home gateway of a folder that it writes into.
+// BeginWriteRequest registers a commit at the home of a folder that it writes into.
 type BeginWriteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Folder        []byte                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Folder string                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	// The commit's first keys in the folder, without that prefix, in ascending order.
+	Names []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// The commit's own turn, or 0.
+	Ticket    uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	MaxWaitUs uint32 `protobuf:"varint,4,opt,name=max_wait_us,json=maxWaitUs,proto3" json:"max_wait_us,omitempty"`
+	// Bit i asks whether names[i] exists at version.
+	CheckedMask   uint64 `protobuf:"varint,5,opt,name=checked_mask,json=checkedMask,proto3" json:"checked_mask,omitempty"`
+	Version       uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +157,20 @@ func (*BeginWriteRequest) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *BeginWriteRequest) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *BeginWriteRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 func (x *BeginWriteRequest) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
@@ -157,17 +178,34 @@ func (x *BeginWriteRequest) GetTicket() uint64 {
 	return 0
 }
 
-func (x *BeginWriteRequest) GetFolder() []byte {
+func (x *BeginWriteRequest) GetMaxWaitUs() uint32 {
 	if x != nil {
-		return x.Folder
+		return x.MaxWaitUs
 	}
-	return nil
+	return 0
+}
+
+func (x *BeginWriteRequest) GetCheckedMask() uint64 {
+	if x != nil {
+		return x.CheckedMask
+	}
+	return 0
+}
+
+func (x *BeginWriteRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type BeginWriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The holder of the folder's turn is not yet ahead of the commit. The caller repeats the request.
-	IsBlocked     bool `protobuf:"varint,1,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
+	// An exclusive turn is still held. The caller repeats the request.
+	IsBlocked   bool `protobuf:"varint,1,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
+	IsContended bool `protobuf:"varint,2,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	// The first checked key that exists, if any.
+	OccupiedKey   string `protobuf:"bytes,3,opt,name=occupied_key,json=occupiedKey,proto3" json:"occupied_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,30 +247,48 @@ func (x *BeginWriteResponse) GetIsBlocked() bool {
 	return false
 }
 
-type EndWriteRequest struct {
+func (x *BeginWriteResponse) GetIsContended() bool {
+	if x != nil {
+		return x.IsContended
+	}
+	return false
+}
+
+func (x *BeginWriteResponse) GetOccupiedKey() string {
+	if x != nil {
+		return x.OccupiedKey
+	}
+	return ""
+}
+
+// EndCommitRequest ends a turn or a registration whose home will not apply the commit.
+type EndCommitRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The holder of ticket has finished without writing under the turn's name.
+	IsReader bool `protobuf:"varint,2,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
+	// As in BeginWriteRequest, with the folder.
+	Keys []string `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	// A version that includes the commit, or 0.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Folder        []byte `protobuf:"bytes,3,opt,name=folder,proto3" json:"folder,omitempty"`
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EndWriteRequest) Reset() {
-	*x = EndWriteRequest{}
+func (x *EndCommitRequest) Reset() {
+	*x = EndCommitRequest{}
 	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EndWriteRequest) String() string {
+func (x *EndCommitRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EndWriteRequest) ProtoMessage() {}
+func (*EndCommitRequest) ProtoMessage() {}
 
-func (x *EndWriteRequest) ProtoReflect() protoreflect.Message {
+func (x *EndCommitRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -244,52 +300,59 @@ func (x *EndWriteRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EndWriteRequest.ProtoReflect.Descriptor instead.
-func (*EndWriteRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use EndCommitRequest.ProtoReflect.Descriptor instead.
+func (*EndCommitRequest) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *EndWriteRequest) GetTicket() uint64 {
+func (x *EndCommitRequest) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
 	}
 	return 0
 }
 
-func (x *EndWriteRequest) GetVersion() uint64 {
+func (x *EndCommitRequest) GetIsReader() bool {
+	if x != nil {
+		return x.IsReader
+	}
+	return false
+}
+
+func (x *EndCommitRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *EndCommitRequest) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *EndWriteRequest) GetFolder() []byte {
-	if x != nil {
-		return x.Folder
-	}
-	return nil
-}
-
-type EndWriteResponse struct {
+type EndCommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EndWriteResponse) Reset() {
-	*x = EndWriteResponse{}
+func (x *EndCommitResponse) Reset() {
+	*x = EndCommitResponse{}
 	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EndWriteResponse) String() string {
+func (x *EndCommitResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EndWriteResponse) ProtoMessage() {}
+func (*EndCommitResponse) ProtoMessage() {}
 
-func (x *EndWriteResponse) ProtoReflect() protoreflect.Message {
+func (x *EndCommitResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -301,8 +364,8 @@ func (x *EndWriteResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EndWriteResponse.ProtoReflect.Descriptor instead.
-func (*EndWriteResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use EndCommitResponse.ProtoReflect.Descriptor instead.
+func (*EndCommitResponse) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{4}
 }
 
@@ -319,18 +382,25 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\vstart_state\x18\x04 \x01(\fR\n" +
 	"startState\x12\x1b\n" +
 	"\tend_state\x18\x05 \x01(\fR\bendState\x12\x16\n" +
-	"\x06sha256\x18\x06 \x01(\fR\x06sha256\"C\n" +
+	"\x06sha256\x18\x06 \x01(\fR\x06sha256\"\xb6\x01\n" +
 	"\x11BeginWriteRequest\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x16\n" +
-	"\x06folder\x18\x02 \x01(\fR\x06folder\"3\n" +
+	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x1e\n" +
+	"\vmax_wait_us\x18\x04 \x01(\rR\tmaxWaitUs\x12!\n" +
+	"\fchecked_mask\x18\x05 \x01(\x04R\vcheckedMask\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\"y\n" +
 	"\x12BeginWriteResponse\x12\x1d\n" +
 	"\n" +
-	"is_blocked\x18\x01 \x01(\bR\tisBlocked\"[\n" +
-	"\x0fEndWriteRequest\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06folder\x18\x03 \x01(\fR\x06folder\"\x12\n" +
-	"\x10EndWriteResponseB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
+	"is_blocked\x18\x01 \x01(\bR\tisBlocked\x12!\n" +
+	"\fis_contended\x18\x02 \x01(\bR\visContended\x12!\n" +
+	"\foccupied_key\x18\x03 \x01(\tR\voccupiedKey\"u\n" +
+	"\x10EndCommitRequest\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1b\n" +
+	"\tis_reader\x18\x02 \x01(\bR\bisReader\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\x13\n" +
+	"\x11EndCommitResponseB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
 
 var (
 	file_internal_gateway_gatewaypb_gateway_proto_rawDescOnce sync.Once
@@ -349,8 +419,8 @@ var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*UploadToken)(nil),        // 0: quire.internal.gateway.UploadToken
 	(*BeginWriteRequest)(nil),  // 1: quire.internal.gateway.BeginWriteRequest
 	(*BeginWriteResponse)(nil), // 2: quire.internal.gateway.BeginWriteResponse
-	(*EndWriteRequest)(nil),    // 3: quire.internal.gateway.EndWriteRequest
-	(*EndWriteResponse)(nil),   // 4: quire.internal.gateway.EndWriteResponse
+	(*EndCommitRequest)(nil),   // 3: quire.internal.gateway.EndCommitRequest
+	(*EndCommitResponse)(nil),  // 4: quire.internal.gateway.EndCommitResponse
 }
 var file_internal_gateway_gatewaypb_gateway_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type

@@ -35,8 +35,9 @@ var rules = map[string]rule{
 	api.Search.GetName():        {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineSearch), mayWait: true},
 	api.Watch.GetName():         {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineWatch), mayWait: true},
 
-	// Shard bounds and folder versions would reveal keys and writes outside a prefix.
-	api.LocateShards.GetName():    {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+	api.ConfirmSnapshot.GetName(): {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineConfirmation)},
+	api.LocateShards.GetName():    {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineLocation)},
+	// Folder versions would reveal writes outside a prefix.
 	api.ResolveVersions.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
 	api.ReadApplied.GetName():     {rights: auth.RightRead, confineRequest: scope.refuseRequest},
 
@@ -141,6 +142,19 @@ func (s scope) confinePin(request *quirev1.PinSnapshotRequest) error {
 
 func (s scope) confineTurn(request *quirev1.TakeTurnRequest) error {
 	return s.narrowPrefix("turn name", &request.Name)
+}
+
+func (s scope) confineLocation(request *quirev1.LocateShardsRequest) error {
+	return s.narrowPrefix("prefix", &request.Prefix)
+}
+
+func (s scope) confineConfirmation(request *quirev1.ConfirmSnapshotRequest) error {
+	for _, key := range request.Keys {
+		if err := s.checkKey("key", key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s scope) confineWatch(request *quirev1.WatchRequest) error {

@@ -65,8 +65,8 @@ func appendTextFields(names []string, message protoreflect.MessageDescriptor) []
 func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 	confined := strings.Fields(`Get.key List.prefix ReadBodyRequest.key PinSnapshotRequest.prefix WatchRequest.prefix TakeTurnRequest.name
 		ReadDependency.key ReadDependency.prefix ReadDependency.listing KeyRange.start KeyRange.end
-		Put.key Delete.key Transfer.from Transfer.to SearchRequest.scope SearchRequest.prefix`)
-	boundedByConfinedField := strings.Fields(`List.start SearchRequest.path SearchRequest.text SearchRequest.page_token`)
+		Put.key Delete.key Transfer.from Transfer.to SearchRequest.scope SearchRequest.prefix LocateShardsRequest.prefix ConfirmSnapshotRequest.keys`)
+	boundedByConfinedField := strings.Fields(`List.start SearchRequest.path SearchRequest.text SearchRequest.page_token Transfer.sealed_source`)
 	scopedToPrincipal := strings.Fields(`CommitRequest.id GetOutcomeRequest.id ResolveOutcomeRequest.id PinSnapshotRequest.pin_id
 		UnpinSnapshotRequest.pin_id Put.upload_handle ReadBodyRequest.upload_handle UploadPartRequest.previous_part
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part`)
@@ -87,7 +87,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 }
 
 func TestClusterWideObjectCallsNeedATokenWithoutAPrefix(t *testing.T) {
-	for _, name := range []string{api.LocateShards.GetName(), api.ResolveVersions.GetName(), api.ReadApplied.GetName(), api.ExportOutcomes.GetName(), api.ImportOutcomes.GetName()} {
+	for _, name := range []string{api.ResolveVersions.GetName(), api.ReadApplied.GetName(), api.ExportOutcomes.GetName(), api.ImportOutcomes.GetName()} {
 		for prefix, isExpected := range map[string]bool{"": true, "acme/": false} {
 			if err := getRule(name).authorizeRequest(auth.Principal{Name: "service", Rights: auth.RightRead | auth.RightWrite, Prefix: prefix}, nil); (err == nil) != isExpected {
 				t.Errorf("%s with prefix %q returned error %v", name, prefix, err)

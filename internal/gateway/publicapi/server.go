@@ -110,6 +110,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.ReadApplied, (*Backend).ReadApplied)
 	routeMethod(s, api.TakeTurn, (*Backend).TakeTurn)
 	routeMethod(s, api.EndTurn, (*Backend).EndTurn)
+	routeMethod(s, api.ConfirmSnapshot, (*Backend).ConfirmSnapshot)
 	routeMethod(s, api.GetOutcome, (*Backend).GetOutcome)
 	routeMethod(s, api.ResolveOutcome, (*Backend).ResolveOutcome)
 	s.objects.pinSnapshot = routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)
@@ -171,11 +172,11 @@ func routeMethod[Request, Response any, RequestPointer transport.MessagePointer[
 
 func (b *Backend) getEndpoints(context.Context, *quirev1.GetEndpointsRequest) (*quirev1.GetEndpointsResponse, error) {
 	state := b.View.GetState()
-	response, transactionGatewayID := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId}, gateway.FindTransactionGateway(state)
+	response := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId}
 	for _, node := range state.Map.Nodes {
 		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{
 			NodeId: node.Id, Address: node.Address, IsCommitGateway: node.IsCommitGateway, IsDown: state.IsDown(node.Id),
-			IsTransactionGateway: node.Id == transactionGatewayID, IsSlow: state.IsSlow(node.Id),
+			IsSlow: state.IsSlow(node.Id),
 		})
 	}
 	return response, nil

@@ -18,18 +18,19 @@ const (
 
 // The methods of StoreService.
 var (
-	Read           = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse](storeService+"Read", transport.LaneRead)
-	ReadBody       = transport.NewMethod[quirev1.ReadBodyRequest, quirev1.ReadBodyResponse](storeService+"ReadBody", transport.LaneBulk)
-	UploadPart     = transport.NewMethod[quirev1.UploadPartRequest, quirev1.UploadPartResponse](storeService+"UploadPart", transport.LaneBulk)
-	FinishUpload   = transport.NewMethod[quirev1.FinishUploadRequest, quirev1.FinishUploadResponse](storeService+"FinishUpload", transport.LaneRead)
-	RenewUpload    = transport.NewMethod[quirev1.RenewUploadRequest, quirev1.RenewUploadResponse](storeService+"RenewUpload", transport.LaneCommit)
-	Commit         = transport.NewMethod[quirev1.CommitRequest, quirev1.CommitResponse](storeService+"Commit", transport.LaneCommit)
-	TakeTurn       = transport.NewMethod[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse](storeService+"TakeTurn", transport.LaneRead)
-	EndTurn        = transport.NewMethod[quirev1.EndTurnRequest, quirev1.EndTurnResponse](storeService+"EndTurn", transport.LaneRead)
-	GetOutcome     = transport.NewMethod[quirev1.GetOutcomeRequest, quirev1.GetOutcomeResponse](storeService+"GetOutcome", transport.LaneCommit)
-	ResolveOutcome = transport.NewMethod[quirev1.ResolveOutcomeRequest, quirev1.ResolveOutcomeResponse](storeService+"ResolveOutcome", transport.LaneCommit)
-	PinSnapshot    = transport.NewMethod[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse](storeService+"PinSnapshot", transport.LaneCommit)
-	UnpinSnapshot  = transport.NewMethod[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse](storeService+"UnpinSnapshot", transport.LaneCommit)
+	Read            = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse](storeService+"Read", transport.LaneRead)
+	ReadBody        = transport.NewMethod[quirev1.ReadBodyRequest, quirev1.ReadBodyResponse](storeService+"ReadBody", transport.LaneBulk)
+	UploadPart      = transport.NewMethod[quirev1.UploadPartRequest, quirev1.UploadPartResponse](storeService+"UploadPart", transport.LaneBulk)
+	FinishUpload    = transport.NewMethod[quirev1.FinishUploadRequest, quirev1.FinishUploadResponse](storeService+"FinishUpload", transport.LaneRead)
+	RenewUpload     = transport.NewMethod[quirev1.RenewUploadRequest, quirev1.RenewUploadResponse](storeService+"RenewUpload", transport.LaneCommit)
+	Commit          = transport.NewMethod[quirev1.CommitRequest, quirev1.CommitResponse](storeService+"Commit", transport.LaneCommit)
+	TakeTurn        = transport.NewMethod[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse](storeService+"TakeTurn", transport.LaneRead)
+	EndTurn         = transport.NewMethod[quirev1.EndTurnRequest, quirev1.EndTurnResponse](storeService+"EndTurn", transport.LaneRead)
+	ConfirmSnapshot = transport.NewMethod[quirev1.ConfirmSnapshotRequest, quirev1.ConfirmSnapshotResponse](storeService+"ConfirmSnapshot", transport.LaneRead)
+	GetOutcome      = transport.NewMethod[quirev1.GetOutcomeRequest, quirev1.GetOutcomeResponse](storeService+"GetOutcome", transport.LaneCommit)
+	ResolveOutcome  = transport.NewMethod[quirev1.ResolveOutcomeRequest, quirev1.ResolveOutcomeResponse](storeService+"ResolveOutcome", transport.LaneCommit)
+	PinSnapshot     = transport.NewMethod[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse](storeService+"PinSnapshot", transport.LaneCommit)
+	UnpinSnapshot   = transport.NewMethod[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse](storeService+"UnpinSnapshot", transport.LaneCommit)
 
 	// ReadPending is Read on the bulk lane, for repetitions that wait for a turn. On the read lane
 	// their duration would set the pacing of the connection.

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire"
@@ -21,7 +22,9 @@ type Transaction struct {
 	snapshot uint64
 	// freshSince, unless it is 0, replaces the start of the first read. A retry of Transact takes its
 	// snapshot from the reply to the preceding commit request.
-	freshSince   time.Duration
+	freshSince time.Duration
+	// isInTransact is set for an attempt of Transact, whose first listing of a folder need not be fresh.
+	isInTransact bool
 	dependencies []history.Query
 	writes       []history.Write
 }
@@ -42,6 +45,9 @@ func (c *Client) Begin(id string, snapshot uint64) *Transaction {
 func (t *Transaction) Read(ctx context.Context, queries ...history.Query) *history.Operation {
 	operation := t.client.beginOperation(history.KindRead)
 	operation.Snapshot, operation.IsFresh = t.snapshot, t.snapshot == 0
+	if t.isInTransact && slices.ContainsFunc(queries, func(query history.Query) bool { return query.IsListing && !query.IsRecursive }) {
+		operation.IsFresh = false
+	}
 	if operation.IsFresh && t.freshSince != 0 {
 		operation.Start = t.freshSince
 	}
@@ -110,7 +116,7 @@ func (c *Client) transact(ctx context.Context, idempotencyKey string, prepare fu
 	}
 	lookup := c.beginOperation(history.KindLookup)
 	result, err := c.store.Transact(ctx, func(tx *quire.Tx) error {
-		next := &Transaction{client: c, tx: tx}
+		next := &Transaction{client: c, tx: tx, isInTransact: true}
 		if request != nil {
 			next.freshSince = request.Start
 		}

@@ -65,8 +65,18 @@ var defects = []defect{
 	},
 	{
 		"propose_before_destination_check",
-		"gateway/submit.go", "if state.CompareAndSwap(isChecking, isDropped) {", "if state.CompareAndSwap(isChecking, hasPassed) && false {",
+		"gateway/batcher.go", "if err := item.checkRecord(); err != nil {", "if err := item.checkRecord(); false {",
 		"gateway", "TestMovesAreResolvedFromTheListing", `expected already_exists`,
+	},
+	{
+		"return_from_stale_snapshot",
+		"../transact.go", "if tx.session.mayBeStale &&", "if false &&",
+		"gateway", "TestTransactNeverReturnsFromAStaleSnapshot", `stale`,
+	},
+	{
+		"confirm_changed_snapshot",
+		"gateway/confirm.go", "if isChanged ||", "if isChanged && false ||",
+		"gateway", "TestTransactNeverReturnsFromAStaleSnapshot", `stale`,
 	},
 	{
 		"skip_range_check",

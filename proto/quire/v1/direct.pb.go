@@ -22,7 +22,9 @@ const (
 )
 
 type LocateShardsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the shards under this prefix are returned, and the last ends where it does. A token narrows it.
+	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -55,6 +57,13 @@ func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LocateShardsRequest.ProtoReflect.Descriptor instead.
 func (*LocateShardsRequest) Descriptor() ([]byte, []int) {
 	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LocateShardsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
 }
 
 type LocateShardsResponse struct {
@@ -258,8 +267,9 @@ var File_proto_quire_v1_direct_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_direct_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/quire/v1/direct.proto\x12\bquire.v1\x1a\x1aproto/quire/v1/quire.proto\"\x15\n" +
-	"\x13LocateShardsRequest\"G\n" +
+	"\x1bproto/quire/v1/direct.proto\x12\bquire.v1\x1a\x1aproto/quire/v1/quire.proto\"-\n" +
+	"\x13LocateShardsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"G\n" +
 	"\x14LocateShardsResponse\x12/\n" +
 	"\x06shards\x18\x01 \x03(\v2\x17.quire.v1.ShardLocationR\x06shards\"?\n" +
 	"\rShardLocation\x12\x10\n" +

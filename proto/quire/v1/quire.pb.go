@@ -266,7 +266,14 @@ type ReadRequest struct {
 	// that turn wrote nothing into the folder.
 	TurnHoldMs uint32 `protobuf:"varint,4,opt,name=turn_hold_ms,json=turnHoldMs,proto3" json:"turn_hold_ms,omitempty"`
 	// From a response with turn_pending.
-	TurnTicket    uint64 `protobuf:"fixed64,5,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
+	TurnTicket uint64 `protobuf:"fixed64,5,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
+	// If set, a read that gets a turn may use any snapshot from this version on, which saves a round
+	// trip. A commit validates such reads. A caller that commits nothing must use ConfirmSnapshot.
+	MinSnapshot uint64 `protobuf:"varint,6,opt,name=min_snapshot,json=minSnapshot,proto3" json:"min_snapshot,omitempty"`
+	// The transaction has had a conflict on the folder. Its turn comes first, and writers wait for all of it.
+	TurnRetry bool `protobuf:"varint,7,opt,name=turn_retry,json=turnRetry,proto3" json:"turn_retry,omitempty"`
+	// If set, the time until the caller gives up. See turn_refusal.
+	TimeoutMs     uint32 `protobuf:"varint,8,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +339,27 @@ func (x *ReadRequest) GetTurnHoldMs() uint32 {
 func (x *ReadRequest) GetTurnTicket() uint64 {
 	if x != nil {
 		return x.TurnTicket
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetMinSnapshot() uint64 {
+	if x != nil {
+		return x.MinSnapshot
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetTurnRetry() bool {
+	if x != nil {
+		return x.TurnRetry
+	}
+	return false
+}
+
+func (x *ReadRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -480,7 +508,13 @@ type ReadResponse struct {
 	TurnTicket uint64 `protobuf:"fixed64,4,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
 	// Nothing was read, because the queue is long or the turn has not begun within 100 ms. Repeat the
 	// request at once with turn_ticket, which keeps its position in the queue.
-	TurnPending   bool `protobuf:"varint,5,opt,name=turn_pending,json=turnPending,proto3" json:"turn_pending,omitempty"`
+	TurnPending bool `protobuf:"varint,5,opt,name=turn_pending,json=turnPending,proto3" json:"turn_pending,omitempty"`
+	// The snapshot was chosen under min_snapshot.
+	MayBeStale bool `protobuf:"varint,6,opt,name=may_be_stale,json=mayBeStale,proto3" json:"may_be_stale,omitempty"`
+	// Why nothing was read: the turn would come too late for timeout_ms, through any node.
+	TurnRefusal string `protobuf:"bytes,7,opt,name=turn_refusal,json=turnRefusal,proto3" json:"turn_refusal,omitempty"`
+	// Another node holds the folder's turns. A client that chose this one by LocateShards should call it again.
+	IsForwarded   bool `protobuf:"varint,8,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +584,27 @@ func (x *ReadResponse) GetTurnPending() bool {
 	return false
 }
 
+func (x *ReadResponse) GetMayBeStale() bool {
+	if x != nil {
+		return x.MayBeStale
+	}
+	return false
+}
+
+func (x *ReadResponse) GetTurnRefusal() string {
+	if x != nil {
+		return x.TurnRefusal
+	}
+	return ""
+}
+
+func (x *ReadResponse) GetIsForwarded() bool {
+	if x != nil {
+		return x.IsForwarded
+	}
+	return false
+}
+
 type GetResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the key is absent.
@@ -612,6 +667,8 @@ type ListResult struct {
 	NextStart []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	// The entries in the Go client's compact, versioned form. Empty if there are none.
 	PackedEntries []byte `protobuf:"bytes,4,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
+	// With min_snapshot, what the Go client needs besides packed_entries for Transfer.sealed_source.
+	SealedTails   []byte `protobuf:"bytes,5,opt,name=sealed_tails,json=sealedTails,proto3" json:"sealed_tails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +727,13 @@ func (x *ListResult) GetNextStart() []byte {
 func (x *ListResult) GetPackedEntries() []byte {
 	if x != nil {
 		return x.PackedEntries
+	}
+	return nil
+}
+
+func (x *ListResult) GetSealedTails() []byte {
+	if x != nil {
+		return x.SealedTails
 	}
 	return nil
 }
@@ -1703,8 +1767,10 @@ type Transfer struct {
 	// As in Delete, for `from` and `to`.
 	AllowPartialName bool `protobuf:"varint,6,opt,name=allow_partial_name,json=allowPartialName,proto3" json:"allow_partial_name,omitempty"`
 	AllowWholeStore  bool `protobuf:"varint,7,opt,name=allow_whole_store,json=allowWholeStore,proto3" json:"allow_whole_store,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Optional: the descriptor of `from` at the snapshot, as a replica authenticated it. It saves a read.
+	SealedSource  []byte `protobuf:"bytes,8,opt,name=sealed_source,json=sealedSource,proto3" json:"sealed_source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
@@ -1784,6 +1850,13 @@ func (x *Transfer) GetAllowWholeStore() bool {
 		return x.AllowWholeStore
 	}
 	return false
+}
+
+func (x *Transfer) GetSealedSource() []byte {
+	if x != nil {
+		return x.SealedSource
+	}
+	return nil
 }
 
 type Attributes struct {
@@ -2176,16 +2249,116 @@ func (x *TakeTurnResponse) GetSnapshot() uint64 {
 	return 0
 }
 
+type ConfirmSnapshotRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The keys and the listing prefixes that were read, at most 1,000.
+	Keys          []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSnapshotRequest) Reset() {
+	*x = ConfirmSnapshotRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSnapshotRequest) ProtoMessage() {}
+
+func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ConfirmSnapshotRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *ConfirmSnapshotRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type ConfirmSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A fresh snapshot at which the reads have the same results, or 0 if they may differ.
+	Snapshot      uint64 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSnapshotResponse) Reset() {
+	*x = ConfirmSnapshotResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSnapshotResponse) ProtoMessage() {}
+
+func (x *ConfirmSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ConfirmSnapshotResponse) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
 type EndTurnRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ticket uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The transaction gave up, so the turn says nothing about whether the folder is only read.
+	IsAbandoned   bool `protobuf:"varint,2,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EndTurnRequest) Reset() {
 	*x = EndTurnRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2370,7 @@ func (x *EndTurnRequest) String() string {
 func (*EndTurnRequest) ProtoMessage() {}
 
 func (x *EndTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2383,7 @@ func (x *EndTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTurnRequest.ProtoReflect.Descriptor instead.
 func (*EndTurnRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{30}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EndTurnRequest) GetTicket() uint64 {
@@ -2218,6 +2391,13 @@ func (x *EndTurnRequest) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *EndTurnRequest) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
 }
 
 type EndTurnResponse struct {
@@ -2228,7 +2408,7 @@ type EndTurnResponse struct {
 
 func (x *EndTurnResponse) Reset() {
 	*x = EndTurnResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2420,7 @@ func (x *EndTurnResponse) String() string {
 func (*EndTurnResponse) ProtoMessage() {}
 
 func (x *EndTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2433,7 @@ func (x *EndTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTurnResponse.ProtoReflect.Descriptor instead.
 func (*EndTurnResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{31}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{33}
 }
 
 type GetOutcomeRequest struct {
@@ -2265,7 +2445,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2457,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2470,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{32}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetOutcomeRequest) GetId() string {
@@ -2309,7 +2489,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2501,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2514,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{33}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() *Outcome {
@@ -2355,7 +2535,7 @@ type ResolveOutcomeRequest struct {
 
 func (x *ResolveOutcomeRequest) Reset() {
 	*x = ResolveOutcomeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2547,7 @@ func (x *ResolveOutcomeRequest) String() string {
 func (*ResolveOutcomeRequest) ProtoMessage() {}
 
 func (x *ResolveOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2560,7 @@ func (x *ResolveOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*ResolveOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{34}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ResolveOutcomeRequest) GetId() string {
@@ -2406,7 +2586,7 @@ type ResolveOutcomeResponse struct {
 
 func (x *ResolveOutcomeResponse) Reset() {
 	*x = ResolveOutcomeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2598,7 @@ func (x *ResolveOutcomeResponse) String() string {
 func (*ResolveOutcomeResponse) ProtoMessage() {}
 
 func (x *ResolveOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2611,7 @@ func (x *ResolveOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*ResolveOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{35}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ResolveOutcomeResponse) GetOutcome() *Outcome {
@@ -2454,7 +2634,7 @@ type PinSnapshotRequest struct {
 
 func (x *PinSnapshotRequest) Reset() {
 	*x = PinSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2646,7 @@ func (x *PinSnapshotRequest) String() string {
 func (*PinSnapshotRequest) ProtoMessage() {}
 
 func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2659,7 @@ func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*PinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{36}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PinSnapshotRequest) GetPinId() string {
@@ -2513,7 +2693,7 @@ type PinSnapshotResponse struct {
 
 func (x *PinSnapshotResponse) Reset() {
 	*x = PinSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2705,7 @@ func (x *PinSnapshotResponse) String() string {
 func (*PinSnapshotResponse) ProtoMessage() {}
 
 func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2718,7 @@ func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*PinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{37}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PinSnapshotResponse) GetLeaseMs() uint64 {
@@ -2557,7 +2737,7 @@ type UnpinSnapshotRequest struct {
 
 func (x *UnpinSnapshotRequest) Reset() {
 	*x = UnpinSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2749,7 @@ func (x *UnpinSnapshotRequest) String() string {
 func (*UnpinSnapshotRequest) ProtoMessage() {}
 
 func (x *UnpinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2762,7 @@ func (x *UnpinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UnpinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{38}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UnpinSnapshotRequest) GetPinId() string {
@@ -2600,7 +2780,7 @@ type UnpinSnapshotResponse struct {
 
 func (x *UnpinSnapshotResponse) Reset() {
 	*x = UnpinSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2792,7 @@ func (x *UnpinSnapshotResponse) String() string {
 func (*UnpinSnapshotResponse) ProtoMessage() {}
 
 func (x *UnpinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2805,7 @@ func (x *UnpinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*UnpinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{39}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{41}
 }
 
 type InitClusterRequest struct {
@@ -2642,7 +2822,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2834,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2847,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{40}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InitClusterRequest) GetEndpoints() []string {
@@ -2709,7 +2889,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2901,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2914,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{41}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ClusterSettings) GetConflictWindowMs() uint64 {
@@ -2803,7 +2983,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2995,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +3008,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{42}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -2853,7 +3033,7 @@ type GetEndpointsRequest struct {
 
 func (x *GetEndpointsRequest) Reset() {
 	*x = GetEndpointsRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3045,7 @@ func (x *GetEndpointsRequest) String() string {
 func (*GetEndpointsRequest) ProtoMessage() {}
 
 func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3058,7 @@ func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{43}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{45}
 }
 
 type GetEndpointsResponse struct {
@@ -2891,7 +3071,7 @@ type GetEndpointsResponse struct {
 
 func (x *GetEndpointsResponse) Reset() {
 	*x = GetEndpointsResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +3083,7 @@ func (x *GetEndpointsResponse) String() string {
 func (*GetEndpointsResponse) ProtoMessage() {}
 
 func (x *GetEndpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3096,7 @@ func (x *GetEndpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetEndpointsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{44}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetEndpointsResponse) GetClusterId() string {
@@ -2941,9 +3121,6 @@ type Endpoint struct {
 	IsCommitGateway bool `protobuf:"varint,3,opt,name=is_commit_gateway,json=isCommitGateway,proto3" json:"is_commit_gateway,omitempty"`
 	// The leader has not heard from the node recently.
 	IsDown bool `protobuf:"varint,4,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
-	// The node leads and holds every shard, so a transaction that reads and commits through it has
-	// the fewest hops and shares the largest batches.
-	IsTransactionGateway bool `protobuf:"varint,5,opt,name=is_transaction_gateway,json=isTransactionGateway,proto3" json:"is_transaction_gateway,omitempty"`
 	// The node is up and much slower than its peers. Clients prefer other nodes.
 	IsSlow        bool `protobuf:"varint,10,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2952,7 +3129,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3141,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3154,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{45}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Endpoint) GetNodeId() uint64 {
@@ -3008,13 +3185,6 @@ func (x *Endpoint) GetIsDown() bool {
 	return false
 }
 
-func (x *Endpoint) GetIsTransactionGateway() bool {
-	if x != nil {
-		return x.IsTransactionGateway
-	}
-	return false
-}
-
 func (x *Endpoint) GetIsSlow() bool {
 	if x != nil {
 		return x.IsSlow
@@ -3030,7 +3200,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3212,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3225,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{46}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
 }
 
 type GetClusterStatusResponse struct {
@@ -3094,7 +3264,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3276,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3289,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{47}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetClusterStatusResponse) GetClusterId() string {
@@ -3261,7 +3431,7 @@ type VersionGap struct {
 
 func (x *VersionGap) Reset() {
 	*x = VersionGap{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3443,7 @@ func (x *VersionGap) String() string {
 func (*VersionGap) ProtoMessage() {}
 
 func (x *VersionGap) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3456,7 @@ func (x *VersionGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
 func (*VersionGap) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *VersionGap) GetLastShared() uint64 {
@@ -3326,7 +3496,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3508,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3521,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{49}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RepairStatus) GetDegradedShardCount() uint64 {
@@ -3430,7 +3600,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3612,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3625,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{50}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -3632,7 +3802,7 @@ type ConfigureClusterRequest struct {
 
 func (x *ConfigureClusterRequest) Reset() {
 	*x = ConfigureClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3814,7 @@ func (x *ConfigureClusterRequest) String() string {
 func (*ConfigureClusterRequest) ProtoMessage() {}
 
 func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3827,7 @@ func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{51}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ConfigureClusterRequest) GetFaultTolerance() uint32 {
@@ -3692,7 +3862,7 @@ type ConfigureClusterResponse struct {
 
 func (x *ConfigureClusterResponse) Reset() {
 	*x = ConfigureClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3874,7 @@ func (x *ConfigureClusterResponse) String() string {
 func (*ConfigureClusterResponse) ProtoMessage() {}
 
 func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3887,7 @@ func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ConfigureClusterResponse) GetTargetFaultTolerance() uint32 {
@@ -3745,7 +3915,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3927,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3940,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DrainNodeRequest) GetNodeId() uint64 {
@@ -3795,7 +3965,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3977,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +3990,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
 }
 
 type RemoveNodeRequest struct {
@@ -3834,7 +4004,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +4016,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +4029,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -3884,7 +4054,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3896,7 +4066,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3909,7 +4079,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
 }
 
 type RecoverClusterRequest struct {
@@ -3922,7 +4092,7 @@ type RecoverClusterRequest struct {
 
 func (x *RecoverClusterRequest) Reset() {
 	*x = RecoverClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4104,7 @@ func (x *RecoverClusterRequest) String() string {
 func (*RecoverClusterRequest) ProtoMessage() {}
 
 func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4117,7 @@ func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
 func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
@@ -3974,7 +4144,7 @@ type RecoverClusterResponse struct {
 
 func (x *RecoverClusterResponse) Reset() {
 	*x = RecoverClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3986,7 +4156,7 @@ func (x *RecoverClusterResponse) String() string {
 func (*RecoverClusterResponse) ProtoMessage() {}
 
 func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4169,7 @@ func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
 func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RecoverClusterResponse) GetLeader() uint64 {
@@ -4051,7 +4221,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4233,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4246,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *VoterStatus) GetId() uint64 {
@@ -4126,7 +4296,7 @@ type BeginHistoryRequest struct {
 
 func (x *BeginHistoryRequest) Reset() {
 	*x = BeginHistoryRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4308,7 @@ func (x *BeginHistoryRequest) String() string {
 func (*BeginHistoryRequest) ProtoMessage() {}
 
 func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4321,7 @@ func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryRequest.ProtoReflect.Descriptor instead.
 func (*BeginHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BeginHistoryRequest) GetId() uint64 {
@@ -4178,7 +4348,7 @@ type BeginHistoryResponse struct {
 
 func (x *BeginHistoryResponse) Reset() {
 	*x = BeginHistoryResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4360,7 @@ func (x *BeginHistoryResponse) String() string {
 func (*BeginHistoryResponse) ProtoMessage() {}
 
 func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4373,7 @@ func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryResponse.ProtoReflect.Descriptor instead.
 func (*BeginHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BeginHistoryResponse) GetVersion() uint64 {
@@ -4225,7 +4395,7 @@ type ExportOutcomesRequest struct {
 
 func (x *ExportOutcomesRequest) Reset() {
 	*x = ExportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4407,7 @@ func (x *ExportOutcomesRequest) String() string {
 func (*ExportOutcomesRequest) ProtoMessage() {}
 
 func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4420,7 @@ func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ExportOutcomesRequest) GetVersion() uint64 {
@@ -4279,7 +4449,7 @@ type ExportOutcomesResponse struct {
 
 func (x *ExportOutcomesResponse) Reset() {
 	*x = ExportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4461,7 @@ func (x *ExportOutcomesResponse) String() string {
 func (*ExportOutcomesResponse) ProtoMessage() {}
 
 func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4474,7 @@ func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ExportOutcomesResponse) GetPage() []byte {
@@ -4330,7 +4500,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4342,7 +4512,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4355,7 +4525,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ImportOutcomesRequest) GetPage() []byte {
@@ -4373,7 +4543,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4555,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4568,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
 }
 
 var File_proto_quire_v1_quire_proto protoreflect.FileDescriptor
@@ -4426,7 +4596,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15content_type_declared\x18\t \x01(\bR\x13contentTypeDeclared\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x02\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
 	"\x04gets\x18\x02 \x03(\v2\r.quire.v1.GetR\x04gets\x12$\n" +
@@ -4434,7 +4604,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fturn_hold_ms\x18\x04 \x01(\rR\n" +
 	"turnHoldMs\x12\x1f\n" +
 	"\vturn_ticket\x18\x05 \x01(\x06R\n" +
-	"turnTicket\"4\n" +
+	"turnTicket\x12!\n" +
+	"\fmin_snapshot\x18\x06 \x01(\x04R\vminSnapshot\x12\x1d\n" +
+	"\n" +
+	"turn_retry\x18\a \x01(\bR\tturnRetry\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\b \x01(\rR\ttimeoutMs\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x86\x01\n" +
@@ -4443,24 +4618,29 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06packed\x18\t \x01(\bR\x06packedJ\x04\b\x05\x10\x06\"\xc3\x01\n" +
+	"\x06packed\x18\t \x01(\bR\x06packedJ\x04\b\x05\x10\x06\"\xab\x02\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +
 	"\x05lists\x18\x03 \x03(\v2\x14.quire.v1.ListResultR\x05lists\x12\x1f\n" +
 	"\vturn_ticket\x18\x04 \x01(\x06R\n" +
 	"turnTicket\x12!\n" +
-	"\fturn_pending\x18\x05 \x01(\bR\vturnPending\"M\n" +
+	"\fturn_pending\x18\x05 \x01(\bR\vturnPending\x12 \n" +
+	"\fmay_be_stale\x18\x06 \x01(\bR\n" +
+	"mayBeStale\x12!\n" +
+	"\fturn_refusal\x18\a \x01(\tR\vturnRefusal\x12!\n" +
+	"\fis_forwarded\x18\b \x01(\bR\visForwarded\"M\n" +
 	"\tGetResult\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\"\xb5\x01\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\"\xd8\x01\n" +
 	"\n" +
 	"ListResult\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.quire.v1.ObjectInfoR\aentries\x121\n" +
 	"\bprefixes\x18\x02 \x03(\v2\x15.quire.v1.ChildPrefixR\bprefixes\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12%\n" +
-	"\x0epacked_entries\x18\x04 \x01(\fR\rpackedEntries\"?\n" +
+	"\x0epacked_entries\x18\x04 \x01(\fR\rpackedEntries\x12!\n" +
+	"\fsealed_tails\x18\x05 \x01(\fR\vsealedTails\"?\n" +
 	"\vChildPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\"\x94\x01\n" +
@@ -4529,7 +4709,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12,\n" +
 	"\x12allow_partial_name\x18\x03 \x01(\bR\x10allowPartialName\x12*\n" +
-	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStore\"\xfa\x01\n" +
+	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStore\"\x9f\x02\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1c\n" +
@@ -4539,7 +4719,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"attributes\x18\x05 \x01(\v2\x14.quire.v1.AttributesR\n" +
 	"attributes\x12,\n" +
 	"\x12allow_partial_name\x18\x06 \x01(\bR\x10allowPartialName\x12*\n" +
-	"\x11allow_whole_store\x18\a \x01(\bR\x0fallowWholeStore\"\xac\x01\n" +
+	"\x11allow_whole_store\x18\a \x01(\bR\x0fallowWholeStore\x12#\n" +
+	"\rsealed_source\x18\b \x01(\fR\fsealedSource\"\xac\x01\n" +
 	"\n" +
 	"Attributes\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\tR\vcontentType\x12>\n" +
@@ -4572,9 +4753,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\texclusive\x18\x03 \x01(\bR\texclusive\"F\n" +
 	"\x10TakeTurnResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"(\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"H\n" +
+	"\x16ConfirmSnapshotRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\"5\n" +
+	"\x17ConfirmSnapshotResponse\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\"K\n" +
 	"\x0eEndTurnRequest\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\"\x11\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12!\n" +
+	"\fis_abandoned\x18\x02 \x01(\bR\visAbandoned\"\x11\n" +
 	"\x0fEndTurnResponse\"#\n" +
 	"\x11GetOutcomeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"A\n" +
@@ -4616,15 +4803,14 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x14GetEndpointsResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
-	"\tendpoints\x18\x02 \x03(\v2\x12.quire.v1.EndpointR\tendpoints\"\xd1\x01\n" +
+	"\tendpoints\x18\x02 \x03(\v2\x12.quire.v1.EndpointR\tendpoints\"\xa1\x01\n" +
 	"\bEndpoint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12*\n" +
 	"\x11is_commit_gateway\x18\x03 \x01(\bR\x0fisCommitGateway\x12\x17\n" +
-	"\ais_down\x18\x04 \x01(\bR\x06isDown\x124\n" +
-	"\x16is_transaction_gateway\x18\x05 \x01(\bR\x14isTransactionGateway\x12\x17\n" +
+	"\ais_down\x18\x04 \x01(\bR\x06isDown\x12\x17\n" +
 	"\ais_slow\x18\n" +
-	" \x01(\bR\x06isSlow\"\x19\n" +
+	" \x01(\bR\x06isSlowJ\x04\b\x05\x10\x06\"\x19\n" +
 	"\x17GetClusterStatusRequest\"\xd1\x05\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -4735,7 +4921,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"nextCursor\"+\n" +
 	"\x15ImportOutcomesRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"\x18\n" +
-	"\x16ImportOutcomesResponse2\xe8\x06\n" +
+	"\x16ImportOutcomesResponse2\xc0\a\n" +
 	"\fStoreService\x125\n" +
 	"\x04Read\x12\x15.quire.v1.ReadRequest\x1a\x16.quire.v1.ReadResponse\x12A\n" +
 	"\bReadBody\x12\x19.quire.v1.ReadBodyRequest\x1a\x1a.quire.v1.ReadBodyResponse\x12G\n" +
@@ -4745,7 +4931,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\vRenewUpload\x12\x1c.quire.v1.RenewUploadRequest\x1a\x1d.quire.v1.RenewUploadResponse\x12;\n" +
 	"\x06Commit\x12\x17.quire.v1.CommitRequest\x1a\x18.quire.v1.CommitResponse\x12A\n" +
 	"\bTakeTurn\x12\x19.quire.v1.TakeTurnRequest\x1a\x1a.quire.v1.TakeTurnResponse\x12>\n" +
-	"\aEndTurn\x12\x18.quire.v1.EndTurnRequest\x1a\x19.quire.v1.EndTurnResponse\x12G\n" +
+	"\aEndTurn\x12\x18.quire.v1.EndTurnRequest\x1a\x19.quire.v1.EndTurnResponse\x12V\n" +
+	"\x0fConfirmSnapshot\x12 .quire.v1.ConfirmSnapshotRequest\x1a!.quire.v1.ConfirmSnapshotResponse\x12G\n" +
 	"\n" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
@@ -4776,7 +4963,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),              // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                 // 1: quire.v1.KeyRange
@@ -4808,48 +4995,50 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*Contention)(nil),               // 27: quire.v1.Contention
 	(*TakeTurnRequest)(nil),          // 28: quire.v1.TakeTurnRequest
 	(*TakeTurnResponse)(nil),         // 29: quire.v1.TakeTurnResponse
-	(*EndTurnRequest)(nil),           // 30: quire.v1.EndTurnRequest
-	(*EndTurnResponse)(nil),          // 31: quire.v1.EndTurnResponse
-	(*GetOutcomeRequest)(nil),        // 32: quire.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),       // 33: quire.v1.GetOutcomeResponse
-	(*ResolveOutcomeRequest)(nil),    // 34: quire.v1.ResolveOutcomeRequest
-	(*ResolveOutcomeResponse)(nil),   // 35: quire.v1.ResolveOutcomeResponse
-	(*PinSnapshotRequest)(nil),       // 36: quire.v1.PinSnapshotRequest
-	(*PinSnapshotResponse)(nil),      // 37: quire.v1.PinSnapshotResponse
-	(*UnpinSnapshotRequest)(nil),     // 38: quire.v1.UnpinSnapshotRequest
-	(*UnpinSnapshotResponse)(nil),    // 39: quire.v1.UnpinSnapshotResponse
-	(*InitClusterRequest)(nil),       // 40: quire.v1.InitClusterRequest
-	(*ClusterSettings)(nil),          // 41: quire.v1.ClusterSettings
-	(*InitClusterResponse)(nil),      // 42: quire.v1.InitClusterResponse
-	(*GetEndpointsRequest)(nil),      // 43: quire.v1.GetEndpointsRequest
-	(*GetEndpointsResponse)(nil),     // 44: quire.v1.GetEndpointsResponse
-	(*Endpoint)(nil),                 // 45: quire.v1.Endpoint
-	(*GetClusterStatusRequest)(nil),  // 46: quire.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 47: quire.v1.GetClusterStatusResponse
-	(*VersionGap)(nil),               // 48: quire.v1.VersionGap
-	(*RepairStatus)(nil),             // 49: quire.v1.RepairStatus
-	(*NodeStatus)(nil),               // 50: quire.v1.NodeStatus
-	(*ConfigureClusterRequest)(nil),  // 51: quire.v1.ConfigureClusterRequest
-	(*ConfigureClusterResponse)(nil), // 52: quire.v1.ConfigureClusterResponse
-	(*DrainNodeRequest)(nil),         // 53: quire.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 54: quire.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 55: quire.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 56: quire.v1.RemoveNodeResponse
-	(*RecoverClusterRequest)(nil),    // 57: quire.v1.RecoverClusterRequest
-	(*RecoverClusterResponse)(nil),   // 58: quire.v1.RecoverClusterResponse
-	(*VoterStatus)(nil),              // 59: quire.v1.VoterStatus
-	(*BeginHistoryRequest)(nil),      // 60: quire.v1.BeginHistoryRequest
-	(*BeginHistoryResponse)(nil),     // 61: quire.v1.BeginHistoryResponse
-	(*ExportOutcomesRequest)(nil),    // 62: quire.v1.ExportOutcomesRequest
-	(*ExportOutcomesResponse)(nil),   // 63: quire.v1.ExportOutcomesResponse
-	(*ImportOutcomesRequest)(nil),    // 64: quire.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),   // 65: quire.v1.ImportOutcomesResponse
-	nil,                              // 66: quire.v1.ObjectInfo.MetadataEntry
-	nil,                              // 67: quire.v1.Put.MetadataEntry
-	nil,                              // 68: quire.v1.Attributes.MetadataEntry
+	(*ConfirmSnapshotRequest)(nil),   // 30: quire.v1.ConfirmSnapshotRequest
+	(*ConfirmSnapshotResponse)(nil),  // 31: quire.v1.ConfirmSnapshotResponse
+	(*EndTurnRequest)(nil),           // 32: quire.v1.EndTurnRequest
+	(*EndTurnResponse)(nil),          // 33: quire.v1.EndTurnResponse
+	(*GetOutcomeRequest)(nil),        // 34: quire.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),       // 35: quire.v1.GetOutcomeResponse
+	(*ResolveOutcomeRequest)(nil),    // 36: quire.v1.ResolveOutcomeRequest
+	(*ResolveOutcomeResponse)(nil),   // 37: quire.v1.ResolveOutcomeResponse
+	(*PinSnapshotRequest)(nil),       // 38: quire.v1.PinSnapshotRequest
+	(*PinSnapshotResponse)(nil),      // 39: quire.v1.PinSnapshotResponse
+	(*UnpinSnapshotRequest)(nil),     // 40: quire.v1.UnpinSnapshotRequest
+	(*UnpinSnapshotResponse)(nil),    // 41: quire.v1.UnpinSnapshotResponse
+	(*InitClusterRequest)(nil),       // 42: quire.v1.InitClusterRequest
+	(*ClusterSettings)(nil),          // 43: quire.v1.ClusterSettings
+	(*InitClusterResponse)(nil),      // 44: quire.v1.InitClusterResponse
+	(*GetEndpointsRequest)(nil),      // 45: quire.v1.GetEndpointsRequest
+	(*GetEndpointsResponse)(nil),     // 46: quire.v1.GetEndpointsResponse
+	(*Endpoint)(nil),                 // 47: quire.v1.Endpoint
+	(*GetClusterStatusRequest)(nil),  // 48: quire.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil), // 49: quire.v1.GetClusterStatusResponse
+	(*VersionGap)(nil),               // 50: quire.v1.VersionGap
+	(*RepairStatus)(nil),             // 51: quire.v1.RepairStatus
+	(*NodeStatus)(nil),               // 52: quire.v1.NodeStatus
+	(*ConfigureClusterRequest)(nil),  // 53: quire.v1.ConfigureClusterRequest
+	(*ConfigureClusterResponse)(nil), // 54: quire.v1.ConfigureClusterResponse
+	(*DrainNodeRequest)(nil),         // 55: quire.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 56: quire.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 57: quire.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),       // 58: quire.v1.RemoveNodeResponse
+	(*RecoverClusterRequest)(nil),    // 59: quire.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),   // 60: quire.v1.RecoverClusterResponse
+	(*VoterStatus)(nil),              // 61: quire.v1.VoterStatus
+	(*BeginHistoryRequest)(nil),      // 62: quire.v1.BeginHistoryRequest
+	(*BeginHistoryResponse)(nil),     // 63: quire.v1.BeginHistoryResponse
+	(*ExportOutcomesRequest)(nil),    // 64: quire.v1.ExportOutcomesRequest
+	(*ExportOutcomesResponse)(nil),   // 65: quire.v1.ExportOutcomesResponse
+	(*ImportOutcomesRequest)(nil),    // 66: quire.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),   // 67: quire.v1.ImportOutcomesResponse
+	nil,                              // 68: quire.v1.ObjectInfo.MetadataEntry
+	nil,                              // 69: quire.v1.Put.MetadataEntry
+	nil,                              // 70: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	66, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	68, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -4865,23 +5054,23 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	22, // 13: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	23, // 14: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	23, // 15: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	67, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	69, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	24, // 17: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
-	68, // 18: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	70, // 18: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	25, // 19: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 20: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	27, // 21: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
 	25, // 22: quire.v1.GetOutcomeResponse.outcome:type_name -> quire.v1.Outcome
 	25, // 23: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
-	41, // 24: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	45, // 25: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
-	50, // 26: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
-	49, // 27: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
-	41, // 28: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
-	48, // 29: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
-	41, // 30: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	41, // 31: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	59, // 32: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	43, // 24: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	47, // 25: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
+	52, // 26: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
+	51, // 27: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
+	43, // 28: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
+	50, // 29: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
+	43, // 30: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	43, // 31: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
+	61, // 32: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
 	3,  // 33: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
 	10, // 34: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
 	12, // 35: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
@@ -4889,45 +5078,47 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	16, // 37: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
 	18, // 38: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
 	28, // 39: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	30, // 40: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	32, // 41: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	34, // 42: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	36, // 43: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	38, // 44: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	40, // 45: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	43, // 46: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	46, // 47: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	51, // 48: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
-	53, // 49: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	55, // 50: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	57, // 51: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	60, // 52: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	62, // 53: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	64, // 54: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	6,  // 55: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 56: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 57: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 58: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 59: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	26, // 60: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	29, // 61: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	31, // 62: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	33, // 63: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	35, // 64: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	37, // 65: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	39, // 66: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	42, // 67: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	44, // 68: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	47, // 69: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	52, // 70: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	54, // 71: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	56, // 72: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	58, // 73: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	61, // 74: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	63, // 75: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	65, // 76: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	55, // [55:77] is the sub-list for method output_type
-	33, // [33:55] is the sub-list for method input_type
+	32, // 40: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	30, // 41: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
+	34, // 42: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	36, // 43: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	38, // 44: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	40, // 45: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	42, // 46: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	45, // 47: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	48, // 48: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	53, // 49: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
+	55, // 50: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	57, // 51: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	59, // 52: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	62, // 53: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	64, // 54: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	66, // 55: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	6,  // 56: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 57: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 58: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 59: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 60: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	26, // 61: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	29, // 62: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	33, // 63: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	31, // 64: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	35, // 65: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	37, // 66: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	39, // 67: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	41, // 68: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	44, // 69: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	46, // 70: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	49, // 71: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	54, // 72: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	56, // 73: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	58, // 74: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	60, // 75: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	63, // 76: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	65, // 77: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	67, // 78: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	56, // [56:79] is the sub-list for method output_type
+	33, // [33:56] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
@@ -4951,15 +5142,15 @@ func file_proto_quire_v1_quire_proto_init() {
 		(*Write_Move)(nil),
 		(*Write_Copy)(nil),
 	}
-	file_proto_quire_v1_quire_proto_msgTypes[40].OneofWrappers = []any{}
-	file_proto_quire_v1_quire_proto_msgTypes[51].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[42].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   69,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

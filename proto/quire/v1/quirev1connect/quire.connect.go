@@ -56,6 +56,9 @@ const (
 	StoreServiceTakeTurnProcedure = "/quire.v1.StoreService/TakeTurn"
 	// StoreServiceEndTurnProcedure is the fully-qualified name of the StoreService's EndTurn RPC.
 	StoreServiceEndTurnProcedure = "/quire.v1.StoreService/EndTurn"
+	// StoreServiceConfirmSnapshotProcedure is the fully-qualified name of the StoreService's
+	// ConfirmSnapshot RPC.
+	StoreServiceConfirmSnapshotProcedure = "/quire.v1.StoreService/ConfirmSnapshot"
 	// StoreServiceGetOutcomeProcedure is the fully-qualified name of the StoreService's GetOutcome RPC.
 	StoreServiceGetOutcomeProcedure = "/quire.v1.StoreService/GetOutcome"
 	// StoreServiceResolveOutcomeProcedure is the fully-qualified name of the StoreService's
@@ -115,10 +118,12 @@ type StoreServiceClient interface {
 	// The error outcome_unknown means that the caller must resend or resolve the same id.
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
 	// TakeTurn waits, for up to 10 s, until the transactions queued before it on a contended folder or
-	// key have committed. Turns are advisory, and only the node that granted one knows of it.
+	// key have committed. Turns are advisory.
 	TakeTurn(context.Context, *v1.TakeTurnRequest) (*v1.TakeTurnResponse, error)
 	// EndTurn gives up a turn that no commit will use.
 	EndTurn(context.Context, *v1.EndTurnRequest) (*v1.EndTurnResponse, error)
+	// ConfirmSnapshot tells whether reads at a snapshot that may be stale have the results of fresh ones.
+	ConfirmSnapshot(context.Context, *v1.ConfirmSnapshotRequest) (*v1.ConfirmSnapshotResponse, error)
 	// GetOutcome looks an id up and changes nothing. An id without a decision is outcome_unknown.
 	GetOutcome(context.Context, *v1.GetOutcomeRequest) (*v1.GetOutcomeResponse, error)
 	// ResolveOutcome returns the decision of an id, and logs an abort if there is none.
@@ -187,6 +192,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("EndTurn")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmSnapshot: connect.NewClient[v1.ConfirmSnapshotRequest, v1.ConfirmSnapshotResponse](
+			httpClient,
+			baseURL+StoreServiceConfirmSnapshotProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ConfirmSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 		getOutcome: connect.NewClient[v1.GetOutcomeRequest, v1.GetOutcomeResponse](
 			httpClient,
 			baseURL+StoreServiceGetOutcomeProcedure,
@@ -216,18 +227,19 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // storeServiceClient implements StoreServiceClient.
 type storeServiceClient struct {
-	read           *connect.Client[v1.ReadRequest, v1.ReadResponse]
-	readBody       *connect.Client[v1.ReadBodyRequest, v1.ReadBodyResponse]
-	uploadPart     *connect.Client[v1.UploadPartRequest, v1.UploadPartResponse]
-	finishUpload   *connect.Client[v1.FinishUploadRequest, v1.FinishUploadResponse]
-	renewUpload    *connect.Client[v1.RenewUploadRequest, v1.RenewUploadResponse]
-	commit         *connect.Client[v1.CommitRequest, v1.CommitResponse]
-	takeTurn       *connect.Client[v1.TakeTurnRequest, v1.TakeTurnResponse]
-	endTurn        *connect.Client[v1.EndTurnRequest, v1.EndTurnResponse]
-	getOutcome     *connect.Client[v1.GetOutcomeRequest, v1.GetOutcomeResponse]
-	resolveOutcome *connect.Client[v1.ResolveOutcomeRequest, v1.ResolveOutcomeResponse]
-	pinSnapshot    *connect.Client[v1.PinSnapshotRequest, v1.PinSnapshotResponse]
-	unpinSnapshot  *connect.Client[v1.UnpinSnapshotRequest, v1.UnpinSnapshotResponse]
+	read            *connect.Client[v1.ReadRequest, v1.ReadResponse]
+	readBody        *connect.Client[v1.ReadBodyRequest, v1.ReadBodyResponse]
+	uploadPart      *connect.Client[v1.UploadPartRequest, v1.UploadPartResponse]
+	finishUpload    *connect.Client[v1.FinishUploadRequest, v1.FinishUploadResponse]
+	renewUpload     *connect.Client[v1.RenewUploadRequest, v1.RenewUploadResponse]
+	commit          *connect.Client[v1.CommitRequest, v1.CommitResponse]
+	takeTurn        *connect.Client[v1.TakeTurnRequest, v1.TakeTurnResponse]
+	endTurn         *connect.Client[v1.EndTurnRequest, v1.EndTurnResponse]
+	confirmSnapshot *connect.Client[v1.ConfirmSnapshotRequest, v1.ConfirmSnapshotResponse]
+	getOutcome      *connect.Client[v1.GetOutcomeRequest, v1.GetOutcomeResponse]
+	resolveOutcome  *connect.Client[v1.ResolveOutcomeRequest, v1.ResolveOutcomeResponse]
+	pinSnapshot     *connect.Client[v1.PinSnapshotRequest, v1.PinSnapshotResponse]
+	unpinSnapshot   *connect.Client[v1.UnpinSnapshotRequest, v1.UnpinSnapshotResponse]
 }
 
 // Read calls quire.v1.StoreService.Read.
@@ -302,6 +314,15 @@ func (c *storeServiceClient) EndTurn(ctx context.Context, req *v1.EndTurnRequest
 	return nil, err
 }
 
+// ConfirmSnapshot calls quire.v1.StoreService.ConfirmSnapshot.
+func (c *storeServiceClient) ConfirmSnapshot(ctx context.Context, req *v1.ConfirmSnapshotRequest) (*v1.ConfirmSnapshotResponse, error) {
+	response, err := c.confirmSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetOutcome calls quire.v1.StoreService.GetOutcome.
 func (c *storeServiceClient) GetOutcome(ctx context.Context, req *v1.GetOutcomeRequest) (*v1.GetOutcomeResponse, error) {
 	response, err := c.getOutcome.CallUnary(ctx, connect.NewRequest(req))
@@ -354,10 +375,12 @@ type StoreServiceHandler interface {
 	// The error outcome_unknown means that the caller must resend or resolve the same id.
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
 	// TakeTurn waits, for up to 10 s, until the transactions queued before it on a contended folder or
-	// key have committed. Turns are advisory, and only the node that granted one knows of it.
+	// key have committed. Turns are advisory.
 	TakeTurn(context.Context, *v1.TakeTurnRequest) (*v1.TakeTurnResponse, error)
 	// EndTurn gives up a turn that no commit will use.
 	EndTurn(context.Context, *v1.EndTurnRequest) (*v1.EndTurnResponse, error)
+	// ConfirmSnapshot tells whether reads at a snapshot that may be stale have the results of fresh ones.
+	ConfirmSnapshot(context.Context, *v1.ConfirmSnapshotRequest) (*v1.ConfirmSnapshotResponse, error)
 	// GetOutcome looks an id up and changes nothing. An id without a decision is outcome_unknown.
 	GetOutcome(context.Context, *v1.GetOutcomeRequest) (*v1.GetOutcomeResponse, error)
 	// ResolveOutcome returns the decision of an id, and logs an abort if there is none.
@@ -422,6 +445,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("EndTurn")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceConfirmSnapshotHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceConfirmSnapshotProcedure,
+		svc.ConfirmSnapshot,
+		connect.WithSchema(storeServiceMethods.ByName("ConfirmSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceGetOutcomeHandler := connect.NewUnaryHandlerSimple(
 		StoreServiceGetOutcomeProcedure,
 		svc.GetOutcome,
@@ -464,6 +493,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceTakeTurnHandler.ServeHTTP(w, r)
 		case StoreServiceEndTurnProcedure:
 			storeServiceEndTurnHandler.ServeHTTP(w, r)
+		case StoreServiceConfirmSnapshotProcedure:
+			storeServiceConfirmSnapshotHandler.ServeHTTP(w, r)
 		case StoreServiceGetOutcomeProcedure:
 			storeServiceGetOutcomeHandler.ServeHTTP(w, r)
 		case StoreServiceResolveOutcomeProcedure:
@@ -511,6 +542,10 @@ func (UnimplementedStoreServiceHandler) TakeTurn(context.Context, *v1.TakeTurnRe
 
 func (UnimplementedStoreServiceHandler) EndTurn(context.Context, *v1.EndTurnRequest) (*v1.EndTurnResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.StoreService.EndTurn is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ConfirmSnapshot(context.Context, *v1.ConfirmSnapshotRequest) (*v1.ConfirmSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.StoreService.ConfirmSnapshot is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) GetOutcome(context.Context, *v1.GetOutcomeRequest) (*v1.GetOutcomeResponse, error) {

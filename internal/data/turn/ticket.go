@@ -1,0 +1,19 @@
+package turn
+
+import "math/rand/v2"
+
+// Ticket identifies a turn, and is 0 for none. From its highest bits down it holds 16 bits of the
+// home's node id, 32 random bits, and 16 bits of the hash of the turn's name.
+type Ticket uint64
+
+func newTicket(nodeID uint64, name string) Ticket {
+	return Ticket(nodeID<<48 | uint64(rand.Uint32()|1)<<16 | uint64(uint16(computeStableHash(name))))
+}
+
+// IsFromNode reports whether the table of nodeID may have issued t.
+func (t Ticket) IsFromNode(nodeID uint64) bool { return uint16(t>>48) == uint16(nodeID) }
+
+// HasName reports whether t is a turn on name. It errs once in 65,536 names, which costs a timeout.
+func (t Ticket) HasName(name string) bool {
+	return t != 0 && uint16(t) == uint16(computeStableHash(name))
+}
