@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -51,5 +53,24 @@ func TestCostlyCommitIsNotCarriedToEveryNode(t *testing.T) {
 		_, err := tx.Commit(t.Context())
 		requireError(t, err, quire.ErrOutcomeUnknown)
 		requireEqual(t, "calls", formatMethods(mock.takeCalls()), "Commit Commit")
+	})
+}
+
+func TestRetriesAfterOverloadShareABudget(t *testing.T) {
+	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+		const callCount = 2000
+		mock.setInterceptor(refuseWith(errcode.Overloaded))
+		var callers sync.WaitGroup
+		for range callCount {
+			callers.Go(func() {
+				if _, err := client.Stat(t.Context(), "key"); !errors.Is(err, quire.ErrOverloaded) {
+					t.Errorf("Stat returned %v, expected overloaded", err)
+				}
+			})
+		}
+		callers.Wait()
+		if requestCount := len(mock.takeCalls()); requestCount > 2*callCount {
+			t.Errorf("%d calls sent %d requests within their timeout", callCount, requestCount)
+		}
 	})
 }

@@ -21,10 +21,11 @@ const (
 	maxRegisteredFolderCount = 4
 	// maxRegisteredKeyCount is the number of bits in BeginWriteRequest.CheckedMask.
 	maxRegisteredKeyCount = 64
-	// A holder's record is usually ahead once its turn is as old as a batch takes. A commit waits for that,
+	// A holder's record is ahead once its turn has lasted holderWaitFactor batches. A commit waits for that,
 	// up to maxHolderWait. A home that takes homeTimeout longer is ignored. See journal/home-replica.md.
-	maxHolderWait = 100 * time.Millisecond
-	homeTimeout   = 50 * time.Millisecond
+	holderWaitFactor = 3
+	maxHolderWait    = 100 * time.Millisecond
+	homeTimeout      = 50 * time.Millisecond
 )
 
 var (
@@ -74,7 +75,7 @@ func (g *Gateway) planRegistrations(state *topology.State, attempt *commitAttemp
 // registerCommit returns when the home lets the commit proceed or has failed to answer. It returns nil
 // only if the checked keys are absent at the snapshot.
 func (g *Gateway) registerCommit(ctx context.Context, attempt *commitAttempt, r *registration) error {
-	snapshot, maxWait := attempt.record.Snapshot, min(cmp.Or(g.batcher.getMeanDuration(), maxHolderWait), maxHolderWait)
+	snapshot, maxWait := attempt.record.Snapshot, min(cmp.Or(holderWaitFactor*g.batcher.getMeanDuration(), maxHolderWait), maxHolderWait)
 	request := &gatewaypb.BeginWriteRequest{
 		Folder: r.folder, Names: make([]string, len(r.keys)), Ticket: uint64(attempt.turnTicket), MaxWaitUs: uint32(maxWait.Microseconds()), CheckedMask: r.checkedMask,
 	}

@@ -27,8 +27,9 @@ const (
 	// hedges do not add to an overload.
 	busyHedgeFactor = 5
 
-	minRetryBackoff = 5 * time.Millisecond
-	maxRetryBackoff = 250 * time.Millisecond
+	minRetryBackoff  = 5 * time.Millisecond
+	maxRetryBackoff  = 250 * time.Millisecond
+	maxBudgetBackoff = 2 * time.Second
 	// After a lasting refusal a call starts no attempt in the last giveUpMargin of its timeout, or in the
 	// last three quarters of a shorter one. Those in flight get lastAttemptTimeout to end, so that none is
 	// abandoned with an unknown effect. With the default timeout that is a definite refusal within 5 s.
@@ -147,18 +148,17 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 // ended or the client is closed.
 func (c *call[Request, Response]) runAttempts(target *Gateway) {
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRetryBackoff), maxRetryBackoff) {
-		shouldRepeatTarget := false
+		isOverloaded := false
 		if target != nil {
 			response, err := c.send(c.ctx, target.peer, c.request)
 			if isFinal := c.endAttempt(target, response, err); isFinal {
 				return
 			}
-			if errcode.Has(err, errcode.Overloaded) {
+			if isOverloaded = errcode.Has(err, errcode.Overloaded); isOverloaded {
 				backoff = max(backoff, minRetryBackoff)
-				shouldRepeatTarget = c.options.IsForHome
 			}
 		}
-		if !lifetime.Sleep(c.ctx, lifetime.AddJitter(backoff)) || c.router.IsClosed() {
+		if !c.waitForRetry(backoff, isOverloaded) {
 			return
 		}
 		c.mutex.Lock()
@@ -170,13 +170,23 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 			<-c.ctx.Done()
 			return
 		}
-		if shouldRepeatTarget && !c.records[c.findRecord(target)].isInFlight {
+		if isOverloaded && c.options.IsForHome && !c.records[c.findRecord(target)].isInFlight {
 			c.beginAttempt(target)
 		} else {
 			target = c.beginNextAttempt()
 		}
 		c.mutex.Unlock()
 	}
+}
+
+// waitForRetry returns false if the call has ended.
+func (c *call[Request, Response]) waitForRetry(backoff time.Duration, needsBudget bool) bool {
+	for ; lifetime.Sleep(c.ctx, lifetime.AddJitter(backoff)) && !c.router.IsClosed(); backoff = min(4*backoff, maxBudgetBackoff) {
+		if !needsBudget || c.router.budget.takeRetry() {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *call[Request, Response]) findRecord(target *Gateway) int {
@@ -247,6 +257,7 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	record.isInFlight = false
 	if err == nil {
 		target.successCount.Add(1)
+		c.router.budget.recordSuccess()
 		if c.response == nil {
 			c.response, c.options.Gateway = response, target
 			c.avoidGateways(c.records[:index])
@@ -341,7 +352,7 @@ func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	case !newest.isInFlight:
 		return false
 	case isBusy:
-		return elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay
+		return elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.budget.takeRetry()
 	default:
 		return elapsed >= c.options.ServerWait+c.options.HedgeDelay || !newest.gateway.peer.IsHealthy() && elapsed >= c.options.HedgeDelay/4
 	}
