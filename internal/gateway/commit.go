@@ -20,6 +20,9 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 	attempt := &commitAttempt{id: request.Id, turnTicket: turn.Ticket(request.TurnTicket)}
 	response, err := g.decideRequest(ctx, request, attempt)
 	g.endOwnTurn(attempt)
+	if err == nil {
+		response.IsNodeSlow = g.isMarkedSlow()
+	}
 	latency := time.Since(startTime)
 	g.metrics.commitSeconds.Observe(latency.Seconds())
 	switch {

@@ -21,7 +21,7 @@ func (g *Gateway) LocateShards(_ context.Context, request *quirev1.LocateShardsR
 		remaining.Start = min(shardRange.End, remaining.End)
 		location := &quirev1.ShardLocation{End: []byte(remaining.Start)}
 		for _, id := range shard.Replicas {
-			if member := state.Map.FindNode(id); member != nil && !state.IsDown(id) {
+			if member := state.Map.FindNode(id); member != nil && !state.IsDown(id) && !state.IsSlow(id) {
 				location.Addresses = append(location.Addresses, member.Address)
 			}
 		}

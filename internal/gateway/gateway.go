@@ -81,3 +81,5 @@ func (g *Gateway) ChooseSnapshot(ctx context.Context, requested keyspace.Version
 	}
 	return requested, g.config.Sequencer.CheckOwnVersion(ctx, requested)
 }
+
+func (g *Gateway) isMarkedSlow() bool { return g.config.View.GetState().IsSlow(g.config.NodeID) }

@@ -101,7 +101,7 @@ func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRe
 // readAtSnapshot seals the descriptors of the first listing if shouldSeal.
 func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal, shouldSeal bool) (*quirev1.ReadResponse, error) {
 	defer startStage(g.metrics.readSeconds).stop()
-	response := &quirev1.ReadResponse{Snapshot: snapshot, Lists: make([]*quirev1.ListResult, len(request.Lists))}
+	response := &quirev1.ReadResponse{Snapshot: snapshot, IsNodeSlow: g.isMarkedSlow(), Lists: make([]*quirev1.ListResult, len(request.Lists))}
 	// Task i is listing i, and the last task is all the gets.
 	taskCount := len(request.Lists) + min(len(request.Gets), 1)
 	if taskCount == 0 {

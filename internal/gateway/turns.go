@@ -38,7 +38,7 @@ var (
 func (g *Gateway) findHome(state *topology.State, folder string) topology.NodeID {
 	folderShard, _ := state.Map.FindShard(folder)
 	index := turn.FindHome(folder, len(folderShard.Replicas), func(index int) string {
-		if id := folderShard.Replicas[index]; !state.IsDown(id) && g.config.Peers.IsHealthy(id) {
+		if id := folderShard.Replicas[index]; !state.IsDown(id) && g.config.Peers.IsPreferred(id) {
 			return state.Map.FindNode(id).Address
 		}
 		return ""

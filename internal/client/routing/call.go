@@ -258,6 +258,9 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	if err == nil {
 		target.successCount.Add(1)
 		c.router.budget.recordSuccess()
+		if reply, hasMark := any(response).(interface{ GetIsNodeSlow() bool }); hasMark && reply.GetIsNodeSlow() {
+			c.router.requestRefresh()
+		}
 		if c.response == nil {
 			c.response, c.options.Gateway = response, target
 			c.avoidGateways(c.records[:index])

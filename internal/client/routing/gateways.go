@@ -39,6 +39,7 @@ const (
 	rankFailedCommitGateway
 	// rankOther is any other member, or a configured endpoint that no member advertises.
 	rankOther
+	// rankReportedDown is a member that the leader reports as down or slow.
 	rankReportedDown
 	rankAvoided
 	rankUnhealthy
@@ -103,7 +104,7 @@ func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
 	}
 	for _, endpoint := range endpoints {
 		switch {
-		case endpoint.IsDown:
+		case endpoint.IsDown || endpoint.IsSlow:
 			addGateway(endpoint.Address, rankReportedDown)
 		case endpoint.IsCommitGateway:
 			addGateway(endpoint.Address, rankCommitGateway)

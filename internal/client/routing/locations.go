@@ -53,10 +53,12 @@ func (r *Router) PickHome(folder string) *Gateway {
 	addresses := r.FindReplicas(folder)
 	if index := turn.FindHome(folder, len(addresses), func(index int) string { return addresses[index] }); index >= 0 {
 		home := r.list.Load().byAddress[addresses[index]]
-		if home.IsUsable() {
-			return home
-		} else if home == nil {
+		if home == nil || home.getRank() == rankReportedDown {
+			// The endpoints and the locations disagree.
 			r.requestRefresh()
+			r.RequestLocations()
+		} else if home.IsUsable() {
+			return home
 		}
 	}
 	// One gateway for each folder keeps its transactions in their order of arrival.

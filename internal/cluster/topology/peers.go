@@ -29,3 +29,6 @@ func (p *Peers) GetPeerAt(address string) *transport.Peer {
 func (p *Peers) IsHealthy(id NodeID) bool {
 	return !p.view.GetState().IsDown(id) && p.GetPeer(id).IsHealthy()
 }
+
+// IsPreferred reports whether id is healthy and not marked as slow.
+func (p *Peers) IsPreferred(id NodeID) bool { return !p.view.GetState().IsSlow(id) && p.IsHealthy(id) }

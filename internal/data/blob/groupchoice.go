@@ -175,7 +175,7 @@ func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64
 					healthyCount++
 				}
 			}
-			if healthyCount == len(group.Members) {
+			if healthyCount == len(group.Members) && !slices.ContainsFunc(group.Members, c.env.View.GetState().IsSlow) {
 				return group, true
 			}
 			if slack := healthyCount - int(group.WriteQuorum); best == nil || slack > bestSlack {

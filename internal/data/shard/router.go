@@ -108,6 +108,8 @@ func (r *Router) orderReplicas(shard *topologypb.Shard) []topology.NodeID {
 			return 3
 		case id == r.env.NodeID:
 			return 0
+		case r.env.View.GetState().IsSlow(id):
+			return 2
 		}
 		return 1
 	}

@@ -97,7 +97,7 @@ func (c *Client) orderVoters(voters []topology.NodeID, leaderID topology.NodeID)
 		}
 	}
 	for range voters {
-		if voters[first] == c.env.NodeID || c.env.Peers.IsHealthy(voters[first]) {
+		if voters[first] == c.env.NodeID || c.env.Peers.IsPreferred(voters[first]) {
 			break
 		}
 		first = (first + 1) % len(voters)

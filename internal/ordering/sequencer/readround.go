@@ -123,7 +123,7 @@ func (c *Client) chooseWitnesses(leaderID topology.NodeID, rotation uint64) []to
 		first = int((c.nodeID + rotation) % uint64(len(voters)))
 	}
 	followers := slices.DeleteFunc(slices.Concat(voters[first:], voters[:first]), func(id topology.NodeID) bool {
-		return id == leaderID || id != c.nodeID && !c.leader.peers.IsHealthy(id)
+		return id == leaderID || id != c.nodeID && !c.leader.peers.IsPreferred(id)
 	})
 	if len(followers) < neededCount {
 		return nil

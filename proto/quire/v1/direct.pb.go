@@ -115,7 +115,7 @@ type ShardLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The exclusive upper bound of the shard's keys.
 	End []byte `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
-	// HOST:PORT of each replica that is up.
+	// HOST:PORT of each replica that is up and not slow.
 	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

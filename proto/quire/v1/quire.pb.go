@@ -514,7 +514,9 @@ type ReadResponse struct {
 	// Why nothing was read: the turn would come too late for timeout_ms, through any node.
 	TurnRefusal string `protobuf:"bytes,7,opt,name=turn_refusal,json=turnRefusal,proto3" json:"turn_refusal,omitempty"`
 	// Another node holds the folder's turns. A client that chose this one by LocateShards should call it again.
-	IsForwarded   bool `protobuf:"varint,8,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	IsForwarded bool `protobuf:"varint,8,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	// As in CommitResponse.
+	IsNodeSlow    bool `protobuf:"varint,9,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +603,13 @@ func (x *ReadResponse) GetTurnRefusal() string {
 func (x *ReadResponse) GetIsForwarded() bool {
 	if x != nil {
 		return x.IsForwarded
+	}
+	return false
+}
+
+func (x *ReadResponse) GetIsNodeSlow() bool {
+	if x != nil {
+		return x.IsNodeSlow
 	}
 	return false
 }
@@ -1996,7 +2005,9 @@ type CommitResponse struct {
 	// The newest version when this request was decided. It is a fresh snapshot for a retry.
 	NextSnapshot uint64 `protobuf:"varint,6,opt,name=next_snapshot,json=nextSnapshot,proto3" json:"next_snapshot,omitempty"`
 	// Set with a conflict.
-	Contention    *Contention `protobuf:"bytes,7,opt,name=contention,proto3" json:"contention,omitempty"`
+	Contention *Contention `protobuf:"bytes,7,opt,name=contention,proto3" json:"contention,omitempty"`
+	// The answering node is marked as slow, so the caller should call GetEndpoints again.
+	IsNodeSlow    bool `protobuf:"varint,8,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2078,6 +2089,13 @@ func (x *CommitResponse) GetContention() *Contention {
 		return x.Contention
 	}
 	return nil
+}
+
+func (x *CommitResponse) GetIsNodeSlow() bool {
+	if x != nil {
+		return x.IsNodeSlow
+	}
+	return false
 }
 
 type Contention struct {
@@ -4618,7 +4636,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06packed\x18\t \x01(\bR\x06packedJ\x04\b\x05\x10\x06\"\xab\x02\n" +
+	"\x06packed\x18\t \x01(\bR\x06packedJ\x04\b\x05\x10\x06\"\xcd\x02\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +
@@ -4629,7 +4647,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fmay_be_stale\x18\x06 \x01(\bR\n" +
 	"mayBeStale\x12!\n" +
 	"\fturn_refusal\x18\a \x01(\tR\vturnRefusal\x12!\n" +
-	"\fis_forwarded\x18\b \x01(\bR\visForwarded\"M\n" +
+	"\fis_forwarded\x18\b \x01(\bR\visForwarded\x12 \n" +
+	"\fis_node_slow\x18\t \x01(\bR\n" +
+	"isNodeSlow\"M\n" +
 	"\tGetResult\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\"\xd8\x01\n" +
@@ -4732,7 +4752,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xaf\x02\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xd1\x02\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x11.quire.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\tid_reused\x18\x02 \x01(\bR\bidReused\x12\x1a\n" +
@@ -4742,7 +4762,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\rnext_snapshot\x18\x06 \x01(\x04R\fnextSnapshot\x124\n" +
 	"\n" +
 	"contention\x18\a \x01(\v2\x14.quire.v1.ContentionR\n" +
-	"contention\"=\n" +
+	"contention\x12 \n" +
+	"\fis_node_slow\x18\b \x01(\bR\n" +
+	"isNodeSlow\"=\n" +
 	"\n" +
 	"Contention\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
