@@ -142,7 +142,7 @@ func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, er
 		lane = &c.bulkLane
 	}
 	groupID, err := c.writeItems(ctx, lane, blobpb.Kind_KIND_BATCH, items, func(group *topologypb.BlobGroup) {
-		c.pushBundles(batchID, batch, encoded, group.Members)
+		c.pushBundles(batchID, batch, group.Members)
 	})
 	if err != nil {
 		return object.BatchRef{}, err

@@ -3,14 +3,18 @@ package blob
 import (
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
-func TestForwardedPushesReachEveryRecipient(t *testing.T) {
+func TestPushesReachEveryRecipient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 9, newGroup(1, 2, 1, 2, 3))
 		recipients := [][]uint64{{2, 4, 5}, {5, 6, 7}, {1, 8, 9}}
 		for range 20 {
 			batch := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("first"), []byte("second"), []byte("third")}, Recipients: recipients})
+			time.Sleep(transport.MaxSendDelay)
 			synctest.Wait()
 			for index, ids := range recipients {
 				for _, id := range ids {

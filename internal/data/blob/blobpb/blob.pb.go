@@ -264,10 +264,8 @@ func (x *PutResponse) GetIsFenced() bool {
 type PushRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	BatchId uint64                 `protobuf:"fixed64,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
-	// An encoded batch that has only the recipient's bundles, or all of them if forward_to is set.
-	Batch []byte `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
-	// For each bundle, the nodes to which the recipient pushes it.
-	ForwardTo     []*NodeList `protobuf:"bytes,3,rep,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	// An encoded batch that has only the recipient's bundles.
+	Batch         []byte `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,57 +314,6 @@ func (x *PushRequest) GetBatch() []byte {
 	return nil
 }
 
-func (x *PushRequest) GetForwardTo() []*NodeList {
-	if x != nil {
-		return x.ForwardTo
-	}
-	return nil
-}
-
-type NodeList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeIds       []uint64               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeList) Reset() {
-	*x = NodeList{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeList) ProtoMessage() {}
-
-func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
-func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *NodeList) GetNodeIds() []uint64 {
-	if x != nil {
-		return x.NodeIds
-	}
-	return nil
-}
-
 type FetchRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -379,7 +326,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[5]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +338,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[5]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +351,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{5}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FetchRequest) GetGroupId() uint64 {
@@ -439,7 +386,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[6]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +398,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[6]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +411,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{6}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchResponse) GetItems() []*Item {
@@ -491,7 +438,7 @@ type BundleLocation struct {
 
 func (x *BundleLocation) Reset() {
 	*x = BundleLocation{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[7]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +450,7 @@ func (x *BundleLocation) String() string {
 func (*BundleLocation) ProtoMessage() {}
 
 func (x *BundleLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[7]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +463,7 @@ func (x *BundleLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleLocation.ProtoReflect.Descriptor instead.
 func (*BundleLocation) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{7}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BundleLocation) GetBatchId() uint64 {
@@ -543,7 +490,7 @@ type GetBundlesRequest struct {
 
 func (x *GetBundlesRequest) Reset() {
 	*x = GetBundlesRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[8]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +502,7 @@ func (x *GetBundlesRequest) String() string {
 func (*GetBundlesRequest) ProtoMessage() {}
 
 func (x *GetBundlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[8]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +515,7 @@ func (x *GetBundlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBundlesRequest.ProtoReflect.Descriptor instead.
 func (*GetBundlesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{8}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetBundlesRequest) GetGroupId() uint64 {
@@ -595,7 +542,7 @@ type GetBundlesResponse struct {
 
 func (x *GetBundlesResponse) Reset() {
 	*x = GetBundlesResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[9]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +554,7 @@ func (x *GetBundlesResponse) String() string {
 func (*GetBundlesResponse) ProtoMessage() {}
 
 func (x *GetBundlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[9]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +567,7 @@ func (x *GetBundlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBundlesResponse.ProtoReflect.Descriptor instead.
 func (*GetBundlesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{9}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetBundlesResponse) GetBundles() [][]byte {
@@ -642,7 +589,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[10]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +601,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[10]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +614,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{10}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Digest) GetBucket() uint64 {
@@ -702,7 +649,7 @@ type GetDigestsRequest struct {
 
 func (x *GetDigestsRequest) Reset() {
 	*x = GetDigestsRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[11]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +661,7 @@ func (x *GetDigestsRequest) String() string {
 func (*GetDigestsRequest) ProtoMessage() {}
 
 func (x *GetDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[11]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +674,7 @@ func (x *GetDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{11}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetDigestsRequest) GetGroupId() uint64 {
@@ -761,7 +708,7 @@ type GetDigestsResponse struct {
 
 func (x *GetDigestsResponse) Reset() {
 	*x = GetDigestsResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[12]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +720,7 @@ func (x *GetDigestsResponse) String() string {
 func (*GetDigestsResponse) ProtoMessage() {}
 
 func (x *GetDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[12]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +733,7 @@ func (x *GetDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{12}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetDigestsResponse) GetDigests() []*Digest {
@@ -810,7 +757,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[13]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +769,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[13]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +782,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{13}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRequest) GetGroupId() uint64 {
@@ -883,7 +830,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[14]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +842,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[14]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +855,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{14}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListResponse) GetIds() []byte {
@@ -927,7 +874,7 @@ type GetVerificationRequest struct {
 
 func (x *GetVerificationRequest) Reset() {
 	*x = GetVerificationRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +886,7 @@ func (x *GetVerificationRequest) String() string {
 func (*GetVerificationRequest) ProtoMessage() {}
 
 func (x *GetVerificationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +899,7 @@ func (x *GetVerificationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerificationRequest.ProtoReflect.Descriptor instead.
 func (*GetVerificationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{15}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetVerificationRequest) GetGroupId() uint64 {
@@ -972,7 +919,7 @@ type GetVerificationResponse struct {
 
 func (x *GetVerificationResponse) Reset() {
 	*x = GetVerificationResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +931,7 @@ func (x *GetVerificationResponse) String() string {
 func (*GetVerificationResponse) ProtoMessage() {}
 
 func (x *GetVerificationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +944,7 @@ func (x *GetVerificationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerificationResponse.ProtoReflect.Descriptor instead.
 func (*GetVerificationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{16}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetVerificationResponse) GetVerificationId() uint64 {
@@ -1022,7 +969,7 @@ type HandOffRequest struct {
 
 func (x *HandOffRequest) Reset() {
 	*x = HandOffRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +981,7 @@ func (x *HandOffRequest) String() string {
 func (*HandOffRequest) ProtoMessage() {}
 
 func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +994,7 @@ func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffRequest.ProtoReflect.Descriptor instead.
 func (*HandOffRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{17}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HandOffRequest) GetGroupId() uint64 {
@@ -1095,7 +1042,7 @@ type HandOffResponse struct {
 
 func (x *HandOffResponse) Reset() {
 	*x = HandOffResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[18]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1054,7 @@ func (x *HandOffResponse) String() string {
 func (*HandOffResponse) ProtoMessage() {}
 
 func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[18]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1067,7 @@ func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffResponse.ProtoReflect.Descriptor instead.
 func (*HandOffResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{18}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HandOffResponse) GetMissingIds() []byte {
@@ -1139,7 +1086,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[19]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1098,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[19]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1111,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{19}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompareRequest) GetGroupId() uint64 {
@@ -1189,7 +1136,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[20]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1148,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[20]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1161,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{20}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SweepRequest) GetGroupId() uint64 {
@@ -1253,7 +1200,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[21]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1212,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[21]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1225,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{21}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{20}
 }
 
 var File_internal_data_blob_blobpb_blob_proto protoreflect.FileDescriptor
@@ -1301,14 +1248,10 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\vis_deferred\x18\x05 \x01(\bR\n" +
 	"isDeferred\"*\n" +
 	"\vPutResponse\x12\x1b\n" +
-	"\tis_fenced\x18\x01 \x01(\bR\bisFenced\"|\n" +
+	"\tis_fenced\x18\x01 \x01(\bR\bisFenced\"D\n" +
 	"\vPushRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\fR\x05batch\x12<\n" +
-	"\n" +
-	"forward_to\x18\x03 \x03(\v2\x1d.quire.internal.blob.NodeListR\tforwardTo\"%\n" +
-	"\bNodeList\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"j\n" +
+	"\x05batch\x18\x02 \x01(\fR\x05batchJ\x04\b\x03\x10\x04\"j\n" +
 	"\fFetchRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.quire.internal.blob.KindR\x04kind\x12\x10\n" +
@@ -1389,49 +1332,47 @@ func file_internal_data_blob_blobpb_blob_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_data_blob_blobpb_blob_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_data_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_data_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_data_blob_blobpb_blob_proto_goTypes = []any{
 	(Kind)(0),                       // 0: quire.internal.blob.Kind
 	(*Item)(nil),                    // 1: quire.internal.blob.Item
 	(*PutRequest)(nil),              // 2: quire.internal.blob.PutRequest
 	(*PutResponse)(nil),             // 3: quire.internal.blob.PutResponse
 	(*PushRequest)(nil),             // 4: quire.internal.blob.PushRequest
-	(*NodeList)(nil),                // 5: quire.internal.blob.NodeList
-	(*FetchRequest)(nil),            // 6: quire.internal.blob.FetchRequest
-	(*FetchResponse)(nil),           // 7: quire.internal.blob.FetchResponse
-	(*BundleLocation)(nil),          // 8: quire.internal.blob.BundleLocation
-	(*GetBundlesRequest)(nil),       // 9: quire.internal.blob.GetBundlesRequest
-	(*GetBundlesResponse)(nil),      // 10: quire.internal.blob.GetBundlesResponse
-	(*Digest)(nil),                  // 11: quire.internal.blob.Digest
-	(*GetDigestsRequest)(nil),       // 12: quire.internal.blob.GetDigestsRequest
-	(*GetDigestsResponse)(nil),      // 13: quire.internal.blob.GetDigestsResponse
-	(*ListRequest)(nil),             // 14: quire.internal.blob.ListRequest
-	(*ListResponse)(nil),            // 15: quire.internal.blob.ListResponse
-	(*GetVerificationRequest)(nil),  // 16: quire.internal.blob.GetVerificationRequest
-	(*GetVerificationResponse)(nil), // 17: quire.internal.blob.GetVerificationResponse
-	(*HandOffRequest)(nil),          // 18: quire.internal.blob.HandOffRequest
-	(*HandOffResponse)(nil),         // 19: quire.internal.blob.HandOffResponse
-	(*CompareRequest)(nil),          // 20: quire.internal.blob.CompareRequest
-	(*SweepRequest)(nil),            // 21: quire.internal.blob.SweepRequest
-	(*Empty)(nil),                   // 22: quire.internal.blob.Empty
+	(*FetchRequest)(nil),            // 5: quire.internal.blob.FetchRequest
+	(*FetchResponse)(nil),           // 6: quire.internal.blob.FetchResponse
+	(*BundleLocation)(nil),          // 7: quire.internal.blob.BundleLocation
+	(*GetBundlesRequest)(nil),       // 8: quire.internal.blob.GetBundlesRequest
+	(*GetBundlesResponse)(nil),      // 9: quire.internal.blob.GetBundlesResponse
+	(*Digest)(nil),                  // 10: quire.internal.blob.Digest
+	(*GetDigestsRequest)(nil),       // 11: quire.internal.blob.GetDigestsRequest
+	(*GetDigestsResponse)(nil),      // 12: quire.internal.blob.GetDigestsResponse
+	(*ListRequest)(nil),             // 13: quire.internal.blob.ListRequest
+	(*ListResponse)(nil),            // 14: quire.internal.blob.ListResponse
+	(*GetVerificationRequest)(nil),  // 15: quire.internal.blob.GetVerificationRequest
+	(*GetVerificationResponse)(nil), // 16: quire.internal.blob.GetVerificationResponse
+	(*HandOffRequest)(nil),          // 17: quire.internal.blob.HandOffRequest
+	(*HandOffResponse)(nil),         // 18: quire.internal.blob.HandOffResponse
+	(*CompareRequest)(nil),          // 19: quire.internal.blob.CompareRequest
+	(*SweepRequest)(nil),            // 20: quire.internal.blob.SweepRequest
+	(*Empty)(nil),                   // 21: quire.internal.blob.Empty
 }
 var file_internal_data_blob_blobpb_blob_proto_depIdxs = []int32{
 	0,  // 0: quire.internal.blob.PutRequest.kind:type_name -> quire.internal.blob.Kind
 	1,  // 1: quire.internal.blob.PutRequest.items:type_name -> quire.internal.blob.Item
-	5,  // 2: quire.internal.blob.PushRequest.forward_to:type_name -> quire.internal.blob.NodeList
-	0,  // 3: quire.internal.blob.FetchRequest.kind:type_name -> quire.internal.blob.Kind
-	1,  // 4: quire.internal.blob.FetchResponse.items:type_name -> quire.internal.blob.Item
-	8,  // 5: quire.internal.blob.GetBundlesRequest.locations:type_name -> quire.internal.blob.BundleLocation
-	0,  // 6: quire.internal.blob.GetDigestsRequest.kind:type_name -> quire.internal.blob.Kind
-	11, // 7: quire.internal.blob.GetDigestsResponse.digests:type_name -> quire.internal.blob.Digest
-	0,  // 8: quire.internal.blob.ListRequest.kind:type_name -> quire.internal.blob.Kind
-	0,  // 9: quire.internal.blob.HandOffRequest.kind:type_name -> quire.internal.blob.Kind
-	1,  // 10: quire.internal.blob.HandOffRequest.items:type_name -> quire.internal.blob.Item
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	0,  // 2: quire.internal.blob.FetchRequest.kind:type_name -> quire.internal.blob.Kind
+	1,  // 3: quire.internal.blob.FetchResponse.items:type_name -> quire.internal.blob.Item
+	7,  // 4: quire.internal.blob.GetBundlesRequest.locations:type_name -> quire.internal.blob.BundleLocation
+	0,  // 5: quire.internal.blob.GetDigestsRequest.kind:type_name -> quire.internal.blob.Kind
+	10, // 6: quire.internal.blob.GetDigestsResponse.digests:type_name -> quire.internal.blob.Digest
+	0,  // 7: quire.internal.blob.ListRequest.kind:type_name -> quire.internal.blob.Kind
+	0,  // 8: quire.internal.blob.HandOffRequest.kind:type_name -> quire.internal.blob.Kind
+	1,  // 9: quire.internal.blob.HandOffRequest.items:type_name -> quire.internal.blob.Item
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_blob_blobpb_blob_proto_init() }
@@ -1445,7 +1386,7 @@ func file_internal_data_blob_blobpb_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_blob_blobpb_blob_proto_rawDesc), len(file_internal_data_blob_blobpb_blob_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
