@@ -44,6 +44,8 @@ const (
 	bundleCopyCount  = 9
 	maxEntryBytes    = keyspace.MaxKeyBytes + keyspace.MaxMetadataBytes + maxInlineBodyBytes
 	listedEntryBytes = 256
+	// pageCopyCount covers the buffers that a page outgrows, which a busy collector frees late.
+	pageCopyCount = 3
 	// smallPageBytes exceeds almost every page of the default limit.
 	smallPageBytes = 256 << 10
 	// A result that cannot exceed maxUncountedResultBytes is charged only once its size is known.
@@ -140,7 +142,7 @@ func (g *Gateway) listWithinReservation(ctx context.Context, snapshot keyspace.V
 		return shard.Page{}, err
 	}
 	defer g.largePages.Release(ticket)
-	if err := admission.ReserveMemory(ctx, options.Prefix, int64(admission.EstimateResponseMemory(ctx, options.MaxBytes)+options.MaxBytes+options.Limit*listedEntryBytes)); err != nil {
+	if err := admission.ReserveMemory(ctx, options.Prefix, int64(admission.EstimateResponseMemory(ctx, options.MaxBytes)+pageCopyCount*options.MaxBytes+options.Limit*listedEntryBytes)); err != nil {
 		return shard.Page{}, err
 	}
 	return g.shards.listPage(ctx, snapshot, options)

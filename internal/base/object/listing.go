@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -58,6 +59,10 @@ func (p *ListingPacker) AddEntry(entry Entry) {
 	reader := codec.NewReader(entry.Descriptor)
 	if _, err := descriptor.readHeader(&reader); err != nil {
 		p.err = err
+	}
+	if len(p.entries)+len(entry.Key)+len(entry.Descriptor) > cap(p.entries) {
+		// append would grow a large page by a quarter, and so allocate five times its size in total.
+		p.entries = slices.Grow(p.entries, len(p.entries))
 	}
 	sharedLength := keyspace.GetCommonPrefixLength(p.previousKey, entry.Key)
 	p.previousKey = append(p.previousKey[:sharedLength], entry.Key[sharedLength:]...)

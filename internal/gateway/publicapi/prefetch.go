@@ -13,9 +13,6 @@ const (
 	prefetchChunkCount = 2
 	// Nothing is prefetched for a caller that took slowWriteTime to receive the last chunk.
 	slowWriteTime = time.Second
-	// A download that gets no buffer for a whole chunk within chunkBufferTimeout fetches minFetchBytes.
-	chunkBufferTimeout = 250 * time.Millisecond
-	minFetchBytes      = 256 << 10
 )
 
 // fetchedChunk is one ReadBody call. Closing done publishes data and err.
@@ -36,18 +33,17 @@ type chunkPrefetcher struct {
 }
 
 func (p *chunkPrefetcher) writeChunks(ctx context.Context, body *bodyWriter) error {
-	// Whole chunks have a flow of their own, so that they leave room for small fetches.
-	buffers, chunkFlow := p.server.buffers, admission.NewClassFlow(getPrincipalName(ctx), "downloads")
+	buffers, flow := p.server.buffers, admission.NewFlow(getPrincipalName(ctx), p.object.Key)
 	for isSlow := false; len(p.pending) > 0 || p.getNextLength() > 0; {
 		if len(p.pending) == 0 {
-			ticket, err := p.waitForNextBuffer(ctx, chunkFlow, body.hasHeader)
+			ticket, err := waitForBuffer(ctx, buffers, flow, p.getNextLength(), body.hasHeader)
 			if err != nil {
 				return err
 			}
 			p.startFetch(ctx, ticket)
 		}
 		for !isSlow && len(p.pending) <= prefetchChunkCount && p.getNextLength() > 0 {
-			ticket, err := buffers.TryAdmit(chunkFlow, p.getNextLength())
+			ticket, err := buffers.TryAdmit(flow, p.getNextLength())
 			if err != nil {
 				break
 			}
@@ -70,15 +66,6 @@ func (p *chunkPrefetcher) writeChunks(ctx context.Context, body *bodyWriter) err
 
 func (p *chunkPrefetcher) getNextLength() int64 {
 	return int64(min(chunkBytes-p.unfetched.start%chunkBytes, p.unfetched.end-p.unfetched.start))
-}
-
-func (p *chunkPrefetcher) waitForNextBuffer(ctx context.Context, chunkFlow admission.Flow, hasBegun bool) (admission.Ticket, error) {
-	waitContext, cancel := context.WithTimeout(ctx, chunkBufferTimeout)
-	defer cancel()
-	if ticket, err := p.server.buffers.WaitForAdmission(waitContext, chunkFlow, p.getNextLength()); err == nil {
-		return ticket, nil
-	}
-	return waitForBuffer(ctx, p.server.buffers, admission.NewFlow(getPrincipalName(ctx), p.object.Key), min(p.getNextLength(), minFetchBytes), hasBegun)
 }
 
 // startFetch reads as many bytes as ticket holds.
