@@ -215,11 +215,11 @@ func (r *request) readDocument(source *payload, document any) error {
 	if source.size > maxDocumentBytes {
 		return s3err.GetMaxMessageLengthExceeded(maxDocumentBytes)
 	}
-	if err := r.resources.reserveBuffers(r.ctx, 2*getBufferBytes(source.size)); err != nil {
+	if err := r.resources.reserveBuffers(r.ctx, getDocumentBytes(source.size)); err != nil {
 		return err
 	}
 	body, err := source.readContent()
-	if err == nil && xml.Unmarshal(body.content, document) != nil {
+	if err == nil && (bytes.Count(body.content, []byte("<")) > maxDocumentTagCount || xml.Unmarshal(body.content, document) != nil) {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	return err

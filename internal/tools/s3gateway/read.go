@@ -85,8 +85,9 @@ func (r *request) headObject() error {
 
 func (r *request) getObject() error {
 	body, selected, err := r.openObject()
-	if errors.Is(err, errBuffersUnavailable) {
-		if err = r.resources.reserveBuffers(r.ctx, streamBufferBytes); err == nil {
+	// The object may grow during the wait, but its reservation only up to streamBufferBytes.
+	for errors.Is(err, errBuffersUnavailable) {
+		if err = r.resources.reserveBuffers(r.ctx, getBufferBytes(selected.length)); err == nil {
 			body, selected, err = r.openObject()
 		}
 	}

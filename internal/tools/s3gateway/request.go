@@ -1,25 +1,24 @@
 package s3gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/xml"
+	"io"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/middlewares"
-	"github.com/versity/versitygw/s3err"
 
 	"github.com/palisade-docs/quire"
 )
 
 const (
-	xmlContentType = "application/xml"
-	// streamBufferBytes is the most that the upload or download of one body buffers.
-	streamBufferBytes = 16<<20 + hashBufferBytes
-	// bufferTimeout bounds the wait for buffer memory, after which the answer is SlowDown.
-	bufferTimeout = 30 * time.Second
+	xmlContentType             = "application/xml"
+	maxUnreservedResponseBytes = 32 << 10
 	// transactionTimeout bounds the retries after conflicts.
 	transactionTimeout = 30 * time.Second
 )
@@ -41,13 +40,6 @@ type request struct {
 	tokenPrefix string
 	client      *quire.Client
 	resources   resources
-}
-
-// resources is what a request holds until its response has been written.
-type resources struct {
-	server      *Server
-	caller      *caller
-	bufferBytes int64
 }
 
 func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *request {
@@ -94,6 +86,11 @@ func (r *request) sendXML(document any) error {
 		return err
 	}
 	r.exchange.Response().Header.SetContentType(xmlContentType)
+	if len(encoded) > maxUnreservedResponseBytes {
+		// A caller that reads slowly keeps its reservation.
+		r.sendStream(io.NopCloser(io.MultiReader(strings.NewReader(xml.Header), bytes.NewReader(encoded))), int64(len(xml.Header)+len(encoded)))
+		return nil
+	}
 	r.exchange.Response().SetBodyString(xml.Header)
 	r.exchange.Response().AppendBody(encoded)
 	return nil
@@ -111,58 +108,4 @@ func (r *request) commitTransaction(function func(ctx context.Context, tx *quire
 	defer cancel()
 	result, err := r.client.Transact(ctx, func(tx *quire.Tx) error { return function(ctx, tx) })
 	return result.Version, err
-}
-
-// getBufferBytes returns the memory that a transfer of size bytes must reserve. The connection limit
-// bounds the memory of small ones.
-func getBufferBytes(size int64) int64 {
-	if size <= maxSmallBodyBytes {
-		return 0
-	}
-	if size > hashBufferBytes {
-		size += hashBufferBytes
-	}
-	return min(size, streamBufferBytes)
-}
-
-// tryReserveBuffers raises the reservation to byteCount if that needs no wait.
-func (r *resources) tryReserveBuffers(byteCount int64) bool {
-	if byteCount > r.bufferBytes {
-		if !r.server.buffers.TryAcquire(byteCount - r.bufferBytes) {
-			return false
-		}
-		r.bufferBytes = byteCount
-	}
-	return true
-}
-
-// reserveBuffers raises the reservation to byteCount. It holds nothing while it waits, which rules
-// out a deadlock.
-func (r *resources) reserveBuffers(ctx context.Context, byteCount int64) error {
-	if r.tryReserveBuffers(byteCount) {
-		return nil
-	}
-	r.releaseBuffers()
-	ctx, cancel := context.WithTimeout(ctx, bufferTimeout)
-	defer cancel()
-	if r.server.buffers.Acquire(ctx, byteCount) != nil {
-		return s3err.GetAPIError(s3err.ErrSlowDown)
-	}
-	r.bufferBytes = byteCount
-	return nil
-}
-
-func (r *resources) releaseBuffers() {
-	if r.bufferBytes > 0 {
-		r.server.buffers.Release(r.bufferBytes)
-		r.bufferBytes = 0
-	}
-}
-
-func (r *resources) releaseAll() {
-	r.releaseBuffers()
-	if r.caller != nil {
-		r.server.callers.releaseCaller(r.caller)
-		r.caller = nil
-	}
 }

@@ -95,6 +95,9 @@ func (r *request) runOperation() error {
 			if err := r.validateInput(&routes[index]); err != nil {
 				return err
 			}
+			if err := r.admitRequest(); err != nil {
+				return err
+			}
 			return routes[index].handle(r)
 		}
 	}

@@ -14,22 +14,16 @@ import (
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3err"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 const (
-	// DefaultBufferBytes is the default of Config.BufferBytes.
-	DefaultBufferBytes = 1 << 30
 	// DefaultUploadExpiry is the default of Config.UploadExpiry.
 	DefaultUploadExpiry = 7 * 24 * time.Hour
-	// MinBufferBytes admits one copy of a large body, which is read and written at once.
-	MinBufferBytes = 2 * streamBufferBytes
 
 	defaultHeartbeatInterval = 5 * time.Second
-	maxConnectionCount       = 2048
 	maxHeaderBytes           = 16 << 10
 	// idleTimeout closes a connection on which one read or write makes no progress.
 	idleTimeout       = time.Minute
@@ -41,7 +35,7 @@ const (
 type Config struct {
 	// Cluster holds the root credential, or none for a cluster without authentication.
 	Cluster quire.Config
-	// BufferBytes bounds the memory of the transfers of large bodies. Further ones wait.
+	// BufferBytes bounds the memory of the requests in progress. Further ones wait.
 	BufferBytes int64
 	// HeartbeatInterval is the time between the whitespace bytes that keep the connection of a slow
 	// completion or part copy open. The default is 5 s.
@@ -59,7 +53,7 @@ type Server struct {
 	uploadExpiry      time.Duration
 	callers           *callerCache
 	occupiedBuckets   bucketCache
-	buffers           *semaphore.Weighted
+	queues
 	// unusedRoot is the built-in account that versitygw requires. Nobody knows its keys.
 	unusedRoot middlewares.RootUserConfig
 }
@@ -67,7 +61,7 @@ type Server struct {
 // Connect returns a Server once the cluster has accepted its credential. While the cluster is
 // unavailable, it tries again until ctx ends.
 func Connect(ctx context.Context, config Config) (*Server, error) {
-	bufferBytes := cmp.Or(config.BufferBytes, DefaultBufferBytes)
+	bufferBytes := cmp.Or(config.BufferBytes, GetDefaultBufferBytes())
 	if bufferBytes < MinBufferBytes {
 		return nil, fmt.Errorf("the buffer limit is %d bytes; the minimum is %d", bufferBytes, MinBufferBytes)
 	}
@@ -86,7 +80,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		heartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),
 		uploadExpiry:      cmp.Or(config.UploadExpiry, DefaultUploadExpiry),
 		callers:           callers,
-		buffers:           semaphore.NewWeighted(bufferBytes),
+		queues:            newQueues(bufferBytes),
 		unusedRoot:        middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()},
 	}, nil
 }
@@ -104,7 +98,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	tasks.Start(s.expireUploadsPeriodically)
 	app := fiber.New(fiber.Config{
 		ServerHeader: "Quire", Immutable: true, StreamRequestBody: true, DisablePreParseMultipartForm: true,
-		Concurrency: maxConnectionCount, ReadBufferSize: maxHeaderBytes,
+		Concurrency: s.maxConnectionCount, ReadBufferSize: maxHeaderBytes,
 		ReadTimeout: idleTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout,
 		ErrorHandler: sendProtocolError,
 	})

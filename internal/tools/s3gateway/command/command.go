@@ -8,12 +8,12 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"runtime"
 	"time"
 
 	"github.com/spf13/pflag"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
 	"github.com/palisade-docs/quire/internal/tools/s3gateway"
 )
@@ -23,10 +23,7 @@ const (
 	exitUsage   = 2
 )
 
-const (
-	ballastBytes    = 64 << 20
-	minUploadExpiry = time.Second
-)
+const minUploadExpiry = time.Second
 
 const usage = `Usage: quire-s3 [--endpoint HOST:PORT] [--listen HOST:PORT] [flags]
 
@@ -57,7 +54,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	flags.StringVar(&o.certificateFile, "tls-cert", "", "PEM certificate chain `FILE`; serves HTTPS")
 	flags.StringVar(&o.keyFile, "tls-key", "", "PEM private key `FILE` of --tls-cert")
 	flags.BoolVar(&o.isBehindProxy, "behind-tls-proxy", false, "allow plain HTTP beyond loopback, because a proxy terminates TLS")
-	flags.Uint32Var(&o.bufferMiB, "buffer-mib", s3gateway.DefaultBufferBytes>>20, "`MiB` of buffers for large bodies; one transfer takes up to 20")
+	flags.Uint32Var(&o.bufferMiB, "buffer-mib", uint32(s3gateway.GetDefaultBufferBytes()>>20), "`MiB` for the requests in progress; one transfer takes up to 20")
 	flags.DurationVar(&o.uploadExpiry, "upload-expiry", s3gateway.DefaultUploadExpiry, "abort a multipart upload that has received no part for `DURATION`")
 
 	err := flags.Parse(arguments)
@@ -114,9 +111,7 @@ func (o *options) runGateway(ctx context.Context, logger *slog.Logger) error {
 	if o.certificateFile != "" {
 		listener, scheme = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}), "https"
 	}
-	// Without this untouched allocation, the small live heap is collected every few hundred requests.
-	ballast := make([]byte, ballastBytes)
-	defer runtime.KeepAlive(ballast)
+	defer heapsize.StartTuning()()
 	logger.Info("serving S3", "url", scheme+"://"+listener.Addr().String())
 	return server.Serve(ctx, listener)
 }
