@@ -22,6 +22,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [The third sync](deferred-syncs.md)
 - [Hot folders: a turn before the first snapshot](hot-folders.md)
 - [Overload and hot folders](overload.md)
+- [One admission mechanism](admission.md)
 - [Manifests inline or by reference](inline-limits.md)
 
 ## Log and certifier
