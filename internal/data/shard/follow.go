@@ -76,54 +76,13 @@ func (r *Replica) pollAndApply(ctx context.Context) error {
 	if len(page.Commits) > minApplyCommitCount {
 		return r.applyPipelined(ctx, block, page)
 	}
-	return r.loadBlocks(ctx, block, page, func(block changejournal.Block) error { return r.applyBlock(ctx, block) })
-}
-
-// applyPipelined applies each block of a long page while another goroutine loads the next.
-func (r *Replica) applyPipelined(ctx context.Context, first changejournal.Block, page feed.Page) (err error) {
-	loadContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	blocks := make(chan changejournal.Block, 1)
-	var loadErr error
-	go func() {
-		defer close(blocks)
-		loadErr = r.loadBlocks(loadContext, first, page, func(block changejournal.Block) error {
-			blocks <- block
-			return loadContext.Err()
-		})
-	}()
-	for block := range blocks {
-		if err == nil {
-			err = r.applyBlock(ctx, block)
-		}
-		if err != nil {
-			cancel()
-		}
+	if block.Through = page.Through; block.Through <= block.After {
+		return nil
 	}
-	if err == nil && ctx.Err() == nil {
-		return loadErr
+	if block.Commits, block.Bundles, err = r.loadCommits(ctx, page.Commits, block.Ranges); err != nil {
+		return sourceError{err}
 	}
-	return err
-}
-
-// loadBlocks passes page to consume as blocks of growing size, which continue the empty block.
-func (r *Replica) loadBlocks(ctx context.Context, block changejournal.Block, page feed.Page, consume func(changejournal.Block) error) error {
-	remaining := page.Commits
-	for limit := minApplyCommitCount; block.After < page.Through; limit = min(2*limit, maxApplyCommitCount) {
-		commits := remaining[:min(len(remaining), limit)]
-		if remaining, block.Through = remaining[len(commits):], page.Through; len(remaining) > 0 {
-			block.Through = commits[len(commits)-1].Version
-		}
-		var err error
-		if block.Commits, block.Bundles, err = r.loadCommits(ctx, commits, block.Ranges); err != nil {
-			return sourceError{err}
-		}
-		if err := consume(block); err != nil {
-			return err
-		}
-		block.After = block.Through
-	}
-	return nil
+	return r.applyBlock(ctx, block)
 }
 
 // pollFeed returns the next page, and a block with the version and ranges for which it was fetched.

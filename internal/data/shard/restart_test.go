@@ -5,11 +5,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/shard/store/storetest"
 )
 
@@ -72,4 +74,38 @@ func TestRecoveryFromIntactJournalWritesNoCheckpoint(t *testing.T) {
 			t.Errorf("recovered version %d with %d writes to the store, expected version %d with none", replica.GetAppliedVersion(), writeCount.Load(), version)
 		}
 	})
+}
+
+func TestCatchUpOverlapsBundleFetches(t *testing.T) {
+	// One page of the feed has these commits in six blocks.
+	const commitCount, fetchDuration = 2000, 10 * time.Second
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		disk := c.cutPower(1)
+		version := c.commitRandomly(commitCount)
+		c.log.bundleDelay.Store(int64(fetchDuration))
+		c.startNode(1, disk)
+		time.Sleep(2*fetchDuration + time.Second)
+		if applied := c.replicas[1].GetAppliedVersion(); applied != version {
+			t.Fatalf("the replica is at version %d after the duration of two fetches, expected %d", applied, version)
+		}
+		c.checkReplica(1, version, keyspace.FullRange)
+	})
+}
+
+func TestReseedingIsFasterThanAMove(t *testing.T) {
+	measureTransfer := func(shard shardSpec) (duration time.Duration) {
+		runCluster(t, 2, []shardSpec{newShard("", 1)}, func(_ *testing.T, c *testCluster) {
+			c.fillAndTruncate(400)
+			c.throttleNode(2)
+			startTime := time.Now()
+			c.setShards(shard)
+			c.waitUntilConverged()
+			duration = time.Since(startTime)
+		})
+		return duration
+	}
+	moveDuration := measureTransfer(shardSpec{replicas: []topology.NodeID{1}, joining: []topology.NodeID{2}})
+	if reseedDuration := measureTransfer(newShard("", 1, 2)); reseedDuration > moveDuration/3 {
+		t.Errorf("reseeding took %v of simulated time, expected at most a third of the %v of a move", reseedDuration, moveDuration)
+	}
 }

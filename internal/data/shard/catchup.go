@@ -1,0 +1,71 @@
+package shard
+
+import (
+	"context"
+	"iter"
+	"sync"
+
+	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
+)
+
+// maxLoadedBlockCount bounds the blocks that are being fetched or await their turn. A replica that was
+// absent has none of their bundles, so each takes several round trips.
+const maxLoadedBlockCount = 4
+
+// splitPage divides page into blocks of growing size, which continue the empty block. It yields each
+// with the references to its commits.
+func splitPage(block changejournal.Block, page feed.Page) iter.Seq2[changejournal.Block, []feed.Commit] {
+	return func(yield func(changejournal.Block, []feed.Commit) bool) {
+		remaining := page.Commits
+		for limit := minApplyCommitCount; block.After < page.Through; limit = min(2*limit, maxApplyCommitCount) {
+			commits := remaining[:min(len(remaining), limit)]
+			if remaining, block.Through = remaining[len(commits):], page.Through; len(remaining) > 0 {
+				block.Through = commits[len(commits)-1].Version
+			}
+			if !yield(block, commits) {
+				return
+			}
+			block.After = block.Through
+		}
+	}
+}
+
+type loadedBlock struct {
+	block changejournal.Block
+	err   error
+}
+
+// applyPipelined applies the blocks of a long page in order, while other goroutines load the next ones.
+func (r *Replica) applyPipelined(ctx context.Context, first changejournal.Block, page feed.Page) error {
+	var loaders sync.WaitGroup
+	defer loaders.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var queue []chan loadedBlock
+	applyUntil := func(remainingCount int) error {
+		for ; len(queue) > remainingCount; queue = queue[1:] {
+			loaded := <-queue[0]
+			if loaded.err != nil {
+				return sourceError{loaded.err}
+			}
+			if err := r.applyBlock(ctx, loaded.block); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for block, commits := range splitPage(first, page) {
+		if err := applyUntil(maxLoadedBlockCount - 1); err != nil {
+			return err
+		}
+		result := make(chan loadedBlock, 1)
+		queue = append(queue, result)
+		loaders.Go(func() {
+			var err error
+			block.Commits, block.Bundles, err = r.loadCommits(ctx, commits, block.Ranges)
+			result <- loadedBlock{block, err}
+		})
+	}
+	return applyUntil(0)
+}
