@@ -85,6 +85,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [What a backup update may delete](backup-retention.md)
 - [Versions of another history](version-gaps.md)
 - [Transaction ids across restores and token changes](ids-across-restores.md)
+- [A watch costs what its prefix writes](watch-cost.md)
 - [S3 gateway](s3-gateway.md)
 - [Validators that detect changes](validators.md)
 - [Input that was accepted and ignored](ignored-input.md)
