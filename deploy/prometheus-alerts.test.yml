@@ -37,7 +37,11 @@ tests:
       - {series: 'quire_node_logged_errors_total{job="quire-failing"}', values: 1+0x40}
       - {series: 'quire_consensus_elections_total{job="quire-healthy"}', values: 1+0x40}
       - {series: 'quire_consensus_elections_total{job="quire-failing"}', values: 0+1x40}
+      - {series: 'quire_cluster_node_is_slow{job="quire-healthy", node="1"}', values: 0+0x40}
+      - {series: 'quire_cluster_node_is_slow{job="quire-failing", node="1"}', values: 1+0x40}
+      - {series: 'quire_gateway_failed_reads_total{job="quire-healthy"}', values: 0+5x40}
+      - {series: 'quire_gateway_failed_reads_total{job="quire-failing"}', values: 0+300x40}
     promql_expr_test:
       - expr: count by (job) (ALERTS{alertstate="firing"})
         eval_time: 35m
-        exp_samples: [{labels: '{job="quire-failing"}', value: 13}]
+        exp_samples: [{labels: '{job="quire-failing"}', value: 15}]

@@ -53,6 +53,20 @@ groups:
         annotations:
           summary: "The p99 commit latency of {{ $labels.job }} is {{ $value | humanizeDuration }}."
 
+      - alert: QuireNodeSlow
+        expr: max by (job, node) (quire_cluster_node_is_slow) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} of {{ $labels.job }} is much slower than its peers."
+
+      - alert: QuireReadsFailing
+        expr: sum by (job) (rate(quire_gateway_failed_reads_total[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} reads of {{ $labels.job }} fail each second."
+
       - alert: QuireHighAbortRate
         expr: |
           sum by (job) (rate(quire_gateway_commit_requests_total{result="aborted"}[5m]))

@@ -69,6 +69,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 ## Nodes and cluster
 
 - [Placement and repair](placement.md)
+- [Detecting a node that is slow but alive](slow-nodes.md)
 - [Full, stalled and damaged disks](disk-faults.md)
 - [Failed syncs and unreadable sectors](device-errors.md)
 - [RPC transport](transport.md)
@@ -90,6 +91,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Validators that detect changes](validators.md)
 - [Input that was accepted and ignored](ignored-input.md)
 - [The console and its statistics](console.md)
+- [Load and waiting time by tenant and folder](load-statistics.md)
 
 ## Checking
 

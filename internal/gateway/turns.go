@@ -103,7 +103,7 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 	if position > 0 && beforeWait != nil {
 		beforeWait()
 	}
-	state, snapshot, err := g.waitForTurn(ctx, ticket, request.MinSnapshot, turnPollInterval)
+	state, snapshot, err := g.waitForTurn(ctx, list.Prefix, ticket, request.MinSnapshot, turnPollInterval)
 	switch {
 	case err != nil:
 	case state == turn.StateWaiting:
@@ -124,7 +124,7 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 }
 
 // waitForTurn returns the snapshot of a granted turn, which is at least minSnapshot, or fresh for 0.
-func (g *Gateway) waitForTurn(ctx context.Context, ticket turn.Ticket, minSnapshot keyspace.Version, timeout time.Duration) (turn.State, keyspace.Version, error) {
+func (g *Gateway) waitForTurn(ctx context.Context, name string, ticket turn.Ticket, minSnapshot keyspace.Version, timeout time.Duration) (turn.State, keyspace.Version, error) {
 	if ticket == 0 {
 		return turn.StateEnded, 0, nil
 	}
@@ -132,8 +132,10 @@ func (g *Gateway) waitForTurn(ctx context.Context, ticket turn.Ticket, minSnapsh
 	if err != nil {
 		return turn.StateEnded, 0, err
 	}
-	defer startStage(g.metrics.turnSeconds).stop()
+	timer := startStage(g.metrics.turnSeconds)
+	defer timer.stop()
 	state, snapshot := g.config.Turns.WaitForTurn(ctx, ticket, minSnapshot, timeout)
+	g.Statistics.RecordTurnWait(name, time.Since(timer.startedAt), state != turn.StateWaiting)
 	return state, max(snapshot, minSnapshot), nil
 }
 
@@ -151,7 +153,7 @@ func (g *Gateway) takeTurnAtHome(ctx context.Context, request *quirev1.TakeTurnR
 	if err != nil {
 		return nil, err
 	}
-	state, snapshot, err := g.waitForTurn(ctx, ticket, 0, maxTurnWait)
+	state, snapshot, err := g.waitForTurn(ctx, request.Name, ticket, 0, maxTurnWait)
 	if err == nil && state == turn.StateWaiting {
 		err = errcode.New(errcode.Overloaded, "no turn on %q within %v: more transactions arrive than can commit one after another", request.Name, maxTurnWait)
 	}

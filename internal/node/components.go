@@ -140,6 +140,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.deferClose(tokens.Close)
 	aggregator := statistics.Start(env, &commitGateway.Statistics)
 	n.deferClose(aggregator.Close)
+	n.aggregator.Store(aggregator)
 	env.Metrics.MustRegister(clusterCollector{isLeader: n.isLeader, controller: controllerClient})
 	n.public.SetBackend(&publicapi.Backend{
 		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: env.View,

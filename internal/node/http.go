@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -34,7 +32,7 @@ const (
 func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	mux := http.NewServeMux()
 	mux.Handle("/", n.public)
-	mux.Handle("/metrics", requireRights(auth.RightMetrics, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP))
+	mux.Handle("/metrics", requireRights(auth.RightMetrics, n.serveMetrics))
 	mux.Handle("/debug/pprof/", requireRights(auth.RightPprof, pprof.Index))
 	mux.Handle("/debug/pprof/profile", requireRights(auth.RightPprof, pprof.Profile))
 	mux.Handle("/debug/pprof/trace", requireRights(auth.RightPprof, pprof.Trace))

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
+	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -42,6 +43,8 @@ type Node struct {
 	discovery *membership.Discovery
 	// voter is nil until the node has that role.
 	voter atomic.Pointer[voter]
+	// aggregator is nil until the components have started.
+	aggregator atomic.Pointer[statistics.Aggregator]
 	// voterDamage receives at most one error from each run of the voter.
 	voterDamage chan error
 	// hasStoppedVoter is set once a voter of this process has stopped, and may have lost state.

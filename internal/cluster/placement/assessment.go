@@ -55,11 +55,11 @@ func AssessRedundancy(input Input) Assessment {
 	}
 	p.assessNodes(&a)
 	if expected := GetDesiredVoters(p.Map); !slices.Equal(expected, p.RaftVoters) {
-		a.addProblem("the voters are changing from %v to %v", p.RaftVoters, expected)
+		a.addProblem("the voters are changing from %v to %v; keep all of them running until that ends", p.RaftVoters, expected)
 	}
 	a.Shards, a.Groups = p.assessSets(&a, p.shards, "shards"), p.assessSets(&a, p.groups, "blob groups")
 	if tolerance := p.Map.FaultTolerance; tolerance < p.targetTolerance {
-		a.addProblem("the fault tolerance rises from %d to %d once the copies are made", tolerance, p.targetTolerance)
+		a.addProblem("the fault tolerance rises from %d to %d once the copies are made; wait for the moves", tolerance, p.targetTolerance)
 	} else if len(a.Problems) == 0 && a.ToleratedFailures < int(tolerance) {
 		a.addProblem("only %d of %d nodes and %d of %d voters are up; replace or remove the dead nodes", upCount, len(p.members), upVoterCount, len(p.RaftVoters))
 	}
@@ -72,7 +72,7 @@ func AssessRedundancy(input Input) Assessment {
 // AddUnreadyVoters records that unreadyIDs, among voterCount voters that are up, cannot vote yet.
 func (a *Assessment) AddUnreadyVoters(unreadyIDs []topology.NodeID, voterCount int) {
 	if len(unreadyIDs) > 0 {
-		a.addProblem("voters %v do not answer, or are catching up after a start", unreadyIDs)
+		a.addProblem("voters %v do not answer, or are catching up after a start; check their logs if this lasts", unreadyIDs)
 		a.ToleratedFailures = min(a.ToleratedFailures, voterCount-len(unreadyIDs)-voterCount/2-1)
 	}
 }
@@ -89,7 +89,7 @@ func (a *Assessment) AddLaggingVoters(input Input, laggingIDs []topology.NodeID,
 // AddOutdatedReports records that the nodes ids may lack data that their reports claim.
 func (a *Assessment) AddOutdatedReports(ids []topology.NodeID) {
 	if len(ids) > 0 {
-		a.addProblem("%d nodes, such as %v, do not answer or have just started", len(ids), ids[:min(len(ids), maxListedNodes)])
+		a.addProblem("%d nodes, such as %v, do not answer or have just started; check their logs if this lasts", len(ids), ids[:min(len(ids), maxListedNodes)])
 		a.ToleratedFailures = max(0, a.ToleratedFailures-len(ids))
 	}
 }
@@ -122,7 +122,6 @@ func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 }
 
 func (p *planner) assessNodes(a *Assessment) {
-	repairDelay := time.Duration(getSettings(p.Map).RepairDelayMs) * time.Millisecond
 	var problems, notices []string
 	handoffCounts := map[*member]int{}
 	for _, set := range p.groups {
@@ -136,18 +135,16 @@ func (p *planner) assessNodes(a *Assessment) {
 		case isEmpty && (m.isFailed || m.IsDraining):
 			notices = append(notices, fmt.Sprintf("%s is down or drained, and holds nothing; `quire cluster remove %d` ends its membership", name, m.Id))
 		case handoffCounts[m] > 0 && m.IsUp:
-			problems = append(problems, fmt.Sprintf("%s is handing off the data of %d blob groups", name, handoffCounts[m]))
+			problems = append(problems, fmt.Sprintf("%s is handing off the data of %d blob groups; keep it running until that ends", name, handoffCounts[m]))
 		case handoffCounts[m] > 0:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v, and may have the only copy of data in %d blob groups, which were repaired from restarted nodes; "+
 				"start it, or run `quire cluster remove --force %d` if its disk is gone", name, silence, handoffCounts[m], m.Id))
-		case m.isFailed:
-			problems = append(problems, fmt.Sprintf("%s has not reported for %v; its roles and data move to other nodes, as far as there are any", name, silence))
 		case !m.IsUp:
-			problems = append(problems, fmt.Sprintf("%s has not reported for %v; repair starts in %v", name, silence, repairDelay-silence))
+			problems = append(problems, fmt.Sprintf("%s has not reported for %v; %s", name, silence, p.describeRepair(m, a.Assignments[m.Id])))
 		case len(m.Report.IncompleteGroups) > 0:
-			problems = append(problems, fmt.Sprintf("%s is checking or copying the data of %d blob groups", name, len(m.Report.IncompleteGroups)))
+			problems = append(problems, fmt.Sprintf("%s is checking or copying the data of %d blob groups; keep it running until that ends", name, len(m.Report.IncompleteGroups)))
 		case len(m.Report.UnverifiedGroups) > 0:
-			problems = append(problems, fmt.Sprintf("%s has yet to compare %d blob groups with members that do not answer", name, len(m.Report.UnverifiedGroups)))
+			problems = append(problems, fmt.Sprintf("%s has yet to compare %d blob groups with members that do not answer; start those members", name, len(m.Report.UnverifiedGroups)))
 		}
 		if evidence := m.SlowEvidence; m.IsUp && evidence != nil {
 			notices = append(notices, fmt.Sprintf("%s is slow, so traffic avoids it: %s; %s, or run `quire cluster drain %d`", name, evidence.DescribeReason(), evidence.DescribeNextStep(), m.Id))
@@ -157,6 +154,35 @@ func (p *planner) assessNodes(a *Assessment) {
 		}
 	}
 	a.Problems, a.Notices = append(a.Problems, truncateSentences(problems)...), append(a.Notices, truncateSentences(notices)...)
+}
+
+// describeRepair says what follows for m, which is down, and what an operator can do.
+func (p *planner) describeRepair(m *member, assignment *Assignment) string {
+	switch {
+	case !p.Health.HasMajority():
+		return "start it, or replace it if its disk is gone"
+	case !p.hasRepairTarget(m, assignment):
+		return "no other node can take its copies or its vote, so start it or add a node"
+	case m.isFailed:
+		return "its roles and data move to other nodes; start it, or remove it after the repair"
+	}
+	repairDelay := time.Duration(getSettings(p.Map).RepairDelayMs) * time.Millisecond
+	return fmt.Sprintf("start it, or repair starts in %v", repairDelay-m.Silence.Round(time.Second))
+}
+
+// hasRepairTarget reports whether another node can take some data of m, or its vote if it has no data.
+func (p *planner) hasRepairTarget(m *member, assignment *Assignment) bool {
+	if assignment.ShardCount+assignment.GroupCount == 0 {
+		return !m.IsVoter || m.IsLeavingVoter || p.findBestVoter(p.getMembers(p.RaftVoters)) != nil
+	}
+	hasTarget := func(set *replicaSet) bool {
+		if !slices.Contains(set.members, m) {
+			return slices.Contains(set.joining, m)
+		}
+		target, _ := set.chooseTarget(subtractItems(set.members, m))
+		return target != nil
+	}
+	return slices.ContainsFunc(p.shards, hasTarget) || slices.ContainsFunc(p.groups, hasTarget)
 }
 
 func truncateSentences(sentences []string) []string {
@@ -183,10 +209,12 @@ func (p *planner) assessSets(a *Assessment, sets []*replicaSet, noun string) (co
 		}
 	}
 	if counts.UnavailableCount > 0 {
-		a.addProblem("%d of %d %s have data that no running node can supply, such as %s", counts.UnavailableCount, len(sets), noun, firstUnavailable)
+		a.addProblem("%d of %d %s have data that no running node can supply, such as %s; start those nodes on their current disks", counts.UnavailableCount, len(sets), noun, firstUnavailable)
 	}
-	if counts.DegradedCount > 0 {
-		a.addProblem("%d of %d %s lack a copy; %d of them are being repaired", counts.DegradedCount, len(sets), noun, repairingCount)
+	if repairingCount > 0 {
+		a.addProblem("%d of %d %s lack a copy, and %d are being repaired; wait for the repair", counts.DegradedCount, len(sets), noun, repairingCount)
+	} else if counts.DegradedCount > 0 {
+		a.addProblem("%d of %d %s lack a copy, and none is being repaired; start the nodes that are down, or add nodes", counts.DegradedCount, len(sets), noun)
 	}
 	return counts
 }

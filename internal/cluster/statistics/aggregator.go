@@ -2,9 +2,13 @@ package statistics
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -41,10 +45,14 @@ func Start(env environment.Environment, recorder *Recorder) *Aggregator {
 	a := &Aggregator{env: env, tasks: lifetime.NewGroup(), startTime: time.Now()}
 	reportMethod.Handle(env.Server, a.receiveReport)
 	getHistoryMethod.Handle(env.Server, a.getHistory)
+	promauto.With(env.Metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "quire_gateway_failed_reads_total", Help: "Reads and searches that this node could not serve.",
+	}, func() float64 { return float64(recorder.failedReadTotal.Load()) })
 	previousTime := a.startTime
 	a.tasks.StartPeriodic(reportInterval, func(context.Context) {
 		now := time.Now()
 		if report := recorder.takeReport(now.Sub(previousTime)); report != nil {
+			report.NodeId = env.NodeID
 			a.sendReport(report)
 		}
 		previousTime = now
@@ -74,9 +82,13 @@ func (a *Aggregator) receiveReport(_ context.Context, report *statisticspb.Repor
 }
 
 func (a *Aggregator) getHistory(context.Context, *quirev1.GetStatisticsRequest) (*quirev1.GetStatisticsResponse, error) {
+	return a.buildResponse(), nil
+}
+
+func (a *Aggregator) buildResponse() *quirev1.GetStatisticsResponse {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.history.buildResponse(a.startTime, time.Since(a.startTime)), nil
+	return a.history.buildResponse(a.startTime, time.Since(a.startTime))
 }
 
 // GetStatistics returns the history of the reachable voter that has counted the most requests,
@@ -107,18 +119,30 @@ func (a *Aggregator) GetStatistics(ctx context.Context, request *quirev1.GetStat
 	if best == nil {
 		return nil, errcode.New(errcode.Unavailable, "none of the voters %v answered within %v", voters, callTimeout)
 	}
-	principal, _ := auth.GetPrincipal(ctx)
-	for _, contended := range best.ContendedNames {
-		if !principal.Rights.Has(auth.RightRead) || !strings.HasPrefix(contended.GetName(), principal.Prefix) || keyspace.IsHidden(contended.GetName()) {
-			contended.Name = nil
-		}
-	}
+	hideNames(ctx, best)
 	return best, nil
+}
+
+// hideNames removes the names that the caller in ctx may not read.
+func hideNames(ctx context.Context, response *quirev1.GetStatisticsResponse) {
+	principal, _ := auth.GetPrincipal(ctx)
+	filterName := func(name *string) *string {
+		if name == nil || !principal.Rights.Has(auth.RightRead) || !strings.HasPrefix(*name, principal.Prefix) || keyspace.IsHidden(*name) {
+			return nil
+		}
+		return name
+	}
+	for _, contended := range response.ContendedNames {
+		contended.Name = filterName(contended.Name)
+	}
+	for _, entry := range slices.Concat(response.Tenants, response.Folders) {
+		entry.Prefix = filterName(entry.Prefix)
+	}
 }
 
 func sumRequestRates(response *quirev1.GetStatisticsResponse) (sum float32) {
 	for _, sample := range response.Samples {
-		sum += sample.CommitsPerSecond + sample.AbortsPerSecond + sample.ErrorsPerSecond
+		sum += sample.CommitsPerSecond + sample.AbortsPerSecond + sample.ErrorsPerSecond + sample.FailedReadsPerSecond
 	}
 	return sum
 }

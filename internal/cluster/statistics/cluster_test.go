@@ -1,9 +1,15 @@
 package statistics_test
 
 import (
+	"context"
 	"errors"
+	"io"
 	"math"
+	"net"
 	"net/http"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,5 +87,70 @@ func TestHistorySumsGatewaysAndOutlivesTheLeader(t *testing.T) {
 		cluster.Restart(leader)
 		time.Sleep(10 * time.Second)
 		checkHistory(leader)
+	})
+}
+
+func scrapeLeader(t *testing.T, cluster *testcluster.Cluster, options quire.TokenOptions) string {
+	t.Helper()
+	token, err := cluster.Connect().CreateToken(t.Context(), options)
+	requireNoError(t, err)
+	client := http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		return cluster.GetClientConfig().Dial(ctx, address)
+	}}}
+	defer client.CloseIdleConnections()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+cluster.GetAddress(cluster.FindLeader())+"/metrics", nil)
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token.Secret)
+	response, err := client.Do(request)
+	requireNoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	requireNoError(t, errors.Join(err, response.Body.Close()))
+	return string(body)
+}
+
+func TestLoadShowsAFolderWithLongWaitsOnlyToItsReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, holdTime = 20, 50 * time.Millisecond
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, Seed: 1})
+		client, end := cluster.Connect(), time.Now().Add(20*time.Second)
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for range clientCount {
+			writer := cluster.Connect()
+			writers.Go(func() {
+				for time.Now().Before(end) {
+					if _, err := writer.Transact(t.Context(), func(transaction *quire.Tx) error {
+						_, err := transaction.List(t.Context(), "acme/inbox/")
+						time.Sleep(holdTime)
+						transaction.Put("acme/inbox/a", nil)
+						return err
+					}); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			})
+		}
+		time.Sleep(15 * time.Second)
+		if _, err := client.Move(t.Context(), "other/absent", "other/a"); !errors.Is(err, quire.ErrNotFound) {
+			t.Errorf("the move returned %v, expected not_found", err)
+		}
+		time.Sleep(4 * time.Second)
+		load, err := client.GetClusterLoad(t.Context())
+		requireNoError(t, err)
+		otherIndex := slices.IndexFunc(load.Folders, func(folder quire.PrefixLoad) bool { return folder.Prefix == "other/" })
+		if otherIndex < 0 || load.Folders[0].Prefix != "acme/inbox/" || load.Tenants[0].Prefix != "acme/" || load.Folders[otherIndex].FailuresPerSecond != 0 {
+			t.Fatalf("the load is %+v, expected acme/inbox/, and then other/ without failures", load)
+		}
+		expectedWaitMs := float64((clientCount - 1) * holdTime.Milliseconds())
+		if folder := load.Folders[0]; math.Abs(float64(folder.MeanTurnWaitMs)/expectedWaitMs-1) > 0.2 || math.Abs(float64(folder.CommitsPerSecond)*holdTime.Seconds()-1) > 0.2 {
+			t.Errorf("the folder's load is %+v, expected waits of %v ms and a commit every %v", folder, expectedWaitMs, holdTime)
+		}
+		for canRead, name := range map[bool]string{true: "acme/inbox/", false: "hidden-1"} {
+			metrics := scrapeLeader(t, cluster, quire.TokenOptions{NoObjects: !canRead, Rights: []quire.Right{quire.RightMetrics}})
+			if !strings.Contains(metrics, `quire_load_turn_wait_seconds{name="`+name+`",scope="folder"}`) || strings.Contains(metrics, "acme") != canRead {
+				t.Errorf("with canRead = %t, the metrics do not name the folder as %s alone", canRead, name)
+			}
+		}
 	})
 }

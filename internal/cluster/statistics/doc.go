@@ -1,4 +1,5 @@
-// Package statistics keeps five minutes of the cluster's commit rates, latencies and conflicts.
+// Package statistics keeps five minutes of the cluster's commit rates, latencies and conflicts, and
+// ten seconds of its load by tenant, folder and node.
 //
 // Each gateway counts in a Recorder, and sends the counts to every voter once a second unless they
 // are zero. Each voter sums them in memory, so the history outlives any gateway and any leader.

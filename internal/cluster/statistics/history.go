@@ -23,6 +23,8 @@ const (
 type interval struct {
 	number                              int64
 	commitCount, abortCount, errorCount float32
+	failedReadCount                     float32
+	loads                               loadTables
 	latencies                           latencyHistogram
 	conflicts                           conflictSummary
 }
@@ -46,6 +48,11 @@ func (h *history) findInterval(number int64) *interval {
 func (h *history) getOrCreateInterval(number int64) *interval {
 	if h.findInterval(number) == nil {
 		h.intervals[number%intervalCount] = &interval{number: number}
+		for _, older := range h.intervals {
+			if older != nil && older.number < number-loadIntervalCount {
+				older.loads = loadTables{}
+			}
+		}
 	}
 	return h.intervals[number%intervalCount]
 }
@@ -61,11 +68,13 @@ func (h *history) addReport(report *statisticspb.Report, now time.Duration) {
 		target.commitCount += share * float32(report.CommitCount)
 		target.abortCount += share * float32(report.AbortCount)
 		target.errorCount += share * float32(report.ErrorCount)
+		target.failedReadCount += share * float32(report.FailedReadCount)
 		for bucket, count := range report.LatencyCounts {
 			target.latencies[min(bucket, latencyBucketCount-1)] += share * float32(count)
 		}
 		start = end
 	}
+	h.getOrCreateInterval(getIntervalNumber(now)).loads.addReport(report)
 	for name, count := range report.ConflictCounts {
 		h.getOrCreateInterval(getIntervalNumber(now)).conflicts.addConflicts(name, count)
 	}
@@ -80,11 +89,13 @@ func (h *history) buildResponse(startTime time.Time, now time.Duration) *quirev1
 		ContendedNames:     h.listContendedNames(now),
 		ContentionWindowMs: uint32(contentionWindow.Milliseconds()),
 	}
+	h.fillLoads(response, now)
 	seconds := float32(sampleInterval.Seconds())
 	for number := max(endNumber-maxSampleCount, 0); number < endNumber; number++ {
 		sample := &quirev1.CommitSample{}
 		if found := h.findInterval(number); found != nil {
 			sample.CommitsPerSecond, sample.AbortsPerSecond, sample.ErrorsPerSecond = found.commitCount/seconds, found.abortCount/seconds, found.errorCount/seconds
+			sample.FailedReadsPerSecond = found.failedReadCount / seconds
 			sample.LatencyP50Ms, sample.LatencyP99Ms = found.latencies.getQuantileMs(0.5), found.latencies.getQuantileMs(0.99)
 		}
 		response.Samples = append(response.Samples, sample)

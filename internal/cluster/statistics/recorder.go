@@ -10,10 +10,14 @@ import (
 
 const maxReportedNameCount = 32
 
-// Recorder counts one gateway's commit requests. The zero value is ready, and is safe for concurrent use.
+// Recorder counts one gateway's requests. The zero value is ready, and is safe for concurrent use.
 type Recorder struct {
 	commitCounts, abortCounts [latencyBucketCount]atomic.Uint32
 	errorCount                atomic.Uint32
+	failedReadTotal           atomic.Uint64
+	// reportedFailedReadTotal belongs to the caller of takeReport.
+	reportedFailedReadTotal uint64
+	sampler                 loadSampler
 
 	mutex     sync.Mutex
 	conflicts conflictSummary
@@ -43,6 +47,9 @@ func (r *Recorder) takeReport(duration time.Duration) *statisticspb.Report {
 		DurationMs: uint64(duration.Milliseconds()), ErrorCount: uint64(r.errorCount.Swap(0)),
 		LatencyCounts: map[uint32]uint64{}, ConflictCounts: map[string]uint32{},
 	}
+	report.FailedReadCount = r.failedReadTotal.Load() - r.reportedFailedReadTotal
+	r.reportedFailedReadTotal += report.FailedReadCount
+	r.sampler.fillReport(report)
 	for bucket := range uint32(latencyBucketCount) {
 		commitCount, abortCount := uint64(r.commitCounts[bucket].Swap(0)), uint64(r.abortCounts[bucket].Swap(0))
 		if commitCount+abortCount > 0 {
@@ -58,7 +65,7 @@ func (r *Recorder) takeReport(duration time.Duration) *statisticspb.Report {
 	for _, name := range conflicts.listTopNames(maxReportedNameCount) {
 		report.ConflictCounts[name] = *conflicts.counts[name]
 	}
-	if report.ErrorCount == 0 && len(report.LatencyCounts) == 0 && len(report.ConflictCounts) == 0 {
+	if report.ErrorCount+report.FailedReadCount == 0 && report.TotalLoad == nil && len(report.LatencyCounts) == 0 && len(report.ConflictCounts) == 0 {
 		return nil
 	}
 	return report

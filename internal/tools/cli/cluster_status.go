@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -16,7 +17,7 @@ import (
 func (inv *invocation) newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the nodes and how many failures the cluster tolerates now",
+		Short: "Show the nodes, the load and how many failures the cluster tolerates now",
 		Args:  expectArguments(),
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
@@ -24,15 +25,22 @@ func (inv *invocation) newStatusCommand() *cobra.Command {
 		if err != nil {
 			return explainMissingLeader(ctx, client, err)
 		}
-		if inv.isJSON {
-			return inv.printJSON(status)
+		load, err := client.GetClusterLoad(ctx)
+		if err != nil {
+			status.Notices = append(status.Notices, fmt.Sprintf("the load is unknown: %v", err))
 		}
-		return printStatus(inv.stdout, status)
+		if inv.isJSON {
+			return inv.printJSON(struct {
+				*quire.ClusterStatus
+				Load *quire.ClusterLoad `json:"load"`
+			}{status, load})
+		}
+		return printStatus(inv.stdout, status, cmp.Or(load, &quire.ClusterLoad{}))
 	})
 	return command
 }
 
-func printStatus(writer io.Writer, status *quire.ClusterStatus) error {
+func printStatus(writer io.Writer, status *quire.ClusterStatus, load *quire.ClusterLoad) error {
 	health := "healthy"
 	if !status.Healthy {
 		health = "not healthy"
@@ -60,15 +68,19 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus) error {
 	for _, notice := range status.Notices {
 		fmt.Fprintf(table, "Notice:\t%s\n", escapeText(notice))
 	}
-	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tVOTER-LAG\tREPLICA-LAG\tRTT-MS\tSYNC-MS\tCPU\tDISK-USED\tSHARDS\tGROUPS\tROLES")
+	printTurnWaitNotices(table, load.Folders)
+	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tVOTER-LAG\tREPLICA-LAG\tLATENCY-MS\tRTT-MS\tSYNC-MS\tCPU\tDISK-USED\tSHARDS\tGROUPS\tROLES")
 	for _, node := range status.Nodes {
 		if node.SlowReason != "" {
 			node.State += ",slow"
 		}
 		diskUsedPercent := 100 * float64(node.DiskTotalBytes-node.DiskFreeBytes) / float64(max(node.DiskTotalBytes, 1))
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%.1f\t%.1f\t%.0f%%\t%.0f%%\t%d\t%d\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.0f%%\t%.0f%%\t%d\t%d\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
 			escapeText(node.Host), escapeText(node.Zone), node.AppliedVersion, node.VoterLagCommits, node.ReplicaLagCommits,
-			node.RoundTripMs, node.SyncLatencyMs, 100*node.CPUUtilization, diskUsedPercent, node.ShardCount, node.BlobGroupCount, strings.Join(node.Roles, ","))
+			load.Nodes[node.ID].MeanLatencyMs, node.RoundTripMs, node.SyncLatencyMs, 100*node.CPUUtilization, diskUsedPercent,
+			node.ShardCount, node.BlobGroupCount, strings.Join(node.Roles, ","))
 	}
+	printPrefixLoads(table, "TENANT", load.Tenants)
+	printPrefixLoads(table, "FOLDER", load.Folders)
 	return table.Flush()
 }

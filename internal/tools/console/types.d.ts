@@ -12,6 +12,12 @@ export interface NodeStatus {
   applied_version?: Uint64;
   voter_lag_commits?: Uint64;
   replica_lag_commits?: Uint64;
+  slow_reason?: string;
+  round_trip_ms?: number;
+  sync_latency_ms?: number;
+  cpu_utilization?: number;
+  disk_free_bytes?: Uint64;
+  disk_total_bytes?: Uint64;
   resident_bytes?: Uint64;
   shard_count?: Uint64;
   blob_group_count?: Uint64;
@@ -41,8 +47,22 @@ export interface CommitSample {
   commits_per_second?: number;
   aborts_per_second?: number;
   errors_per_second?: number;
+  failed_reads_per_second?: number;
   latency_p50_ms?: number;
   latency_p99_ms?: number;
+}
+
+export interface RequestLoad {
+  commits_per_second?: number;
+  reads_per_second?: number;
+  failures_per_second?: number;
+  mean_latency_ms?: number;
+  mean_turn_wait_ms?: number;
+}
+
+export interface PrefixLoad {
+  prefix?: string;
+  load: RequestLoad;
 }
 
 export interface Statistics {
@@ -51,6 +71,10 @@ export interface Statistics {
   end_time_ms: Uint64;
   contended_names?: { name?: string; conflict_count: number }[];
   contention_window_ms: number;
+  tenants?: PrefixLoad[];
+  folders?: PrefixLoad[];
+  nodes?: { node_id: Uint64; load: RequestLoad }[];
+  load_window_ms?: number;
 }
 
 export interface Generation {

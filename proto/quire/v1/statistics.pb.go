@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: proto/quire/v1/statistics.proto
 
-// Recent commit statistics of the whole cluster.
+// Recent request statistics of the whole cluster.
 
 package quirev1
 
@@ -69,8 +69,15 @@ type GetStatisticsResponse struct {
 	// The folders and keys with the most conflicts in the last contention_window_ms, in descending order.
 	ContendedNames     []*ContendedName `protobuf:"bytes,4,rep,name=contended_names,json=contendedNames,proto3" json:"contended_names,omitempty"`
 	ContentionWindowMs uint32           `protobuf:"varint,5,opt,name=contention_window_ms,json=contentionWindowMs,proto3" json:"contention_window_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The top-level prefixes and the folders whose requests took the most time in total in the last
+	// load_window_ms, in descending order. A request counts under its first key.
+	Tenants []*PrefixLoad `protobuf:"bytes,6,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Folders []*PrefixLoad `protobuf:"bytes,7,rep,name=folders,proto3" json:"folders,omitempty"`
+	// The nodes that received requests in that window.
+	Nodes         []*NodeLoad `protobuf:"bytes,8,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	LoadWindowMs  uint32      `protobuf:"varint,9,opt,name=load_window_ms,json=loadWindowMs,proto3" json:"load_window_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatisticsResponse) Reset() {
@@ -138,6 +145,34 @@ func (x *GetStatisticsResponse) GetContentionWindowMs() uint32 {
 	return 0
 }
 
+func (x *GetStatisticsResponse) GetTenants() []*PrefixLoad {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *GetStatisticsResponse) GetFolders() []*PrefixLoad {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+func (x *GetStatisticsResponse) GetNodes() []*NodeLoad {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *GetStatisticsResponse) GetLoadWindowMs() uint32 {
+	if x != nil {
+		return x.LoadWindowMs
+	}
+	return 0
+}
+
 // CommitSample describes the commit requests that all gateways finished in one interval.
 type CommitSample struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -146,10 +181,12 @@ type CommitSample struct {
 	// Requests that ended without a decision.
 	ErrorsPerSecond float32 `protobuf:"fixed32,3,opt,name=errors_per_second,json=errorsPerSecond,proto3" json:"errors_per_second,omitempty"`
 	// Time in the gateway, for commits and aborts. Both are 0 if there were none.
-	LatencyP50Ms  float32 `protobuf:"fixed32,4,opt,name=latency_p50_ms,json=latencyP50Ms,proto3" json:"latency_p50_ms,omitempty"`
-	LatencyP99Ms  float32 `protobuf:"fixed32,5,opt,name=latency_p99_ms,json=latencyP99Ms,proto3" json:"latency_p99_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatencyP50Ms float32 `protobuf:"fixed32,4,opt,name=latency_p50_ms,json=latencyP50Ms,proto3" json:"latency_p50_ms,omitempty"`
+	LatencyP99Ms float32 `protobuf:"fixed32,5,opt,name=latency_p99_ms,json=latencyP99Ms,proto3" json:"latency_p99_ms,omitempty"`
+	// Reads and searches that the cluster could not serve.
+	FailedReadsPerSecond float32 `protobuf:"fixed32,6,opt,name=failed_reads_per_second,json=failedReadsPerSecond,proto3" json:"failed_reads_per_second,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CommitSample) Reset() {
@@ -217,6 +254,13 @@ func (x *CommitSample) GetLatencyP99Ms() float32 {
 	return 0
 }
 
+func (x *CommitSample) GetFailedReadsPerSecond() float32 {
+	if x != nil {
+		return x.FailedReadsPerSecond
+	}
+	return 0
+}
+
 type ContendedName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A folder or a key, as in Contention. Unset if the caller may not read it.
@@ -271,28 +315,234 @@ func (x *ContendedName) GetConflictCount() uint32 {
 	return 0
 }
 
+type PrefixLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if the caller may not read it.
+	Prefix        *string      `protobuf:"bytes,1,opt,name=prefix,proto3,oneof" json:"prefix,omitempty"`
+	Load          *RequestLoad `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefixLoad) Reset() {
+	*x = PrefixLoad{}
+	mi := &file_proto_quire_v1_statistics_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixLoad) ProtoMessage() {}
+
+func (x *PrefixLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_statistics_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixLoad.ProtoReflect.Descriptor instead.
+func (*PrefixLoad) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_statistics_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PrefixLoad) GetPrefix() string {
+	if x != nil && x.Prefix != nil {
+		return *x.Prefix
+	}
+	return ""
+}
+
+func (x *PrefixLoad) GetLoad() *RequestLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+type NodeLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Load          *RequestLoad           `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeLoad) Reset() {
+	*x = NodeLoad{}
+	mi := &file_proto_quire_v1_statistics_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeLoad) ProtoMessage() {}
+
+func (x *NodeLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_statistics_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeLoad.ProtoReflect.Descriptor instead.
+func (*NodeLoad) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_statistics_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NodeLoad) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetLoad() *RequestLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+// RequestLoad is estimated from a sample.
+type RequestLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Includes the commits that abort.
+	CommitsPerSecond float32 `protobuf:"fixed32,1,opt,name=commits_per_second,json=commitsPerSecond,proto3" json:"commits_per_second,omitempty"`
+	// Includes searches.
+	ReadsPerSecond float32 `protobuf:"fixed32,2,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	// Those of them that the cluster could not serve.
+	FailuresPerSecond float32 `protobuf:"fixed32,3,opt,name=failures_per_second,json=failuresPerSecond,proto3" json:"failures_per_second,omitempty"`
+	// Time in the node that received the request.
+	MeanLatencyMs float32 `protobuf:"fixed32,4,opt,name=mean_latency_ms,json=meanLatencyMs,proto3" json:"mean_latency_ms,omitempty"`
+	// How long a transaction waits behind others on the same folder.
+	MeanTurnWaitMs float32 `protobuf:"fixed32,5,opt,name=mean_turn_wait_ms,json=meanTurnWaitMs,proto3" json:"mean_turn_wait_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RequestLoad) Reset() {
+	*x = RequestLoad{}
+	mi := &file_proto_quire_v1_statistics_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestLoad) ProtoMessage() {}
+
+func (x *RequestLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_statistics_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestLoad.ProtoReflect.Descriptor instead.
+func (*RequestLoad) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_statistics_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RequestLoad) GetCommitsPerSecond() float32 {
+	if x != nil {
+		return x.CommitsPerSecond
+	}
+	return 0
+}
+
+func (x *RequestLoad) GetReadsPerSecond() float32 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *RequestLoad) GetFailuresPerSecond() float32 {
+	if x != nil {
+		return x.FailuresPerSecond
+	}
+	return 0
+}
+
+func (x *RequestLoad) GetMeanLatencyMs() float32 {
+	if x != nil {
+		return x.MeanLatencyMs
+	}
+	return 0
+}
+
+func (x *RequestLoad) GetMeanTurnWaitMs() float32 {
+	if x != nil {
+		return x.MeanTurnWaitMs
+	}
+	return 0
+}
+
 var File_proto_quire_v1_statistics_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_statistics_proto_rawDesc = "" +
 	"\n" +
 	"\x1fproto/quire/v1/statistics.proto\x12\bquire.v1\"\x16\n" +
-	"\x14GetStatisticsRequest\"\x8b\x02\n" +
+	"\x14GetStatisticsRequest\"\xbb\x03\n" +
 	"\x15GetStatisticsResponse\x120\n" +
 	"\asamples\x18\x01 \x03(\v2\x16.quire.v1.CommitSampleR\asamples\x12,\n" +
 	"\x12sample_interval_ms\x18\x02 \x01(\rR\x10sampleIntervalMs\x12\x1e\n" +
 	"\vend_time_ms\x18\x03 \x01(\x04R\tendTimeMs\x12@\n" +
 	"\x0fcontended_names\x18\x04 \x03(\v2\x17.quire.v1.ContendedNameR\x0econtendedNames\x120\n" +
-	"\x14contention_window_ms\x18\x05 \x01(\rR\x12contentionWindowMs\"\xe0\x01\n" +
+	"\x14contention_window_ms\x18\x05 \x01(\rR\x12contentionWindowMs\x12.\n" +
+	"\atenants\x18\x06 \x03(\v2\x14.quire.v1.PrefixLoadR\atenants\x12.\n" +
+	"\afolders\x18\a \x03(\v2\x14.quire.v1.PrefixLoadR\afolders\x12(\n" +
+	"\x05nodes\x18\b \x03(\v2\x12.quire.v1.NodeLoadR\x05nodes\x12$\n" +
+	"\x0eload_window_ms\x18\t \x01(\rR\floadWindowMs\"\x97\x02\n" +
 	"\fCommitSample\x12,\n" +
 	"\x12commits_per_second\x18\x01 \x01(\x02R\x10commitsPerSecond\x12*\n" +
 	"\x11aborts_per_second\x18\x02 \x01(\x02R\x0fabortsPerSecond\x12*\n" +
 	"\x11errors_per_second\x18\x03 \x01(\x02R\x0ferrorsPerSecond\x12$\n" +
 	"\x0elatency_p50_ms\x18\x04 \x01(\x02R\flatencyP50Ms\x12$\n" +
-	"\x0elatency_p99_ms\x18\x05 \x01(\x02R\flatencyP99Ms\"X\n" +
+	"\x0elatency_p99_ms\x18\x05 \x01(\x02R\flatencyP99Ms\x125\n" +
+	"\x17failed_reads_per_second\x18\x06 \x01(\x02R\x14failedReadsPerSecond\"X\n" +
 	"\rContendedName\x12\x17\n" +
 	"\x04name\x18\x01 \x01(\tH\x00R\x04name\x88\x01\x01\x12%\n" +
 	"\x0econflict_count\x18\x02 \x01(\rR\rconflictCountB\a\n" +
-	"\x05_name2e\n" +
+	"\x05_name\"_\n" +
+	"\n" +
+	"PrefixLoad\x12\x1b\n" +
+	"\x06prefix\x18\x01 \x01(\tH\x00R\x06prefix\x88\x01\x01\x12)\n" +
+	"\x04load\x18\x02 \x01(\v2\x15.quire.v1.RequestLoadR\x04loadB\t\n" +
+	"\a_prefix\"N\n" +
+	"\bNodeLoad\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12)\n" +
+	"\x04load\x18\x02 \x01(\v2\x15.quire.v1.RequestLoadR\x04load\"\xe8\x01\n" +
+	"\vRequestLoad\x12,\n" +
+	"\x12commits_per_second\x18\x01 \x01(\x02R\x10commitsPerSecond\x12(\n" +
+	"\x10reads_per_second\x18\x02 \x01(\x02R\x0ereadsPerSecond\x12.\n" +
+	"\x13failures_per_second\x18\x03 \x01(\x02R\x11failuresPerSecond\x12&\n" +
+	"\x0fmean_latency_ms\x18\x04 \x01(\x02R\rmeanLatencyMs\x12)\n" +
+	"\x11mean_turn_wait_ms\x18\x05 \x01(\x02R\x0emeanTurnWaitMs2e\n" +
 	"\x11StatisticsService\x12P\n" +
 	"\rGetStatistics\x12\x1e.quire.v1.GetStatisticsRequest\x1a\x1f.quire.v1.GetStatisticsResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
@@ -308,23 +558,31 @@ func file_proto_quire_v1_statistics_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_statistics_proto_rawDescData
 }
 
-var file_proto_quire_v1_statistics_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_proto_quire_v1_statistics_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_proto_quire_v1_statistics_proto_goTypes = []any{
 	(*GetStatisticsRequest)(nil),  // 0: quire.v1.GetStatisticsRequest
 	(*GetStatisticsResponse)(nil), // 1: quire.v1.GetStatisticsResponse
 	(*CommitSample)(nil),          // 2: quire.v1.CommitSample
 	(*ContendedName)(nil),         // 3: quire.v1.ContendedName
+	(*PrefixLoad)(nil),            // 4: quire.v1.PrefixLoad
+	(*NodeLoad)(nil),              // 5: quire.v1.NodeLoad
+	(*RequestLoad)(nil),           // 6: quire.v1.RequestLoad
 }
 var file_proto_quire_v1_statistics_proto_depIdxs = []int32{
 	2, // 0: quire.v1.GetStatisticsResponse.samples:type_name -> quire.v1.CommitSample
 	3, // 1: quire.v1.GetStatisticsResponse.contended_names:type_name -> quire.v1.ContendedName
-	0, // 2: quire.v1.StatisticsService.GetStatistics:input_type -> quire.v1.GetStatisticsRequest
-	1, // 3: quire.v1.StatisticsService.GetStatistics:output_type -> quire.v1.GetStatisticsResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: quire.v1.GetStatisticsResponse.tenants:type_name -> quire.v1.PrefixLoad
+	4, // 3: quire.v1.GetStatisticsResponse.folders:type_name -> quire.v1.PrefixLoad
+	5, // 4: quire.v1.GetStatisticsResponse.nodes:type_name -> quire.v1.NodeLoad
+	6, // 5: quire.v1.PrefixLoad.load:type_name -> quire.v1.RequestLoad
+	6, // 6: quire.v1.NodeLoad.load:type_name -> quire.v1.RequestLoad
+	0, // 7: quire.v1.StatisticsService.GetStatistics:input_type -> quire.v1.GetStatisticsRequest
+	1, // 8: quire.v1.StatisticsService.GetStatistics:output_type -> quire.v1.GetStatisticsResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_statistics_proto_init() }
@@ -333,13 +591,14 @@ func file_proto_quire_v1_statistics_proto_init() {
 		return
 	}
 	file_proto_quire_v1_statistics_proto_msgTypes[3].OneofWrappers = []any{}
+	file_proto_quire_v1_statistics_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_statistics_proto_rawDesc), len(file_proto_quire_v1_statistics_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

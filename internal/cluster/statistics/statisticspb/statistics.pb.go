@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Report counts the commit requests that one gateway finished in the duration before it was sent.
+// Report counts the requests that one gateway finished in the duration before it was sent.
 type Report struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	DurationMs  uint64                 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
@@ -29,10 +29,16 @@ type Report struct {
 	AbortCount  uint64                 `protobuf:"varint,3,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
 	ErrorCount  uint64                 `protobuf:"varint,4,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
 	// Commits and aborts by the index of their latency bucket.
-	LatencyCounts  map[uint32]uint64 `protobuf:"bytes,5,rep,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	ConflictCounts map[string]uint32 `protobuf:"bytes,6,rep,name=conflict_counts,json=conflictCounts,proto3" json:"conflict_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LatencyCounts   map[uint32]uint64 `protobuf:"bytes,5,rep,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ConflictCounts  map[string]uint32 `protobuf:"bytes,6,rep,name=conflict_counts,json=conflictCounts,proto3" json:"conflict_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	FailedReadCount uint64            `protobuf:"varint,7,opt,name=failed_read_count,json=failedReadCount,proto3" json:"failed_read_count,omitempty"`
+	NodeId          uint64            `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	TotalLoad       *Load             `protobuf:"bytes,9,opt,name=total_load,json=totalLoad,proto3" json:"total_load,omitempty"`
+	// The busiest top-level prefixes and folders.
+	TenantLoads   map[string]*Load `protobuf:"bytes,10,rep,name=tenant_loads,json=tenantLoads,proto3" json:"tenant_loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	FolderLoads   map[string]*Load `protobuf:"bytes,11,rep,name=folder_loads,json=folderLoads,proto3" json:"folder_loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -107,6 +113,126 @@ func (x *Report) GetConflictCounts() map[string]uint32 {
 	return nil
 }
 
+func (x *Report) GetFailedReadCount() uint64 {
+	if x != nil {
+		return x.FailedReadCount
+	}
+	return 0
+}
+
+func (x *Report) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Report) GetTotalLoad() *Load {
+	if x != nil {
+		return x.TotalLoad
+	}
+	return nil
+}
+
+func (x *Report) GetTenantLoads() map[string]*Load {
+	if x != nil {
+		return x.TenantLoads
+	}
+	return nil
+}
+
+func (x *Report) GetFolderLoads() map[string]*Load {
+	if x != nil {
+		return x.FolderLoads
+	}
+	return nil
+}
+
+// Load has sums that are estimated from a sample.
+type Load struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	CommitCount     float32                `protobuf:"fixed32,1,opt,name=commit_count,json=commitCount,proto3" json:"commit_count,omitempty"`
+	ReadCount       float32                `protobuf:"fixed32,2,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	FailureCount    float32                `protobuf:"fixed32,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	RequestSeconds  float32                `protobuf:"fixed32,4,opt,name=request_seconds,json=requestSeconds,proto3" json:"request_seconds,omitempty"`
+	TurnCount       float32                `protobuf:"fixed32,5,opt,name=turn_count,json=turnCount,proto3" json:"turn_count,omitempty"`
+	TurnWaitSeconds float32                `protobuf:"fixed32,6,opt,name=turn_wait_seconds,json=turnWaitSeconds,proto3" json:"turn_wait_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Load) Reset() {
+	*x = Load{}
+	mi := &file_internal_cluster_statistics_statisticspb_statistics_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Load) ProtoMessage() {}
+
+func (x *Load) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_statistics_statisticspb_statistics_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Load.ProtoReflect.Descriptor instead.
+func (*Load) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_statistics_statisticspb_statistics_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Load) GetCommitCount() float32 {
+	if x != nil {
+		return x.CommitCount
+	}
+	return 0
+}
+
+func (x *Load) GetReadCount() float32 {
+	if x != nil {
+		return x.ReadCount
+	}
+	return 0
+}
+
+func (x *Load) GetFailureCount() float32 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *Load) GetRequestSeconds() float32 {
+	if x != nil {
+		return x.RequestSeconds
+	}
+	return 0
+}
+
+func (x *Load) GetTurnCount() float32 {
+	if x != nil {
+		return x.TurnCount
+	}
+	return 0
+}
+
+func (x *Load) GetTurnWaitSeconds() float32 {
+	if x != nil {
+		return x.TurnWaitSeconds
+	}
+	return 0
+}
+
 type ReportResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -115,7 +241,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_internal_cluster_statistics_statisticspb_statistics_proto_msgTypes[1]
+	mi := &file_internal_cluster_statistics_statisticspb_statistics_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -127,7 +253,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_statistics_statisticspb_statistics_proto_msgTypes[1]
+	mi := &file_internal_cluster_statistics_statisticspb_statistics_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -140,14 +266,14 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_statistics_statisticspb_statistics_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_statistics_statisticspb_statistics_proto_rawDescGZIP(), []int{2}
 }
 
 var File_internal_cluster_statistics_statisticspb_statistics_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_statistics_statisticspb_statistics_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/statistics/statisticspb/statistics.proto\x12\x19quire.internal.statistics\"\xd0\x03\n" +
+	"9internal/cluster/statistics/statisticspb/statistics.proto\x12\x19quire.internal.statistics\"\xc5\a\n" +
 	"\x06Report\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x04R\n" +
 	"durationMs\x12!\n" +
@@ -157,13 +283,35 @@ const file_internal_cluster_statistics_statisticspb_statistics_proto_rawDesc = "
 	"\verror_count\x18\x04 \x01(\x04R\n" +
 	"errorCount\x12[\n" +
 	"\x0elatency_counts\x18\x05 \x03(\v24.quire.internal.statistics.Report.LatencyCountsEntryR\rlatencyCounts\x12^\n" +
-	"\x0fconflict_counts\x18\x06 \x03(\v25.quire.internal.statistics.Report.ConflictCountsEntryR\x0econflictCounts\x1a@\n" +
+	"\x0fconflict_counts\x18\x06 \x03(\v25.quire.internal.statistics.Report.ConflictCountsEntryR\x0econflictCounts\x12*\n" +
+	"\x11failed_read_count\x18\a \x01(\x04R\x0ffailedReadCount\x12\x17\n" +
+	"\anode_id\x18\b \x01(\x04R\x06nodeId\x12>\n" +
+	"\n" +
+	"total_load\x18\t \x01(\v2\x1f.quire.internal.statistics.LoadR\ttotalLoad\x12U\n" +
+	"\ftenant_loads\x18\n" +
+	" \x03(\v22.quire.internal.statistics.Report.TenantLoadsEntryR\vtenantLoads\x12U\n" +
+	"\ffolder_loads\x18\v \x03(\v22.quire.internal.statistics.Report.FolderLoadsEntryR\vfolderLoads\x1a@\n" +
 	"\x12LatencyCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13ConflictCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x10\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a_\n" +
+	"\x10TenantLoadsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.quire.internal.statistics.LoadR\x05value:\x028\x01\x1a_\n" +
+	"\x10FolderLoadsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.quire.internal.statistics.LoadR\x05value:\x028\x01\"\xe1\x01\n" +
+	"\x04Load\x12!\n" +
+	"\fcommit_count\x18\x01 \x01(\x02R\vcommitCount\x12\x1d\n" +
+	"\n" +
+	"read_count\x18\x02 \x01(\x02R\treadCount\x12#\n" +
+	"\rfailure_count\x18\x03 \x01(\x02R\ffailureCount\x12'\n" +
+	"\x0frequest_seconds\x18\x04 \x01(\x02R\x0erequestSeconds\x12\x1d\n" +
+	"\n" +
+	"turn_count\x18\x05 \x01(\x02R\tturnCount\x12*\n" +
+	"\x11turn_wait_seconds\x18\x06 \x01(\x02R\x0fturnWaitSeconds\"\x10\n" +
 	"\x0eReportResponseBIZGgithub.com/palisade-docs/quire/internal/cluster/statistics/statisticspbb\x06proto3"
 
 var (
@@ -178,21 +326,29 @@ func file_internal_cluster_statistics_statisticspb_statistics_proto_rawDescGZIP(
 	return file_internal_cluster_statistics_statisticspb_statistics_proto_rawDescData
 }
 
-var file_internal_cluster_statistics_statisticspb_statistics_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_cluster_statistics_statisticspb_statistics_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_statistics_statisticspb_statistics_proto_goTypes = []any{
 	(*Report)(nil),         // 0: quire.internal.statistics.Report
-	(*ReportResponse)(nil), // 1: quire.internal.statistics.ReportResponse
-	nil,                    // 2: quire.internal.statistics.Report.LatencyCountsEntry
-	nil,                    // 3: quire.internal.statistics.Report.ConflictCountsEntry
+	(*Load)(nil),           // 1: quire.internal.statistics.Load
+	(*ReportResponse)(nil), // 2: quire.internal.statistics.ReportResponse
+	nil,                    // 3: quire.internal.statistics.Report.LatencyCountsEntry
+	nil,                    // 4: quire.internal.statistics.Report.ConflictCountsEntry
+	nil,                    // 5: quire.internal.statistics.Report.TenantLoadsEntry
+	nil,                    // 6: quire.internal.statistics.Report.FolderLoadsEntry
 }
 var file_internal_cluster_statistics_statisticspb_statistics_proto_depIdxs = []int32{
-	2, // 0: quire.internal.statistics.Report.latency_counts:type_name -> quire.internal.statistics.Report.LatencyCountsEntry
-	3, // 1: quire.internal.statistics.Report.conflict_counts:type_name -> quire.internal.statistics.Report.ConflictCountsEntry
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: quire.internal.statistics.Report.latency_counts:type_name -> quire.internal.statistics.Report.LatencyCountsEntry
+	4, // 1: quire.internal.statistics.Report.conflict_counts:type_name -> quire.internal.statistics.Report.ConflictCountsEntry
+	1, // 2: quire.internal.statistics.Report.total_load:type_name -> quire.internal.statistics.Load
+	5, // 3: quire.internal.statistics.Report.tenant_loads:type_name -> quire.internal.statistics.Report.TenantLoadsEntry
+	6, // 4: quire.internal.statistics.Report.folder_loads:type_name -> quire.internal.statistics.Report.FolderLoadsEntry
+	1, // 5: quire.internal.statistics.Report.TenantLoadsEntry.value:type_name -> quire.internal.statistics.Load
+	1, // 6: quire.internal.statistics.Report.FolderLoadsEntry.value:type_name -> quire.internal.statistics.Load
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_statistics_statisticspb_statistics_proto_init() }
@@ -206,7 +362,7 @@ func file_internal_cluster_statistics_statisticspb_statistics_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_statistics_statisticspb_statistics_proto_rawDesc), len(file_internal_cluster_statistics_statisticspb_statistics_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

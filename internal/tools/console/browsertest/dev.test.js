@@ -131,11 +131,11 @@ test("the console of a dev cluster", testOptions, async (suite) => {
     await page.route("**/GetClusterStatus", (route) => route.fulfill({ json: { cluster_id: "mock", leader: "1", nodes } }));
     await page.getByRole("link", { name: "Overview" }).click();
     await page.getByText("99 of 100 up").waitFor();
-    assert.match((await page.locator("tbody tr").first().textContent()) ?? "", /down.*host-251:7400/);
+    assert.match((await page.getByRole("region", { name: "Nodes" }).locator("tbody tr").first().textContent()) ?? "", /down.*host-251:7400/);
     await page.getByRole("button", { name: "Node 77 at" }).click();
-    assert.match((await page.locator("tbody tr").textContent()) ?? "", /host-77:7400/);
+    assert.match((await page.getByRole("region", { name: "Nodes" }).locator("tbody tr").textContent()) ?? "", /host-77:7400/);
     await page.getByLabel("Filter nodes").fill("host-299");
-    assert.match((await page.locator("tbody tr").textContent()) ?? "", /host-299:7400/);
+    assert.match((await page.getByRole("region", { name: "Nodes" }).locator("tbody tr").textContent()) ?? "", /host-299:7400/);
   });
 
   await suite.test("a page of another origin can neither call the cluster nor run an object", async (t) => {

@@ -4,6 +4,8 @@ import { ApiError } from "./api.js";
 
 /** @typedef {Node | string} Child */
 
+const maxShownMessageCount = 8;
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag @param {NoInfer<Partial<HTMLElementTagNameMap[Tag]>>} properties @param {Child[]} children
@@ -50,6 +52,20 @@ export function createTable(columns, rows) {
   const createRow = (cells) => createElement("tr", {}, ...cells.map((cell, index) => createElement("td", { className: columns[index][1] ?? "" }, cell)));
   const head = createElement("thead", {}, createElement("tr", {}, ...headings));
   return createBlock("table-container", createElement("table", {}, head, createElement("tbody", {}, ...rows.map(createRow))));
+}
+
+/** Replaces the children of container, and keeps the scroll offset of its table. @param {Element} container @param {Child[]} children */
+export function refreshChildren(container, ...children) {
+  const left = container.querySelector(".table-container")?.scrollLeft;
+  container.replaceChildren(...children);
+  container.querySelector(".table-container")?.scrollTo({ left });
+}
+
+/** @param {string} className @param {string[]} messages */
+export function createMessageList(className, messages = []) {
+  const hiddenCount = messages.length - maxShownMessageCount;
+  const shown = hiddenCount > 1 ? [...messages.slice(0, maxShownMessageCount), `${hiddenCount} more; see “quire cluster status”`] : messages;
+  return createElement("ul", { className: `messages ${className}`, hidden: !shown.length }, ...shown.map((text) => createElement("li", {}, text)));
 }
 
 /** @param {[term: string, description: Child][]} entries */

@@ -1,32 +1,24 @@
-// Health, plots, nodes and contention.
+// Health, plots, nodes, load and contention.
 
 import { ApiError, pollMethod } from "./api.js";
-import { createBlock, createCard, createElement, createErrorMessage, createNameLink, createPlaceholder, createSpan } from "./dom.js";
+import { createBlock, createCard, createElement, createErrorMessage, createMessageList, createNameLink, createPlaceholder, createSpan, refreshChildren } from "./dom.js";
 import { formatCount, formatDuration, formatQuantity } from "./format.js";
+import { createFolderCard, createTenantCard } from "./load.js";
 import { NodeList } from "./nodes.js";
 import { createLinearAxis, createLogarithmicAxis, Plot } from "./plot.js";
 
 /** @import { ClusterStatus, CommitSample, Statistics } from "../types.js" */
-
-const maxShownMessageCount = 8;
 
 /** @param {string} label @param {Node | string} value */
 function createFigure(label, value) {
   return createBlock("figure", createSpan("muted", label), createSpan("value", value));
 }
 
-/** @param {string} className @param {string[]} messages */
-function createMessageList(className, messages = []) {
-  const hiddenCount = messages.length - maxShownMessageCount;
-  const shown = hiddenCount > 1 ? [...messages.slice(0, maxShownMessageCount), `${hiddenCount} more; see “quire cluster status”`] : messages;
-  return createElement("ul", { className: `messages ${className}`, hidden: !shown.length }, ...shown.map((text) => createElement("li", {}, text)));
-}
-
 /** @param {ClusterStatus} status */
 function createRepairProgress({ repair = {}, shard_count = "0", blob_group_count = "0" }) {
   const totalCount = Number(shard_count) + Number(blob_group_count);
   const degradedCount = Number(repair.degraded_shard_count ?? 0) + Number(repair.degraded_blob_group_count ?? 0);
-  if (!degradedCount && !repair.move_count) return "";
+  if (!repair.move_count) return "";
   return createBlock(
     "repair",
     createElement("strong", {}, degradedCount ? "Repair" : "Rebalancing"),
@@ -35,10 +27,26 @@ function createRepairProgress({ repair = {}, shard_count = "0", blob_group_count
   );
 }
 
+/** Returns the severity and the label. @param {ClusterStatus} status */
+function describeHealth({ healthy, nodes = [], tolerated_failures: toleratedCount = 0 }) {
+  if (!healthy) return toleratedCount < 0 ? ["bad", "Data unavailable"] : ["warning", "Degraded"];
+  const slowCount = nodes.filter((node) => node.slow_reason).length;
+  return slowCount ? ["warning", formatQuantity(slowCount, "slow node")] : ["good", "Healthy"];
+}
+
+/** Replaces the health card while the status call fails. @param {unknown} error */
+function createUnknownHealthCard(error) {
+  const hasNoLeader = error instanceof ApiError && error.code === "unavailable";
+  const [health, nextStep] = hasNoLeader
+    ? ["No leader", "This node reaches no leader, so its commits and fresh reads fail. Start a majority of the voters, and check the network between them; “quire cluster status” says what each voter waits for"]
+    : ["Unknown", "This node gives no status. Check its process and its network, or run “quire cluster status” against another node"];
+  return createCard("Cluster", "", createFigure("Health", createSpan("health bad", health)), createMessageList("bad", [nextStep]));
+}
+
 /** @param {ClusterStatus} status */
 function createHealthCard(status) {
   const { nodes = [], tolerated_failures: toleratedCount = 0 } = status;
-  const [severity, health] = status.healthy ? ["good", "Healthy"] : toleratedCount < 0 ? ["bad", "Data unavailable"] : ["warning", "Degraded"];
+  const [severity, health] = describeHealth(status);
   const figures = createBlock(
     "figures",
     createFigure("Health", createSpan(`health ${severity}`, health)),
@@ -72,15 +80,16 @@ function getAbortPercent({ commits_per_second: commitRate = 0, aborts_per_second
 
 function createPlots() {
   return [
-    new Plot("Commit rate", "per second", createLinearAxis, [
-      { label: "commits", color: "blue", getValue: (sample) => sample.commits_per_second ?? 0 },
-      { label: "errors", color: "red", getValue: (sample) => sample.errors_per_second ?? 0 },
-    ]),
+    new Plot("Commit rate", "per second", createLinearAxis, [{ label: "commits", color: "blue", getValue: (sample) => sample.commits_per_second ?? 0 }]),
     new Plot("Commit latency", "milliseconds", createLogarithmicAxis, [
       { label: "p50", color: "blue", getValue: (sample) => sample.latency_p50_ms },
       { label: "p99", color: "purple", getValue: (sample) => sample.latency_p99_ms },
     ]),
     new Plot("Abort rate", "percent of decisions", createLinearAxis, [{ label: "aborted", color: "orange", getValue: getAbortPercent }]),
+    new Plot("Failures", "per second", createLinearAxis, [
+      { label: "commits", color: "red", getValue: (sample) => sample.errors_per_second ?? 0 },
+      { label: "reads", color: "purple", getValue: (sample) => sample.failed_reads_per_second ?? 0 },
+    ]),
   ];
 }
 
@@ -99,16 +108,23 @@ export function createOverview(signal) {
   const healthSlot = createBlock("slot", createCard("Cluster", "", createPlaceholder("Loading…")));
   const plotRow = createBlock("plots", ...plots.map((plot) => plot.element));
   const contentionSlot = createBlock("slot", createCard("Most contended folders", "", createPlaceholder("Loading…")));
-  const content = createBlock("stack", healthSlot, plotRow, createBlock("columns", nodeList.element, contentionSlot));
+  const tenantSlot = createBlock("slot");
+  const folderSlot = createBlock("slot");
+  const loadRow = createBlock("loads", tenantSlot, folderSlot);
+  const content = createBlock("stack", healthSlot, plotRow, nodeList.element, loadRow, contentionSlot);
 
   /** @type {ClusterStatus | undefined} */
   let lastStatus;
   /** @type {{ status?: unknown, statistics?: unknown }} */
   const errors = {};
-  /** Dims the parts whose last call failed. @param {"status" | "statistics"} source @param {unknown} error */
+  /** Withdraws a status, or dims statistics, whose last call failed. @param {"status" | "statistics"} source @param {unknown} error */
   function setError(source, error) {
     errors[source] = error;
-    for (const element of source === "status" ? [healthSlot, nodeList.element] : [plotRow, contentionSlot]) element.classList.toggle("stale", Boolean(error));
+    for (const element of [plotRow, loadRow, contentionSlot]) element.classList.toggle("stale", Boolean(errors.statistics));
+    if (source === "status" && error) {
+      healthSlot.replaceChildren(createUnknownHealthCard(error));
+      nodeList.clearStates();
+    }
     const shown = errors.status ?? errors.statistics;
     const isUnreachable = shown instanceof ApiError && shown.code === "unreachable";
     errorSlot.replaceChildren(...(shown ? [createErrorMessage(shown, isUnreachable ? createFailoverLinks(lastStatus) : "")] : []));
@@ -127,6 +143,9 @@ export function createOverview(signal) {
   function showStatistics(statistics) {
     setError("statistics", undefined);
     for (const plot of plots) plot.setStatistics(statistics);
+    nodeList.setStatistics(statistics);
+    refreshChildren(tenantSlot, createTenantCard(statistics));
+    refreshChildren(folderSlot, createFolderCard(statistics));
     contentionSlot.replaceChildren(createContentionCard(statistics));
   }
 

@@ -2,7 +2,7 @@
 //
 // Source: proto/quire/v1/statistics.proto
 
-// Recent commit statistics of the whole cluster.
+// Recent request statistics of the whole cluster.
 package quirev1connect
 
 import (
