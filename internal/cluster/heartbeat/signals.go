@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/outlier"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -83,6 +84,7 @@ type signalMeter struct {
 	roundTrips map[topology.NodeID]sampleWindow
 	// syncLatencies has the mean of each heartbeat interval, and cpuTimes the process's total.
 	syncLatencies, cpuTimes sampleWindow
+	schedulerDelays         sampleWindow
 	// pauses is a ring buffer with the lateness of each timer probe, or 0 if that was below minPause.
 	pauses         [timerProbeCount]time.Duration
 	nextPauseIndex int
@@ -94,16 +96,21 @@ func newSignalMeter() *signalMeter {
 
 func (m *signalMeter) runTimerProbes(ctx context.Context) {
 	for start := time.Now(); lifetime.Sleep(ctx, timerProbeInterval); start = time.Now() {
-		m.recordTimerLateness(time.Since(start) - timerProbeInterval)
+		wakeTime := time.Now()
+		// A goroutine that a timer wakes runs next. One that yields waits in the run queue, like a socket's reader.
+		runtime.Gosched()
+		now := time.Now()
+		m.recordTimerProbe(wakeTime.Sub(start)-timerProbeInterval, now.Sub(wakeTime), now)
 	}
 }
 
-func (m *signalMeter) recordTimerLateness(lateness time.Duration) {
+func (m *signalMeter) recordTimerProbe(lateness, schedulerDelay time.Duration, now time.Time) {
 	if lateness < minPause {
 		lateness = 0
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.schedulerDelays = m.schedulerDelays.addSample(schedulerDelay, 1, now)
 	m.pauses[m.nextPauseIndex] = lateness
 	m.nextPauseIndex = (m.nextPauseIndex + 1) % timerProbeCount
 }
@@ -122,7 +129,7 @@ func (m *signalMeter) takeSignals(syncs disk.SyncTotals, cpuTime time.Duration, 
 		weight := min(max(minSyncWeight, float64(syncs.Duration)/float64(fullWeightSyncTime)), 1)
 		m.syncLatencies = m.syncLatencies.addSample(syncs.Duration/time.Duration(syncs.Count), weight, now)
 	}
-	signals := &topologypb.NodeSignals{SyncLatencyMs: m.syncLatencies.getQuantileMs(0.25, now)}
+	signals := &topologypb.NodeSignals{SyncLatencyMs: m.syncLatencies.getQuantileMs(0.25, now), SchedulerDelayMs: m.schedulerDelays.getQuantileMs(0.5, now)}
 	for voter, window := range m.roundTrips {
 		if window.isExpired(now) {
 			delete(m.roundTrips, voter)
@@ -140,6 +147,7 @@ func (m *signalMeter) takeSignals(syncs disk.SyncTotals, cpuTime time.Duration, 
 		pausedTime += pause
 	}
 	// Timers are also late while the process itself occupies every core.
-	signals.PausedFraction = min(float32(pausedTime)/float32(pausedTime+timerProbeCount*timerProbeInterval), 1-signals.CpuUtilization)
+	idleFraction := max(0, 1-signals.CpuUtilization/outlier.BusyUtilization)
+	signals.PausedFraction = min(float32(pausedTime)/float32(pausedTime+timerProbeCount*timerProbeInterval), idleFraction)
 	return signals
 }

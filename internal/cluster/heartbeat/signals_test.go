@@ -62,7 +62,7 @@ func (s *signalSimulation) runInterval(model nodeModel) {
 		}
 		for elapsed := time.Duration(0); elapsed < minInterval; elapsed += 3*timerProbeInterval + models[index].pause {
 			for _, lateness := range []time.Duration{s.drawDuration(0, 1), s.drawDuration(0, 11), models[index].pause} {
-				meter.recordTimerLateness(lateness)
+				meter.recordTimerProbe(lateness, 0, s.input.Now)
 			}
 		}
 		syncLatency, cpuTime := s.drawDuration(0.2, 3), time.Duration(0)
@@ -97,7 +97,7 @@ func TestShortBurstsAndOnePauseAreNotMarked(t *testing.T) {
 	s := newSignalSimulation()
 	for range 100 {
 		s.runUntilChange(nodeModel{}, 3*time.Second)
-		s.meters[0].recordTimerLateness(time.Second)
+		s.meters[0].recordTimerProbe(time.Second, 0, s.input.Now)
 		s.runUntilChange(nodeModel{sendDelay: time.Second, syncDelay: time.Second}, 3*minInterval)
 		if evidence := s.verdict.FindEvidence(1); evidence != nil {
 			t.Fatalf("node 1 is marked with %+v", evidence)

@@ -19,17 +19,28 @@ const (
 )
 
 // tolerance is how far a value may exceed the peers' median: by absolute plus relative times that median.
-type tolerance struct{ absolute, relative float32 }
+type tolerance struct {
+	absolute, relative float32
+	// schedulerDelayCount bounds the waits in the node's own run queue that a measured duration includes.
+	schedulerDelayCount float32
+}
+
+// coverSchedulerDelay keeps a node from being marked for its own load, which would only move that load to the next node.
+func (t tolerance) coverSchedulerDelay(signals *topologypb.NodeSignals) tolerance {
+	t.absolute = max(t.absolute, t.schedulerDelayCount*signals.SchedulerDelayMs)
+	return t
+}
 
 var (
-	roundTripTolerance = tolerance{absolute: 25, relative: 0.25}
-	// busyRoundTripTolerance applies from busyUtilization on, where replies wait for the node's own scheduler.
-	busyRoundTripTolerance = tolerance{absolute: 37, relative: 0.25}
-	syncTolerance          = tolerance{absolute: 10, relative: 2}
+	roundTripTolerance = tolerance{absolute: 25, relative: 0.25, schedulerDelayCount: 8}
+	// busyRoundTripTolerance applies from BusyUtilization on, where sockets are polled less often.
+	busyRoundTripTolerance = tolerance{absolute: 37, relative: 0.25, schedulerDelayCount: 8}
+	syncTolerance          = tolerance{absolute: 10, relative: 2, schedulerDelayCount: 3}
 	pauseTolerance         = tolerance{absolute: 0.2, relative: 1}
 )
 
-const busyUtilization = 0.75
+// BusyUtilization is the CPU utilization from which a process counts as saturated.
+const BusyUtilization = 0.75
 
 // Evidence compares one signal of a node with the median of its peers.
 type Evidence struct {
@@ -69,15 +80,15 @@ func listMeasurements(node *topologypb.Node, signals *topologypb.NodeSignals) []
 	pauses := []measurement{{peerGroup{cause: CausePauses, roles: roles}, signals.PausedFraction, pauseTolerance}}
 	var syncs, roundTrips []measurement
 	if signals.SyncLatencyMs > 0 {
-		syncs = []measurement{{peerGroup{cause: CauseDisk, roles: roles}, signals.SyncLatencyMs, syncTolerance}}
+		syncs = []measurement{{peerGroup{cause: CauseDisk, roles: roles}, signals.SyncLatencyMs, syncTolerance.coverSchedulerDelay(signals)}}
 	}
 	networkTolerance := roundTripTolerance
-	if signals.CpuUtilization >= busyUtilization {
+	if signals.CpuUtilization >= BusyUtilization {
 		networkTolerance = busyRoundTripTolerance
 	}
 	for _, roundTrip := range signals.RoundTrips {
 		group := peerGroup{cause: CauseNetwork, voterID: roundTrip.VoterId, zone: node.Zone}
-		roundTrips = append(roundTrips, measurement{group, roundTrip.MinimumMs, networkTolerance})
+		roundTrips = append(roundTrips, measurement{group, roundTrip.MinimumMs, networkTolerance.coverSchedulerDelay(signals)})
 	}
 	return [][]measurement{pauses, syncs, roundTrips}
 }

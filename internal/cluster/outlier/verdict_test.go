@@ -60,6 +60,11 @@ func TestComputeVerdictMarksOnlyOutliers(t *testing.T) {
 		{"delayed voter", newInput(3, 3, 1), func(input Input) { addSendDelay(input, 40, 2) }, []uint64{2}},
 		{"delayed busy voter", newInput(3, 3, 1), func(input Input) { addSendDelay(input, 40, 2); input.Signals[2].CpuUtilization = 1 }, []uint64{2}},
 		{"scheduler delay of a busy voter", newInput(3, 3, 1), func(input Input) { addSendDelay(input, 30, 2); input.Signals[2].CpuUtilization = 1 }, nil},
+		{"overloaded voter", newInput(3, 3, 1), func(input Input) {
+			addSendDelay(input, 150, 2)
+			setSyncLatency(input, 40, 2)
+			input.Signals[2].SchedulerDelayMs = 40
+		}, nil},
 		{"delayed node that is alone in its zone", newInput(3, 3, 3), func(input Input) { addSendDelay(input, 40, 2) }, []uint64{2}},
 		{"delayed node whose only zone peer is a voter", newInput(6, 3, 3), func(input Input) { addSendDelay(input, 40, 5) }, []uint64{5}},
 		{"zone without a voter", newInput(12, 3, 4), func(Input) {}, nil},

@@ -1676,8 +1676,10 @@ type NodeSignals struct {
 	PausedFraction float32 `protobuf:"fixed32,3,opt,name=paused_fraction,json=pausedFraction,proto3" json:"paused_fraction,omitempty"`
 	// The process's CPU time as a fraction of its cores.
 	CpuUtilization float32 `protobuf:"fixed32,4,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The median time for which a goroutine waits behind the process's own runnable goroutines.
+	SchedulerDelayMs float32 `protobuf:"fixed32,5,opt,name=scheduler_delay_ms,json=schedulerDelayMs,proto3" json:"scheduler_delay_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeSignals) Reset() {
@@ -1734,6 +1736,13 @@ func (x *NodeSignals) GetPausedFraction() float32 {
 func (x *NodeSignals) GetCpuUtilization() float32 {
 	if x != nil {
 		return x.CpuUtilization
+	}
+	return 0
+}
+
+func (x *NodeSignals) GetSchedulerDelayMs() float32 {
+	if x != nil {
+		return x.SchedulerDelayMs
 	}
 	return 0
 }
@@ -2218,13 +2227,14 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12=\n" +
 	"\x06shards\x18\x0e \x01(\v2%.quire.internal.topology.ShardReportsR\x06shards\x12X\n" +
 	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\x12>\n" +
-	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\"\xcc\x01\n" +
+	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\"\xfa\x01\n" +
 	"\vNodeSignals\x12C\n" +
 	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
 	"roundTrips\x12&\n" +
 	"\x0fsync_latency_ms\x18\x02 \x01(\x02R\rsyncLatencyMs\x12'\n" +
 	"\x0fpaused_fraction\x18\x03 \x01(\x02R\x0epausedFraction\x12'\n" +
-	"\x0fcpu_utilization\x18\x04 \x01(\x02R\x0ecpuUtilization\"E\n" +
+	"\x0fcpu_utilization\x18\x04 \x01(\x02R\x0ecpuUtilization\x12,\n" +
+	"\x12scheduler_delay_ms\x18\x05 \x01(\x02R\x10schedulerDelayMs\"E\n" +
 	"\tRoundTrip\x12\x19\n" +
 	"\bvoter_id\x18\x01 \x01(\x04R\avoterId\x12\x1d\n" +
 	"\n" +

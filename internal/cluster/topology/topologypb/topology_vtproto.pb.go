@@ -547,6 +547,7 @@ func (m *NodeSignals) CloneVT() *NodeSignals {
 	r.SyncLatencyMs = m.SyncLatencyMs
 	r.PausedFraction = m.PausedFraction
 	r.CpuUtilization = m.CpuUtilization
+	r.SchedulerDelayMs = m.SchedulerDelayMs
 	if rhs := m.RoundTrips; rhs != nil {
 		tmpContainer := make([]*RoundTrip, len(rhs))
 		for k, v := range rhs {
@@ -2253,6 +2254,12 @@ func (m *NodeSignals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SchedulerDelayMs != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.SchedulerDelayMs))))
+		i--
+		dAtA[i] = 0x2d
+	}
 	if m.CpuUtilization != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.CpuUtilization))))
@@ -3210,6 +3217,9 @@ func (m *NodeSignals) SizeVT() (n int) {
 		n += 5
 	}
 	if m.CpuUtilization != 0 {
+		n += 5
+	}
+	if m.SchedulerDelayMs != 0 {
 		n += 5
 	}
 	n += len(m.unknownFields)
@@ -7810,6 +7820,17 @@ func (m *NodeSignals) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.CpuUtilization = float32(math.Float32frombits(v))
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchedulerDelayMs", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.SchedulerDelayMs = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12968,6 +12989,17 @@ func (m *NodeSignals) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.CpuUtilization = float32(math.Float32frombits(v))
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchedulerDelayMs", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.SchedulerDelayMs = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
