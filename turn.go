@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// defaultTurnHold is how long the turn of a first attempt can delay other transactions.
-	defaultTurnHold = 100 * time.Millisecond
+	// defaultTurnHold is how long the turn of a first attempt can delay other transactions. It includes
+	// the commit, which takes over 100 ms in an overloaded cluster.
+	defaultTurnHold = 350 * time.Millisecond
 	// A later turn is requested for twice the duration of the last attempt, plus turnHoldMargin.
 	turnHoldMargin = 20 * time.Millisecond
 )

@@ -29,6 +29,8 @@ const (
 	maxPendingBatches = 16
 	// A commit above maxBatchBytes is a batch of its own, and only one such is stored at a time.
 	maxBatchBytes = 1 << 20
+	// A stored batch waits for the answers of homes for 1/homeWaitDivisor of the mean duration of a batch.
+	homeWaitDivisor = 8
 	// storeTimeout bounds queueing and storing a batch, plus storeTimeoutPerMiB for its size.
 	storeTimeout       = 2 * time.Second
 	storeTimeoutPerMiB = 250 * time.Millisecond
@@ -42,8 +44,13 @@ type batchItem struct {
 	recipients     []topology.NodeID
 	// deadline is zero for a commit that is not small.
 	deadline time.Time
-	// checkRecord, if set, runs while the bundle is stored. The record is proposed only if it returns nil.
-	checkRecord func() error
+	// registrations are sent while the bundle is stored. If one is then pending, or hasOtherChecks is set,
+	// the record is late: it is proposed by itself, once finishChecks has returned nil.
+	registrations  []registration
+	hasOtherChecks bool
+	finishChecks   func() error
+	// isLate receives one value: true when the batch leaves the record out, or false when the batch has ended.
+	isLate chan bool
 }
 
 // commitBatch is the transactions that share one bundle batch and one log entry.
@@ -51,11 +58,9 @@ type commitBatch struct {
 	queue     *batchQueue
 	bundles   blob.Batch
 	byteCount int
-	// records has one element for each bundle. One whose check has not passed is empty, which the
-	// certifier ignores. The batcher's mutex guards it until isSealed is set.
-	records  [][]byte
-	isSealed bool
-	// ref and storeErr are set before isSealed.
+	items     []batchItem
+	homeCalls []*homeCall
+	// ref and storeErr are set before any item is told that it is late.
 	ref      object.BatchRef
 	storeErr error
 	// deadline is the earliest of its items, or zero.
@@ -85,7 +90,7 @@ func newCommitBatch(queue *batchQueue) *commitBatch {
 	capacity := queue.latest.Size + queue.latest.Size/4
 	return &commitBatch{
 		queue: queue, bundles: blob.Batch{Bundles: make([][]byte, 0, capacity), Recipients: make([][]topology.NodeID, 0, capacity)},
-		records: make([][]byte, 0, capacity), done: make(chan struct{}),
+		items: make([]batchItem, 0, capacity), done: make(chan struct{}),
 	}
 }
 
@@ -100,6 +105,7 @@ type batchQueue struct {
 
 // batcher groups commits. Each batch is stored and proposed by a goroutine of its own.
 type batcher struct {
+	peers      *topology.Peers
 	blobs      *blob.Client
 	sequencer  *sequencer.Client
 	background *throttle.Limiter
@@ -113,9 +119,9 @@ type batcher struct {
 	withBundles, withoutBundles batchQueue
 }
 
-func newBatcher(blobs *blob.Client, sequencerClient *sequencer.Client, background *throttle.Limiter, metrics *metrics) *batcher {
+func newBatcher(config Config, metrics *metrics) *batcher {
 	return &batcher{
-		blobs: blobs, sequencer: sequencerClient, background: background, metrics: metrics,
+		peers: config.Peers, blobs: config.Blobs, sequencer: config.Sequencer, background: config.Background, metrics: metrics,
 		bulkSlot:       make(chan struct{}, 1),
 		withBundles:    batchQueue{slots: make(chan struct{}, maxPendingBatches)},
 		withoutBundles: batchQueue{slots: make(chan struct{}, maxPendingBatches)},
@@ -127,26 +133,17 @@ func (b *batcher) getMeanDuration() time.Duration { return time.Duration(b.meanD
 // submit returns the outcome of item and the version after its log entry. It takes no context: a batch
 // serves many callers, and every step of it has a timeout. It returns only after the batch has ended.
 func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, error) {
+	item.isLate = make(chan bool, 1)
 	batch, index := b.addItem(item)
-	defer func() { <-batch.done }()
-	if item.checkRecord != nil {
-		if err := item.checkRecord(); err != nil {
-			return certifier.Outcome{}, 0, err
-		}
-		b.mutex.Lock()
-		isLate := batch.isSealed
-		if !isLate {
-			batch.records[index] = item.record
-		}
-		b.mutex.Unlock()
-		if isLate {
-			// The record takes a log entry of its own, which names the same stored batch.
-			b.metrics.lateCount.Inc()
-			return b.proposeRecords(batch, append(make([][]byte, index), item.record), item.deadline).getOutcome(index)
-		}
+	if isLate := <-item.isLate; !isLate {
+		return batch.result.getOutcome(index)
 	}
-	<-batch.done
-	return batch.result.getOutcome(index)
+	defer func() { <-batch.done }()
+	if err := item.finishChecks(); err != nil {
+		return certifier.Outcome{}, 0, err
+	}
+	b.metrics.lateCount.Inc()
+	return b.proposeRecords(batch, append(make([][]byte, index), item.record), item.deadline).getOutcome(index)
 }
 
 // addItem returns the batch that item has joined, and its index there.
@@ -171,9 +168,10 @@ func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 			queue.open = batch
 		}
 	}
-	index := len(batch.records)
-	if batch.records = append(batch.records, nil); item.checkRecord == nil {
-		batch.records[index] = item.record
+	index := len(batch.items)
+	batch.items = append(batch.items, item)
+	for index := range item.registrations {
+		batch.homeCalls = item.registrations[index].joinCall(batch.homeCalls)
 	}
 	batch.bundles.Bundles = append(batch.bundles.Bundles, item.bundle)
 	batch.bundles.Recipients = append(batch.bundles.Recipients, item.recipients)
@@ -188,13 +186,13 @@ func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 		go func() {
 			defer close(batch.done)
 			previous.WaitForNext(b.sequencer.ScaleInterval(batchInterval, maxBatchesPerSecond))
-			batch.result = b.runBatch(batch, byteCount)
+			b.runBatch(batch, byteCount)
 		}()
 	}
 	return batch, index
 }
 
-func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) entryResult {
+func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 	startTime := time.Now()
 	storeContext, cancelStore := context.WithTimeout(context.Background(), storeTimeout+time.Duration(firstItemBytes>>20)*storeTimeoutPerMiB)
 	defer cancelStore()
@@ -202,28 +200,57 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) entryResult {
 	if firstItemBytes > maxBatchBytes {
 		slots = b.bulkSlot
 	}
-	if batch.storeErr = b.closeBatch(storeContext, batch, slots); batch.storeErr == nil {
+	batch.storeErr = b.closeBatch(storeContext, batch, slots)
+	for _, call := range batch.homeCalls {
+		go call.sendRequest(b.peers, homeTimeout)
+		defer func() { <-call.done }()
+	}
+	if batch.storeErr == nil {
 		defer func() { <-slots }()
 		batch.ref, batch.storeErr = b.storeBundles(storeContext, batch)
 	}
-	b.mutex.Lock()
-	batch.isSealed = true
-	b.mutex.Unlock()
-	if !slices.ContainsFunc(batch.records, func(record []byte) bool { return record != nil }) {
-		return entryResult{}
+	records, readyCount := b.collectRecords(batch)
+	if readyCount == 0 {
+		return
 	}
-	b.metrics.batchRecords.Observe(float64(len(batch.records)))
-	result := b.proposeRecords(batch, batch.records, batch.deadline)
-	if result.err == nil && slots == b.withBundles.slots {
+	b.metrics.batchRecords.Observe(float64(readyCount))
+	batch.result = b.proposeRecords(batch, records, batch.deadline)
+	for index, item := range batch.items {
+		if records[index] != nil {
+			item.isLate <- false
+		}
+	}
+	if batch.result.err == nil && slots == b.withBundles.slots {
 		duration := time.Since(startTime)
 		b.background.ObserveLatency(throttle.SourceCommit, duration)
 		mean := cmp.Or(b.getMeanDuration(), duration)
 		b.meanDuration.Store(int64(mean + (duration-mean)/8))
 	}
-	return result
 }
 
-// proposeRecords appends one log entry, whose records have the indexes of their bundles in the sealed batch.
+// collectRecords returns one record for each bundle, and wakes the late items. Theirs is empty, which
+// the certifier ignores.
+func (b *batcher) collectRecords(batch *commitBatch) (records [][]byte, readyCount int) {
+	ctx, cancel := context.WithTimeout(context.Background(), b.getMeanDuration()/homeWaitDivisor)
+	defer cancel()
+	for _, call := range batch.homeCalls {
+		select {
+		case <-call.done:
+		case <-ctx.Done():
+		}
+	}
+	records = make([][]byte, len(batch.items))
+	for index, item := range batch.items {
+		if item.hasOtherChecks || slices.ContainsFunc(item.registrations, registration.isPending) {
+			item.isLate <- true
+		} else {
+			records[index], readyCount = item.record, readyCount+1
+		}
+	}
+	return records, readyCount
+}
+
+// proposeRecords appends one log entry, whose records have the indexes of their bundles in the stored batch.
 func (b *batcher) proposeRecords(batch *commitBatch, records [][]byte, deadline time.Time) (result entryResult) {
 	if batch.storeErr != nil {
 		return entryResult{err: batch.storeErr}
@@ -251,7 +278,7 @@ func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan
 	timer.stop()
 	b.mutex.Lock()
 	if queue := batch.queue; queue.open == batch {
-		queue.open, queue.latest = nil, pacing.Batch{StartedAt: time.Now(), Size: len(batch.records), Done: batch.done}
+		queue.open, queue.latest = nil, pacing.Batch{StartedAt: time.Now(), Size: len(batch.items), Done: batch.done}
 	}
 	b.mutex.Unlock()
 	return err

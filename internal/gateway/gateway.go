@@ -47,7 +47,7 @@ func New(config Config) *Gateway {
 	metrics := newMetrics(config.Metrics)
 	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites, view: config.View, cache: newReadCache()}
 	g := &Gateway{
-		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config.Blobs, config.Sequencer, config.Background, metrics),
+		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config, metrics),
 		queues: newQueues(config.Metrics),
 		sealer: newDescriptorSealer(config.TokenSecret),
 	}
@@ -55,7 +55,7 @@ func New(config Config) *Gateway {
 		return g.readAtHome(ctx, request, true, nil)
 	})
 	takeTurnMethod.Handle(config.Server, g.takeTurnAtHome)
-	beginWriteMethod.Handle(config.Server, g.handleBeginWrite)
+	beginWritesMethod.Handle(config.Server, g.handleBeginWrites)
 	endCommitMethod.HandleInOrder(config.Server, g.handleEndCommit)
 	return g
 }

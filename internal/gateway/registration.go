@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -25,12 +26,12 @@ const (
 	// up to maxHolderWait. A home that takes homeTimeout longer is ignored. See journal/home-replica.md.
 	holderWaitFactor = 3
 	maxHolderWait    = 100 * time.Millisecond
-	homeTimeout      = 50 * time.Millisecond
+	homeTimeout      = 100 * time.Millisecond
 )
 
 var (
-	beginWriteMethod = transport.NewMethod[gatewaypb.BeginWriteRequest, gatewaypb.BeginWriteResponse]("gateway.BeginWrite", transport.LaneBundle)
-	endCommitMethod  = transport.NewMethod[gatewaypb.EndCommitRequest, gatewaypb.EndCommitResponse]("gateway.EndCommit", transport.LaneBundle)
+	beginWritesMethod = transport.NewMethod[gatewaypb.BeginWritesRequest, gatewaypb.BeginWritesResponse]("gateway.BeginWrites", transport.LaneBundle)
+	endCommitMethod   = transport.NewMethod[gatewaypb.EndCommitRequest, gatewaypb.EndCommitResponse]("gateway.EndCommit", transport.LaneBundle)
 )
 
 // registration announces a commit to the home of one folder that it writes into.
@@ -40,13 +41,66 @@ type registration struct {
 	// keys are the commit's first keys in folder. Bit i of checkedMask requires keys[i] to be absent.
 	keys        []string
 	checkedMask uint64
-	isContended bool
+	request     *gatewaypb.BeginWriteRequest
+	// call carries request at callIndex.
+	call      *homeCall
+	callIndex int
 }
 
-// planRegistrations returns a registration for each of the first folders that attempt writes into, but
-// for that of its own turn, and the unchecked keys that none of them covers.
+// homeCall is the registrations of one batch at one home.
+type homeCall struct {
+	home    topology.NodeID
+	request gatewaypb.BeginWritesRequest
+	// results is set when done is closed, and is nil after a failure.
+	done    chan struct{}
+	results []*gatewaypb.BeginWriteResponse
+}
+
+// joinCall adds r to the call for its home, which it appends to calls if necessary.
+func (r *registration) joinCall(calls []*homeCall) []*homeCall {
+	index := slices.IndexFunc(calls, func(call *homeCall) bool { return call.home == r.home })
+	if index < 0 {
+		index, calls = len(calls), append(calls, &homeCall{home: r.home, done: make(chan struct{})})
+	}
+	r.call, r.callIndex = calls[index], len(calls[index].request.Writes)
+	r.call.request.Writes = append(r.call.request.Writes, r.request)
+	return calls
+}
+
+func (c *homeCall) sendRequest(peers *topology.Peers, timeout time.Duration) {
+	defer close(c.done)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if response, _ := beginWritesMethod.Call(ctx, peers.GetPeer(c.home), &c.request); len(response.GetResults()) == len(c.request.Writes) {
+		c.results = response.Results
+	}
+}
+
+// getResult returns nil if the call is running or has failed.
+func (r *registration) getResult() *gatewaypb.BeginWriteResponse {
+	select {
+	case <-r.call.done:
+		if r.call.results != nil {
+			return r.call.results[r.callIndex]
+		}
+	default:
+	}
+	return nil
+}
+
+// isPending reports whether the home has not yet let the commit proceed.
+func (r registration) isPending() bool {
+	result := r.getResult()
+	return result == nil || result.IsBlocked || result.OccupiedKey != ""
+}
+
+// planRegistrations returns a registration for each of the first folders that attempt writes into, and the
+// unchecked keys that none of them covers. The folder of its own turn gets one only for such keys.
 func (g *Gateway) planRegistrations(state *topology.State, attempt *commitAttempt) (registrations []registration, otherKeys []string) {
 	uncheckedKeys := sortDistinct(attempt.planner.uncheckedKeys)
+	hasUncheckedKeyIn := func(folder string) bool {
+		return slices.ContainsFunc(attempt.planner.uncheckedKeys, func(key string) bool { return strings.HasPrefix(key, folder) })
+	}
 	for _, key := range attempt.record.WriteKeys {
 		// Every unchecked key is a destination, and so a write key.
 		isUnchecked := len(uncheckedKeys) > 0 && uncheckedKeys[0] == key
@@ -55,7 +109,7 @@ func (g *Gateway) planRegistrations(state *topology.State, attempt *commitAttemp
 		}
 		folder := keyspace.GetFolder(key)
 		index := slices.IndexFunc(registrations, func(r registration) bool { return r.folder == folder })
-		if index < 0 && len(registrations) < maxRegisteredFolderCount && !attempt.turnTicket.HasName(folder) {
+		if index < 0 && len(registrations) < maxRegisteredFolderCount && (!attempt.turnTicket.HasName(folder) || hasUncheckedKeyIn(folder)) {
 			index = len(registrations)
 			registrations = append(registrations, registration{home: g.findHome(state, folder), folder: folder, keys: make([]string, 0, typicalKeyCount/2)})
 		}
@@ -69,13 +123,14 @@ func (g *Gateway) planRegistrations(state *topology.State, attempt *commitAttemp
 			otherKeys = append(otherKeys, key)
 		}
 	}
+	for index := range registrations {
+		registrations[index].request = g.buildRegistrationRequest(attempt, &registrations[index])
+	}
 	return registrations, append(otherKeys, uncheckedKeys...)
 }
 
-// registerCommit returns when the home lets the commit proceed or has failed to answer. It returns nil
-// only if the checked keys are absent at the snapshot.
-func (g *Gateway) registerCommit(ctx context.Context, attempt *commitAttempt, r *registration) error {
-	snapshot, maxWait := attempt.record.Snapshot, min(cmp.Or(holderWaitFactor*g.batcher.getMeanDuration(), maxHolderWait), maxHolderWait)
+func (g *Gateway) buildRegistrationRequest(attempt *commitAttempt, r *registration) *gatewaypb.BeginWriteRequest {
+	maxWait := min(cmp.Or(holderWaitFactor*g.batcher.getMeanDuration(), maxHolderWait), maxHolderWait)
 	request := &gatewaypb.BeginWriteRequest{
 		Folder: r.folder, Names: make([]string, len(r.keys)), Ticket: uint64(attempt.turnTicket), MaxWaitUs: uint32(maxWait.Microseconds()), CheckedMask: r.checkedMask,
 	}
@@ -83,25 +138,32 @@ func (g *Gateway) registerCommit(ctx context.Context, attempt *commitAttempt, r 
 		request.Names[index] = key[len(r.folder):]
 	}
 	if r.checkedMask != 0 {
-		request.Version = g.shards.writes.FindEquivalentVersion(snapshot, r.keys[0])
+		request.Version = g.shards.writes.FindEquivalentVersion(attempt.record.Snapshot, r.keys[0])
 	}
+	return request
+}
+
+// finishRegistration returns when the home lets the commit proceed or has failed to answer. It returns nil
+// only if the checked keys are absent at the snapshot.
+func (g *Gateway) finishRegistration(ctx context.Context, attempt *commitAttempt, r *registration) error {
 	// A commit that holds a turn itself may be what the other holder waits for.
 	maxBlockedTime := turn.MaxHold
 	if attempt.turnTicket != 0 {
 		maxBlockedTime /= 4
 	}
 	for startTime := time.Now(); ; {
-		callContext, cancel := context.WithTimeout(ctx, maxWait+homeTimeout)
-		response, err := beginWriteMethod.Call(callContext, g.config.Peers.GetPeer(r.home), request)
-		cancel()
-		switch r.isContended = response.GetIsContended(); {
-		case err != nil:
-			return checkAbsence(ctx, g.shards, snapshot, selectKeys(r.keys, r.checkedMask))
-		case response.OccupiedKey != "":
-			return newOccupiedError(response.OccupiedKey, snapshot)
-		case !response.IsBlocked || time.Since(startTime) > maxBlockedTime:
+		<-r.call.done
+		switch result := r.getResult(); {
+		case result == nil:
+			return checkAbsence(ctx, g.shards, attempt.record.Snapshot, selectKeys(r.keys, r.checkedMask))
+		case result.OccupiedKey != "":
+			return newOccupiedError(result.OccupiedKey, attempt.record.Snapshot)
+		case !result.IsBlocked || time.Since(startTime) > maxBlockedTime || ctx.Err() != nil:
 			return nil
 		}
+		r.joinCall(nil)
+		r.call.request.MayWait = true
+		r.call.sendRequest(g.config.Peers, maxHolderWait+homeTimeout)
 	}
 }
 
@@ -115,7 +177,15 @@ func selectKeys(keys []string, mask uint64) []string {
 	return selected
 }
 
-func (g *Gateway) handleBeginWrite(ctx context.Context, request *gatewaypb.BeginWriteRequest) (*gatewaypb.BeginWriteResponse, error) {
+func (g *Gateway) handleBeginWrites(ctx context.Context, request *gatewaypb.BeginWritesRequest) (response *gatewaypb.BeginWritesResponse, err error) {
+	response = &gatewaypb.BeginWritesResponse{Results: make([]*gatewaypb.BeginWriteResponse, len(request.Writes))}
+	for index := 0; index < len(request.Writes) && err == nil; index++ {
+		response.Results[index], err = g.beginWrite(ctx, request.Writes[index], request.MayWait)
+	}
+	return response, err
+}
+
+func (g *Gateway) beginWrite(ctx context.Context, request *gatewaypb.BeginWriteRequest, mayWait bool) (*gatewaypb.BeginWriteResponse, error) {
 	keys := make([]string, len(request.Names))
 	for index, name := range request.Names {
 		keys[index] = request.Folder + name
@@ -123,7 +193,9 @@ func (g *Gateway) handleBeginWrite(ctx context.Context, request *gatewaypb.Begin
 	result := turn.Registration{}
 	// A replica that lags would not see the commit in time.
 	if len(keys) > 0 && g.config.Shards.IsLocalCurrent(request.Folder) {
-		result = g.config.Turns.BeginWrite(ctx, turn.Write{Keys: keys, Ticket: turn.Ticket(request.Ticket), MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond})
+		result = g.config.Turns.BeginWrite(ctx, turn.Write{
+			Keys: keys, IsNonblocking: !mayWait, Ticket: turn.Ticket(request.Ticket), MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond,
+		})
 	}
 	response := &gatewaypb.BeginWriteResponse{IsBlocked: result.IsBlocked, IsContended: result.IsContended}
 	entries, err := g.config.Shards.Get(ctx, request.Version, selectKeys(keys, request.CheckedMask))
@@ -136,7 +208,7 @@ func (g *Gateway) handleBeginWrite(ctx context.Context, request *gatewaypb.Begin
 // endRegistrations ends those that their homes will not end by applying the commit.
 func (g *Gateway) endRegistrations(attempt *commitAttempt, registrations []registration) {
 	for _, r := range registrations {
-		attempt.isContended = attempt.isContended || r.isContended
+		attempt.isContended = attempt.isContended || r.getResult().GetIsContended()
 		if !g.isAppliedAtHome(attempt, r.keys[0]) {
 			// A registration whose end is lost expires.
 			_ = endCommitMethod.Send(g.config.Peers.GetPeer(r.home), &gatewaypb.EndCommitRequest{Keys: r.keys, Version: attempt.outcome.Version})

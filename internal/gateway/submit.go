@@ -11,17 +11,16 @@ import (
 func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item batchItem) (err error) {
 	registrations, otherKeys := g.planRegistrations(g.config.View.GetState(), attempt)
 	defer g.endRegistrations(attempt, registrations)
-	if taskCount := len(registrations) + min(len(otherKeys), 1); taskCount > 0 {
-		item.checkRecord = func() error {
-			defer startStage(g.metrics.registerSeconds).stop()
-			err := runTasks(ctx, taskCount, true, func(ctx context.Context, index int) error {
-				if index == len(registrations) {
-					return checkAbsence(ctx, g.shards, attempt.record.Snapshot, otherKeys)
-				}
-				return g.registerCommit(ctx, attempt, &registrations[index])
-			})
-			return cmp.Or(err, checkPrepareDeadline(ctx))
-		}
+	item.registrations, item.hasOtherChecks = registrations, len(otherKeys) > 0
+	item.finishChecks = func() error {
+		defer startStage(g.metrics.registerSeconds).stop()
+		err := runTasks(ctx, len(registrations)+min(len(otherKeys), 1), true, func(ctx context.Context, index int) error {
+			if index == len(registrations) {
+				return checkAbsence(ctx, g.shards, attempt.record.Snapshot, otherKeys)
+			}
+			return g.finishRegistration(ctx, attempt, &registrations[index])
+		})
+		return cmp.Or(err, checkPrepareDeadline(ctx))
 	}
 	attempt.outcome, attempt.nextSnapshot, err = g.batcher.submit(item)
 	return err

@@ -37,11 +37,13 @@ type Write struct {
 	// MaxWait is the age of a turn up to which the commit waits for it, and bounds the wait of one call
 	// for an exclusive turn. It also ends a cycle of commits that write into each other's folders.
 	MaxWait time.Duration
+	// IsNonblocking returns IsBlocked instead of waiting.
+	IsNonblocking bool
 }
 
 // Registration is the result of BeginWrite.
 type Registration struct {
-	// IsBlocked reports an exclusive holder that has outlasted MaxWait. The caller may call again.
+	// IsBlocked reports that the commit should wait longer, by calling again.
 	IsBlocked bool
 	// IsContended reports that transactions queue for the folder or for one of the keys.
 	IsContended bool
@@ -86,6 +88,10 @@ func (t *Table) registerWrite(ctx context.Context, name, key string, w Write, re
 		timeout -= time.Since(q.grantTime)
 	}
 	if own.released != nil && timeout > 0 {
+		if w.IsNonblocking {
+			result.IsBlocked = true
+			return
+		}
 		t.waitUnlocked(ctx, p, own.released, timeout)
 	}
 	switch {

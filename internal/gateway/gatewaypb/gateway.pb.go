@@ -201,7 +201,7 @@ func (x *BeginWriteRequest) GetVersion() uint64 {
 
 type BeginWriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An exclusive turn is still held. The caller repeats the request.
+	// A turn is still held. The caller repeats the request.
 	IsBlocked   bool `protobuf:"varint,1,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
 	IsContended bool `protobuf:"varint,2,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	// The first checked key that exists, if any.
@@ -261,6 +261,104 @@ func (x *BeginWriteResponse) GetOccupiedKey() string {
 	return ""
 }
 
+// BeginWritesRequest holds the registrations of one batch at one home.
+type BeginWritesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Writes []*BeginWriteRequest   `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Otherwise a write that must wait is answered with is_blocked at once.
+	MayWait       bool `protobuf:"varint,2,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginWritesRequest) Reset() {
+	*x = BeginWritesRequest{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginWritesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginWritesRequest) ProtoMessage() {}
+
+func (x *BeginWritesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginWritesRequest.ProtoReflect.Descriptor instead.
+func (*BeginWritesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BeginWritesRequest) GetWrites() []*BeginWriteRequest {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *BeginWritesRequest) GetMayWait() bool {
+	if x != nil {
+		return x.MayWait
+	}
+	return false
+}
+
+type BeginWritesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*BeginWriteResponse  `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginWritesResponse) Reset() {
+	*x = BeginWritesResponse{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginWritesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginWritesResponse) ProtoMessage() {}
+
+func (x *BeginWritesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginWritesResponse.ProtoReflect.Descriptor instead.
+func (*BeginWritesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BeginWritesResponse) GetResults() []*BeginWriteResponse {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 // EndCommitRequest ends a turn or a registration whose home will not apply the commit.
 type EndCommitRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +375,7 @@ type EndCommitRequest struct {
 
 func (x *EndCommitRequest) Reset() {
 	*x = EndCommitRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +387,7 @@ func (x *EndCommitRequest) String() string {
 func (*EndCommitRequest) ProtoMessage() {}
 
 func (x *EndCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +400,7 @@ func (x *EndCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCommitRequest.ProtoReflect.Descriptor instead.
 func (*EndCommitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{3}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EndCommitRequest) GetTicket() uint64 {
@@ -341,7 +439,7 @@ type EndCommitResponse struct {
 
 func (x *EndCommitResponse) Reset() {
 	*x = EndCommitResponse{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[4]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +451,7 @@ func (x *EndCommitResponse) String() string {
 func (*EndCommitResponse) ProtoMessage() {}
 
 func (x *EndCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[4]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +464,7 @@ func (x *EndCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCommitResponse.ProtoReflect.Descriptor instead.
 func (*EndCommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{4}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
@@ -394,7 +492,12 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\n" +
 	"is_blocked\x18\x01 \x01(\bR\tisBlocked\x12!\n" +
 	"\fis_contended\x18\x02 \x01(\bR\visContended\x12!\n" +
-	"\foccupied_key\x18\x03 \x01(\tR\voccupiedKey\"u\n" +
+	"\foccupied_key\x18\x03 \x01(\tR\voccupiedKey\"r\n" +
+	"\x12BeginWritesRequest\x12A\n" +
+	"\x06writes\x18\x01 \x03(\v2).quire.internal.gateway.BeginWriteRequestR\x06writes\x12\x19\n" +
+	"\bmay_wait\x18\x02 \x01(\bR\amayWait\"[\n" +
+	"\x13BeginWritesResponse\x12D\n" +
+	"\aresults\x18\x01 \x03(\v2*.quire.internal.gateway.BeginWriteResponseR\aresults\"u\n" +
 	"\x10EndCommitRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1b\n" +
 	"\tis_reader\x18\x02 \x01(\bR\bisReader\x12\x12\n" +
@@ -414,20 +517,24 @@ func file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
-	(*UploadToken)(nil),        // 0: quire.internal.gateway.UploadToken
-	(*BeginWriteRequest)(nil),  // 1: quire.internal.gateway.BeginWriteRequest
-	(*BeginWriteResponse)(nil), // 2: quire.internal.gateway.BeginWriteResponse
-	(*EndCommitRequest)(nil),   // 3: quire.internal.gateway.EndCommitRequest
-	(*EndCommitResponse)(nil),  // 4: quire.internal.gateway.EndCommitResponse
+	(*UploadToken)(nil),         // 0: quire.internal.gateway.UploadToken
+	(*BeginWriteRequest)(nil),   // 1: quire.internal.gateway.BeginWriteRequest
+	(*BeginWriteResponse)(nil),  // 2: quire.internal.gateway.BeginWriteResponse
+	(*BeginWritesRequest)(nil),  // 3: quire.internal.gateway.BeginWritesRequest
+	(*BeginWritesResponse)(nil), // 4: quire.internal.gateway.BeginWritesResponse
+	(*EndCommitRequest)(nil),    // 5: quire.internal.gateway.EndCommitRequest
+	(*EndCommitResponse)(nil),   // 6: quire.internal.gateway.EndCommitResponse
 }
 var file_internal_gateway_gatewaypb_gateway_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
+	2, // 1: quire.internal.gateway.BeginWritesResponse.results:type_name -> quire.internal.gateway.BeginWriteResponse
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_gatewaypb_gateway_proto_init() }
@@ -441,7 +548,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_gatewaypb_gateway_proto_rawDesc), len(file_internal_gateway_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

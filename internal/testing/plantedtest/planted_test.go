@@ -65,7 +65,7 @@ var defects = []defect{
 	},
 	{
 		"propose_before_destination_check",
-		"gateway/batcher.go", "if err := item.checkRecord(); err != nil {", "if err := item.checkRecord(); false {",
+		"gateway/batcher.go", "if err := item.finishChecks(); err != nil {", "if err := item.finishChecks(); false {",
 		"gateway", "TestMovesAreResolvedFromTheListing", `expected already_exists`,
 	},
 	{
