@@ -44,7 +44,8 @@ type Client struct {
 	tasks      *lifetime.Group
 	roundSlots chan struct{}
 	// proposedBytes is charged each batch's size times the number of gateways.
-	proposedBytes *semaphore.Weighted
+	proposedBytes     *semaphore.Weighted
+	isAwaitingSummary atomic.Bool
 	// witnessRotation advances after an unconfirmed read round, which moves off a slow follower.
 	witnessRotation atomic.Uint64
 
@@ -89,9 +90,10 @@ func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome
 	}
 	defer c.proposedBytes.Release(weight)
 	request, startedAt := &sequencerpb.ProposeRequest{Body: batch}, c.clock.ReadInstant()
-	// Every call in flight would get nearly the same summary, so frequent read rounds alone carry it.
-	needsSummary := !c.hasFrequentRounds()
+	// Every call in flight would get nearly the same summary, so one at a time carries it, or frequent read rounds.
+	needsSummary := !c.hasFrequentRounds() && !c.isAwaitingSummary.Swap(true)
 	if needsSummary {
+		defer c.isAwaitingSummary.Store(false)
 		request.SummaryAfter = c.getSummaryAfter()
 	}
 	response, err := CallLeader(ctx, c, true, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
