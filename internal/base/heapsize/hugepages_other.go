@@ -1,0 +1,5 @@
+//go:build !linux
+
+package heapsize
+
+func collapseHeap(uintptr, int64) {}
