@@ -7,11 +7,16 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/testing/history"
 )
 
-// errReadFailed ends a transaction whose read has failed. The history has the cause.
-var errReadFailed = errors.New("a read of the transaction failed")
+var (
+	// errReadFailed ends a transaction whose read has failed. The history has the cause.
+	errReadFailed = errors.New("a read of the transaction failed")
+	// errApplication is an error that a transaction's function derives from its reads.
+	errApplication = errors.New("the function of the transaction returned an error")
+)
 
 // Transaction is a quire.Tx that records its reads and its commit. It must be dropped after a read
 // has failed.
@@ -23,10 +28,11 @@ type Transaction struct {
 	// freshSince, unless it is 0, replaces the start of the first read. A retry of Transact takes its
 	// snapshot from the reply to the preceding commit request.
 	freshSince time.Duration
-	// isInTransact is set for an attempt of Transact, whose first listing of a folder need not be fresh.
-	isInTransact bool
-	dependencies []history.Query
-	writes       []history.Write
+	// isFirstAttempt is set for the first attempt of Transact, whose listing of a folder need not be fresh.
+	isFirstAttempt bool
+	reads          []history.Read
+	dependencies   []history.Query
+	writes         []history.Write
 }
 
 // Begin starts a transaction. An empty id is generated, and a snapshot of 0 is fresh.
@@ -45,7 +51,7 @@ func (c *Client) Begin(id string, snapshot uint64) *Transaction {
 func (t *Transaction) Read(ctx context.Context, queries ...history.Query) *history.Operation {
 	operation := t.client.beginOperation(history.KindRead)
 	operation.Snapshot, operation.IsFresh = t.snapshot, t.snapshot == 0
-	if t.isInTransact && slices.ContainsFunc(queries, func(query history.Query) bool { return query.IsListing && !query.IsRecursive }) {
+	if t.isFirstAttempt && isFirstListingOfWholeFolder(queries) {
 		operation.IsFresh = false
 	}
 	if operation.IsFresh && t.freshSince != 0 {
@@ -53,7 +59,13 @@ func (t *Transaction) Read(ctx context.Context, queries ...history.Query) *histo
 	}
 	err := performQueries(ctx, t.tx, operation, queries)
 	t.snapshot, t.dependencies = operation.Snapshot, append(t.dependencies, queries...)
+	t.reads = append(t.reads, operation.Reads...)
 	return t.client.recorder.recordOperation(operation, err)
+}
+
+func isFirstListingOfWholeFolder(queries []history.Query) bool {
+	index := slices.IndexFunc(queries, func(query history.Query) bool { return query.IsListing })
+	return index >= 0 && queries[index] == history.Query{Key: keyspace.GetFolder(queries[index].Key), IsListing: true}
 }
 
 // addDependency depends on a key, or on every key under a prefix, without reading it.
@@ -95,10 +107,26 @@ func (t *Transaction) recordCommit(operation *history.Operation, result quire.Re
 	return t.client.recorder.recordOperation(operation, err)
 }
 
-// transact records each attempt of a quire.Client.Transact. prepare performs the reads of an attempt
-// and returns its writes, or none after a failed read. With an idempotency key it must read, and
-// return the same writes for every caller.
-func (c *Client) transact(ctx context.Context, idempotencyKey string, prepare func(*Transaction) []Write) {
+// recordReturn records that a call of Transact that began at startTime returned from this attempt
+// without a commit. It records nothing for other results, which the attempt's own operations show.
+func (t *Transaction) recordReturn(startTime time.Duration, result quire.Result, err error) {
+	operation := &history.Operation{Client: t.client.name, Start: startTime}
+	switch {
+	case errors.Is(err, errApplication) || errors.Is(err, quire.ErrNotFound) || errors.Is(err, quire.ErrAlreadyExists):
+		operation.Kind, operation.Message = history.KindRollback, err.Error()
+		operation.Snapshot, operation.Dependencies, operation.Writes = t.snapshot, t.dependencies, t.writes
+		t.client.recorder.recordOperation(operation, nil)
+	case len(t.writes) == 0 && !errors.Is(err, errReadFailed):
+		// A read-only call equals a fresh read at the version of its result.
+		operation.Kind, operation.IsFresh, operation.Snapshot, operation.Reads = history.KindRead, true, result.Version, t.reads
+		t.client.recorder.recordOperation(operation, err)
+	}
+}
+
+// transact records each attempt of a quire.Client.Transact, and its return. prepare performs the reads
+// of an attempt and returns its writes, errReadFailed or errApplication. With an idempotency key it must
+// read, and return the same writes for every caller.
+func (c *Client) transact(ctx context.Context, idempotencyKey string, prepare func(*Transaction) ([]Write, error)) {
 	var options []quire.TransactOption
 	if idempotencyKey != "" {
 		options = append(options, quire.WithIdempotencyKey(idempotencyKey))
@@ -114,17 +142,17 @@ func (c *Client) transact(ctx context.Context, idempotencyKey string, prepare fu
 		}
 		request = nil
 	}
-	lookup := c.beginOperation(history.KindLookup)
+	startTime := c.recorder.GetTime()
 	result, err := c.store.Transact(ctx, func(tx *quire.Tx) error {
-		next := &Transaction{client: c, tx: tx, isInTransact: true}
+		next := &Transaction{client: c, tx: tx, isFirstAttempt: attempt == nil}
 		if request != nil {
 			next.freshSince = request.Start
 		}
 		finishAttempt(quire.Result{}, &quire.Error{Code: history.ErrorRetried})
 		attempt = next
-		writes := prepare(attempt)
+		writes, err := prepare(attempt)
 		if len(writes) == 0 {
-			return errReadFailed
+			return err
 		}
 		attempt.addWrites(writes)
 		request = c.beginOperation(history.KindCommit)
@@ -139,7 +167,9 @@ func (c *Client) transact(ctx context.Context, idempotencyKey string, prepare fu
 	}
 	finishAttempt(result, err)
 	if isEarlierResult {
-		lookup.ID, lookup.Outcome = result.ID, &history.Outcome{Version: result.Version}
+		lookup := &history.Operation{Kind: history.KindLookup, Client: c.name, Start: startTime, ID: result.ID, Outcome: &history.Outcome{Version: result.Version}}
 		c.recorder.recordOperation(lookup, nil)
+	} else if attempt != nil && idempotencyKey == "" {
+		attempt.recordReturn(startTime, result, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -120,10 +121,10 @@ func (w *worker) chooseOldVersion() uint64 {
 // runFolderTransaction lists a folder, moves its first files to another one and rewrites its manifest.
 func (w *worker) runFolderTransaction(ctx context.Context) {
 	source, destination := w.chooseFolderName(), w.chooseFolderName()
-	w.client.transact(ctx, "", func(t *Transaction) []Write {
+	w.client.transact(ctx, "", func(t *Transaction) ([]Write, error) {
 		read := t.Read(ctx, history.Query{Key: source + "/", IsListing: true}, history.Query{Key: getManifestKey(source), WithBody: true})
 		if read.Error != "" {
-			return nil
+			return nil, errReadFailed
 		}
 		var writes []Write
 		for _, object := range read.Reads[0].Objects {
@@ -133,7 +134,41 @@ func (w *worker) runFolderTransaction(ctx context.Context) {
 			}
 		}
 		w.delayCommit(ctx)
-		return append(writes, w.choosePut(getManifestKey(source)))
+		return append(writes, w.choosePut(getManifestKey(source))), nil
+	})
+	if w.drawPercent(25) {
+		w.transactAfterWrite(ctx, fmt.Sprintf("%s/n%d", source, w.IntN(fileNameCount)))
+	}
+}
+
+// transactAfterWrite lists the folder of key, whose replica may not have applied the preceding commit yet.
+// The transaction only reads, returns an error, or copies from or to key, which is often refused.
+func (w *worker) transactAfterWrite(ctx context.Context, key string) {
+	requests := [][]history.Query{{{Key: keyspace.GetFolder(key), IsListing: true}}}
+	if w.drawPercent(25) {
+		// The written key is outside the folder that determines the snapshot.
+		requests = [][]history.Query{{{Key: w.chooseFolderName() + "/", IsListing: true}}, {{Key: key}}}[:1+w.IntN(2)]
+	}
+	if w.drawPercent(50) {
+		requests = append(requests, w.chooseQueries())
+	}
+	var writes []Write
+	var functionErr error
+	switch w.IntN(6) {
+	case 0:
+		writes = []Write{{Write: history.Write{Kind: history.WriteCopy, Key: key, Destination: w.chooseKey()}}}
+	case 1:
+		writes = []Write{{Write: history.Write{Kind: history.WriteCopy, Key: w.chooseKey(), Destination: key}}}
+	case 2, 3:
+		functionErr = errApplication
+	}
+	w.client.transact(ctx, "", func(t *Transaction) ([]Write, error) {
+		for _, queries := range requests {
+			if t.Read(ctx, queries...).Error != "" {
+				return nil, errReadFailed
+			}
+		}
+		return writes, functionErr
 	})
 }
 
@@ -173,7 +208,11 @@ func (w *worker) putBlindly(ctx context.Context) {
 	for index := range puts {
 		puts[index] = w.choosePut(w.chooseKey())
 	}
-	w.client.transact(ctx, "", func(*Transaction) []Write { return puts })
+	w.client.transact(ctx, "", func(*Transaction) ([]Write, error) { return puts, nil })
+	// The folder of a top-level key may contain keys outside the history.
+	if key := puts[0].Key; w.drawPercent(50) && strings.HasPrefix(keyspace.GetFolder(key), w.prefix) {
+		w.transactAfterWrite(ctx, key)
+	}
 }
 
 func (w *worker) putUpload(ctx context.Context) {
@@ -195,12 +234,12 @@ func (w *worker) runIdempotentTransaction(ctx context.Context) {
 	shared := newGenerator(^w.load.options.Seed, number, w.prefix)
 	folderName := shared.chooseFolderName()
 	put := shared.generatePut(getManifestKey(folderName), 100)
-	w.client.transact(ctx, fmt.Sprintf("%s-key-%d", w.load.runID, number), func(t *Transaction) []Write {
+	w.client.transact(ctx, fmt.Sprintf("%s-key-%d", w.load.runID, number), func(t *Transaction) ([]Write, error) {
 		if t.Read(ctx, history.Query{Key: folderName + "/", IsListing: true}).Error != "" {
-			return nil
+			return nil, errReadFailed
 		}
 		w.delayCommit(ctx)
-		return []Write{put}
+		return []Write{put}, nil
 	})
 }
 

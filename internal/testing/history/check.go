@@ -107,6 +107,8 @@ func (c *checker) checkOperation(operation *Operation) {
 		c.checkFinalRead(operation)
 	case KindCommit:
 		c.checkConflictKey(operation)
+	case KindRollback:
+		c.checkRollback(operation)
 	}
 }
 

@@ -30,6 +30,12 @@ func TestDoctoredHistoryFails(t *testing.T) {
 		{"two commits have one version", RuleUniqueVersion, "keyed", func(_ *script, o operations) { o["keyed"].Outcome.Version = 5 }},
 		{"a version is skipped", RuleDenseVersions, "move", func(s *script, _ operations) { s.removeOperation("nested") }},
 		{"a version follows the last commit", RuleDenseVersions, "final", func(_ *script, o operations) { o["final"].Snapshot = 7 }},
+		{"a version precedes a version gap", RuleDenseVersions, "final", func(s *script, o operations) {
+			s.versionGaps, o["final"].Snapshot = []VersionGap{{LastShared: 7, LastAssigned: 7, End: 100}}, 100
+		}},
+		{"a version follows a version gap", RuleDenseVersions, "final", func(s *script, o operations) {
+			s.versionGaps, o["final"].Snapshot = []VersionGap{{LastShared: 6, LastAssigned: 6, End: 100}}, 101
+		}},
 
 		{"a listing lacks an entry", RuleSnapshotRead, "list", func(_ *script, o operations) { o["list"].Reads[0].Objects = o["list"].Reads[0].Objects[:1] }},
 		{"a listing lacks a child prefix", RuleSnapshotRead, "list", func(_ *script, o operations) { o["list"].Reads[0].Prefixes = nil }},
@@ -75,6 +81,15 @@ func TestDoctoredHistoryFails(t *testing.T) {
 		{"a fresh snapshot precedes an earlier one", RuleFreshSnapshot, "final", func(_ *script, o operations) {
 			o["keyed"].End, o["final"].Snapshot = time.Second, 5
 		}},
+		{"a function's error follows a stale listing", RuleCurrentReads, "rollback", func(_ *script, o operations) {
+			o["rollback"].Dependencies = []Query{{Key: "e/", IsListing: true}}
+		}},
+		{"not_found for a source that was created before the call", RuleCurrentReads, "rollback", func(_ *script, o operations) {
+			o["rollback"].Writes = []Write{{Kind: WriteCopy, Key: "e/a", Destination: "x"}}
+		}},
+		{"already_exists for a destination that was deleted before the call", RuleCurrentReads, "rollback", func(_ *script, o operations) {
+			o["rollback"].Writes = []Write{{Kind: WriteCopy, Key: "d/z", Destination: "d/a"}}
+		}},
 
 		{"a resend has another version", RuleOneOutcome, "resend", func(_ *script, o operations) { o["resend"].Outcome.Version = 3 }},
 		{"a commit becomes an abort", RuleOneOutcome, "lookup", func(_ *script, o operations) { o["lookup"].Outcome = &Outcome{Reason: ReasonResolved} }},
@@ -100,6 +115,9 @@ func TestDoctoredHistoryFails(t *testing.T) {
 		{"an abort names the wrong key", RuleTrueConflict, "abort", func(_ *script, o operations) { o["abort"].ConflictKey = "d/z" }},
 
 		{"a read expires early", RuleExpiry, "old read", func(_ *script, o operations) { o["old read"].Error = ErrorSnapshotTooOld }},
+		{"a version below a version gap is refused", RuleExpiry, "old read", func(s *script, o operations) {
+			s.versionGaps, o["old read"].Error = []VersionGap{{LastShared: 2, LastAssigned: 6, End: 100}}, ErrorSnapshotTooOld
+		}},
 		{"a commit expires early", RuleExpiry, "abort", func(_ *script, o operations) { o["abort"].Outcome.Reason = ReasonSnapshotTooOld }},
 		{"the outcome of a chosen id expires", RuleExpiry, "resend", func(_ *script, o operations) {
 			o["resend"].Outcome, o["resend"].Error, o["resend"].End = nil, ErrorOutcomeExpired, 2*time.Hour
@@ -137,6 +155,13 @@ func TestLegalVariationPasses(t *testing.T) {
 		},
 		"a concurrent snapshot lacks a commit": func(s *script) {
 			s.byName["snapshot"].Start, s.byName["snapshot"].Snapshot = s.byName["keyed"].Start, 5
+		},
+		"a concurrent rollback lacks a commit": func(s *script) {
+			s.byName["rollback"].Start, s.byName["rollback"].Dependencies = s.byName["move"].Start, []Query{{Key: "d/a"}}
+		},
+		"a forced recovery skips versions and refuses them": func(s *script) {
+			s.versionGaps, s.byName["final"].Snapshot = []VersionGap{{LastShared: 6, LastAssigned: 6, End: 100}}, 100
+			s.addOperation("foreign read", Operation{Kind: KindRead, Snapshot: 7, Error: ErrorSnapshotTooOld})
 		},
 		"a concurrent resend at a stale snapshot gets the first outcome": func(s *script) {
 			s.byName["resend"].Start, s.byName["resend"].Snapshot = s.byName["move"].Start-1, 1

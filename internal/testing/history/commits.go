@@ -142,3 +142,13 @@ func (c *checker) checkRefusal(request *Operation) {
 	c.addViolation(RuleTrueRefusal, request, "id %q was refused with %s (%s), but at snapshot %d the expected result is %s",
 		request.ID, request.Error, request.Message, snapshots[len(snapshots)-1], cmp.Or(expected, "success"))
 }
+
+// checkRollback checks that the last attempt of a call of Transact read nothing that was overwritten before the call.
+func (c *checker) checkRollback(call *Operation) {
+	newest := c.timeline.getNewestObservation(call.Start)
+	if overwrites := c.model.executeRequest(call, call.Snapshot).findOverwrites(newest.version); len(overwrites) > 0 {
+		first := overwrites[0]
+		c.addViolation(RuleCurrentReads, call, "Transact returned %q from snapshot %d, but version %d wrote key %q, on which its %v depends, and line %d had shown version %d before the call",
+			call.Message, call.Snapshot, first.version, first.key, first.query, newest.line, newest.version)
+	}
+}

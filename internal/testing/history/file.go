@@ -168,7 +168,7 @@ func decodeOperation(line []byte, operation *Operation) error {
 		return fmt.Errorf("outcome has version %d and reason %q, expected exactly one of them", outcome.Version, outcome.Reason)
 	}
 	switch operation.Kind {
-	case KindRead, KindFinalRead, KindUpload, KindEvent:
+	case KindRead, KindFinalRead, KindUpload, KindRollback, KindEvent:
 		return nil
 	case KindSearch:
 		return operation.Search.validateFields()

@@ -9,9 +9,10 @@ import (
 
 // script is a history whose expected answers are written out, not computed by the model.
 type script struct {
-	header     Header
-	operations []*Operation
-	byName     map[string]*Operation
+	header      Header
+	operations  []*Operation
+	byName      map[string]*Operation
+	versionGaps []VersionGap
 }
 
 // addOperation appends an operation that starts after the previous one has ended.
@@ -40,7 +41,7 @@ func (s *script) encodeFile(t testing.TB) []byte {
 
 func (s *script) checkFile(t testing.TB) *Report {
 	t.Helper()
-	report, err := Check(bytes.NewReader(s.encodeFile(t)))
+	report, err := Check(bytes.NewReader(s.encodeFile(t)), s.versionGaps...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -99,6 +100,8 @@ func newValidScript() *script {
 	s.addOperation("reuse", reuse)
 	s.addOperation("absent source", newFailedCommit("absent source", 4, ErrorNotFound, move))
 	s.addOperation("occupied", newFailedCommit("occupied", 0, ErrorAlreadyExists, Write{Kind: WriteCopy, Key: "e/a", Destination: "d/z"}))
+	// Version 3 is stale, but nothing has overwritten d/z.
+	s.addOperation("rollback", Operation{Kind: KindRollback, Snapshot: 3, Dependencies: []Query{{Key: "d/z"}}})
 	s.addOperation("refused", newFailedCommit("refused", 4, ErrorUnavailable, newPut("refused", "R")))
 	s.addOperation("lost reply", newFailedCommit("lost", 0, ErrorOutcomeUnknown, Write{Kind: WriteMove, Key: "d/s/", Destination: "d/", IsRecursive: true}))
 	s.addOperation("early lookup", Operation{Kind: KindLookup, ID: "lost", Error: ErrorOutcomeUnknown})

@@ -37,6 +37,9 @@ const (
 	KindUpload Kind = "upload"
 	// KindCommit has ID, Dependencies and Writes.
 	KindCommit Kind = "commit"
+	// KindRollback spans a call of Transact that returned an error of its function, not_found or
+	// already_exists. It has the Snapshot, Dependencies and Writes of the last attempt.
+	KindRollback Kind = "rollback"
 	// KindLookup and KindResolve have ID.
 	KindLookup  Kind = "lookup"
 	KindResolve Kind = "resolve"

@@ -31,6 +31,9 @@ const (
 	RuleRealTime Rule = "real_time"
 	// RuleFreshSnapshot means that a fresh snapshot includes every version seen before it was requested.
 	RuleFreshSnapshot Rule = "fresh_snapshot"
+	// RuleCurrentReads means that Transact returns an error only from an attempt whose reads include every
+	// write that was seen before the call.
+	RuleCurrentReads Rule = "current_reads"
 	// RuleOneOutcome means that every reply about an id has the same outcome, once one has any.
 	RuleOneOutcome Rule = "one_outcome"
 	// RuleIDReuse means that a resend gets id_reused exactly if its writes differ.

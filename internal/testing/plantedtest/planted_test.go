@@ -79,6 +79,21 @@ var defects = []defect{
 		"gateway", "TestTransactNeverReturnsFromAStaleSnapshot", `stale`,
 	},
 	{
+		"return_from_stale_snapshot_under_faults",
+		"../transact.go", "if tx.session.mayBeStale &&", "if false &&",
+		"testing/faulttest", "TestRandomFaults/^nodes=5,", `(current_reads|fresh_snapshot): line`,
+	},
+	{
+		"confirm_changed_snapshot_under_faults",
+		"gateway/confirm.go", "if isChanged ||", "if isChanged && false ||",
+		"testing/faulttest", "TestRandomFaults/^nodes=5,", `(current_reads|snapshot_read): line`,
+	},
+	{
+		"return_stale_refusal",
+		"../freshness.go", "if commitErr == nil ||", "if true ||",
+		"testing/faulttest", "TestRandomFaults/^nodes=5,", `current_reads: line`,
+	},
+	{
 		"skip_range_check",
 		"ordering/certifier/certify.go", "if m.history.isRangeWritten(", "if false && m.history.isRangeWritten(",
 		"testing/faulttest", "TestRandomFaults/^nodes=3,", `read_set: line`,
