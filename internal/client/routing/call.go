@@ -18,11 +18,12 @@ import (
 
 const (
 	// checkInterval is the period at which a call checks its deadline and considers a hedge.
-	checkInterval = 200 * time.Millisecond
-	// Hedge delays of small requests, of 4 MiB transfers, and of commits that are costly to repeat.
-	defaultHedgeDelay  = checkInterval
+	checkInterval     = 200 * time.Millisecond
+	defaultHedgeDelay = checkInterval
+	// TransferHedgeDelay is the hedge delay of a 4 MiB transfer.
 	TransferHedgeDelay = 600 * time.Millisecond
-	BulkHedgeDelay     = 2 * time.Second
+	// BulkHedgeDelay is the hedge delay of a commit that is costly to repeat.
+	BulkHedgeDelay = 2 * time.Second
 	// busyHedgeFactor multiplies the hedge delay while the gateway completes other calls, so that
 	// hedges do not add to an overload.
 	busyHedgeFactor = 5

@@ -10,7 +10,7 @@ import (
 func TestEveryRPCHasAMethod(t *testing.T) {
 	actual := []string{
 		Read.GetName(), ReadBody.GetName(), UploadPart.GetName(), FinishUpload.GetName(), RenewUpload.GetName(),
-		Commit.GetName(), TakeTurn.GetName(), EndTurn.GetName(),
+		Commit.GetName(), TakeTurn.GetName(), EndTurn.GetName(), ConfirmSnapshot.GetName(),
 		GetOutcome.GetName(), ResolveOutcome.GetName(), PinSnapshot.GetName(), UnpinSnapshot.GetName(),
 		InitCluster.GetName(), GetEndpoints.GetName(), GetClusterStatus.GetName(),
 		ConfigureCluster.GetName(), DrainNode.GetName(), RemoveNode.GetName(), RecoverCluster.GetName(), BeginHistory.GetName(),
