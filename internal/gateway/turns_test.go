@@ -67,7 +67,6 @@ func (f *separatedFixture) openConnections() {
 
 func TestWritersFromOtherGatewaysAbortNoTransaction(t *testing.T) {
 	runWithSeparateRoles(t, func(f *separatedFixture) {
-		f.openConnections()
 		var clients sync.WaitGroup
 		for index := range 12 {
 			clients.Go(func() {
@@ -125,6 +124,32 @@ func TestTakeTurnThatTimesOutIsOverloaded(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		callers.Wait()
+	})
+}
+
+func TestHoldersThatWriteIntoEachOthersFoldersDoNotDeadlock(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		var requests []*quirev1.CommitRequest
+		for folder, otherFolder := range map[string]string{"a/": "b/", "b/": "a/"} {
+			granted, err := api.TakeTurn.Call(f.Context(), f.peers[0], &quirev1.TakeTurnRequest{Name: folder, HoldMs: 2000})
+			if err != nil {
+				f.Fatal(err)
+			}
+			request := newRequest(newPut(otherFolder+"key", ""))
+			request.TurnTicket, requests = granted.Ticket, append(requests, request)
+		}
+		var commits sync.WaitGroup
+		startTime := time.Now()
+		for index, request := range requests {
+			commits.Go(func() {
+				if response, err := api.Commit.Call(f.Context(), f.peers[index], request); !response.GetOutcome().GetCommitted() {
+					f.Errorf("commit %d returned %v and error %v", index, response, err)
+				}
+			})
+		}
+		if commits.Wait(); time.Since(startTime) > time.Second {
+			f.Errorf("the commits took %v of simulated time, expected at most half of their turns", time.Since(startTime))
+		}
 	})
 }
 

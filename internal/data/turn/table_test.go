@@ -114,6 +114,58 @@ func TestWriterWaitsForAYoungOrExclusiveTurn(t *testing.T) {
 	})
 }
 
+func TestWritersRunBetweenTurns(t *testing.T) {
+	runWithTable(t, func(f *fixture) {
+		first, second := f.requestTurn(Request{IsExclusive: true}), f.requestTurn(Request{})
+		var startedCount atomic.Int64
+		expectStartedCount := func(expected int) {
+			f.Helper()
+			if synctest.Wait(); startedCount.Load() != int64(expected) {
+				f.Fatalf("%d writes have started, expected %d", startedCount.Load(), expected)
+			}
+		}
+		getKeys := func(index int) []string { return []string{folder + strconv.Itoa(index)} }
+		beginWrite := func(index int) {
+			f.BeginWrite(f.Context(), Write{Keys: getKeys(index), MaxWait: time.Second})
+			startedCount.Add(1)
+		}
+		go beginWrite(0)
+		expectStartedCount(0)
+		f.EndTurn(first, 10, false)
+		for index := 1; index <= maxOvertakeCount; index++ {
+			go beginWrite(index)
+		}
+		expectStartedCount(1 + maxOvertakeCount)
+		// Further writers that did not wait could postpone the second turn forever.
+		go beginWrite(1 + maxOvertakeCount)
+		expectStartedCount(1 + maxOvertakeCount)
+		for index := range 1 + maxOvertakeCount {
+			f.expectState(second, StateWaiting)
+			f.EndWrite(getKeys(index), keyspace.Version(20-index))
+		}
+		if state, version := f.WaitForTurn(f.Context(), second, 0, 0); state != StateGranted || version != 20 {
+			f.Fatalf("the second turn has state %d at version %d, expected a grant at 20", state, version)
+		}
+		expectStartedCount(1 + maxOvertakeCount)
+		f.EndTurn(second, 0, false)
+		expectStartedCount(2 + maxOvertakeCount)
+	})
+}
+
+func TestAbandonedTurnsAndWritesExpire(t *testing.T) {
+	runWithTable(t, func(f *fixture) {
+		startTime := time.Now()
+		f.requestTurn(Request{Hold: time.Hour, IsExclusive: true})
+		absentWaiter := f.requestTurn(Request{})
+		f.timeWrite(folder + "a")
+		state, _ := f.WaitForTurn(f.Context(), f.requestTurn(Request{}), 0, time.Minute)
+		if elapsed := time.Since(startTime); state != StateGranted || elapsed != MaxHold+writeTimeout {
+			f.Errorf("the last turn has state %d after %v, expected a grant after %v", state, elapsed, MaxHold+writeTimeout)
+		}
+		f.expectState(absentWaiter, StateEnded)
+	})
+}
+
 func TestOnlyReadersReleaseAQueue(t *testing.T) {
 	runWithTable(t, func(f *fixture) {
 		var tickets []Ticket

@@ -26,6 +26,7 @@ func TestPrefixConfinesEveryOperand(t *testing.T) {
 			{"StoreService/Read", `{"gets": [{"key": "acme/a"}, {"key": "PREFIXa"}]}`},
 			{"StoreService/Read", `{"lists": [{"prefix": "PREFIX"}]}`},
 			{"StoreService/ReadBody", `{"key": "PREFIXa"}`},
+			{"StoreService/ConfirmSnapshot", `{"snapshot": 3, "keys": ["acme/a", "PREFIX"]}`},
 			{"SearchService/Watch", `{"prefix": "PREFIX"}`},
 			{"StoreService/Commit", `{"snapshot": 3, "reads": [{"key": "PREFIXa"}]}`},
 			{"StoreService/Commit", `{"snapshot": 3, "reads": [{"prefix": "PREFIX"}]}`},

@@ -96,6 +96,17 @@ func TestClusterWideObjectCallsNeedATokenWithoutAPrefix(t *testing.T) {
 	}
 }
 
+func TestLocateShardsIsNarrowedToThePrefix(t *testing.T) {
+	rule, principal := getRule(api.LocateShards.GetName()), auth.Principal{Name: "reader", Rights: auth.RightRead, Prefix: "acme/"}
+	request := &quirev1.LocateShardsRequest{}
+	if err := rule.authorizeRequest(principal, request); err != nil || request.Prefix != principal.Prefix {
+		t.Errorf("the empty prefix became %q with error %v, expected %q", request.Prefix, err, principal.Prefix)
+	}
+	if err := rule.authorizeRequest(principal, &quirev1.LocateShardsRequest{Prefix: "other/"}); !errcode.Has(err, errcode.PermissionDenied) {
+		t.Errorf("a disjoint prefix returned error %v, expected permission_denied", err)
+	}
+}
+
 func newGuardedRead() (context.Context, handlerFunc[quirev1.ReadRequest, quirev1.ReadResponse]) {
 	return auth.WithPrincipal(context.Background(), auth.Root),
 		guardHandler(&Server{}, api.Read.GetName(), func(context.Context, *quirev1.ReadRequest) (*quirev1.ReadResponse, error) { return nil, nil })

@@ -121,6 +121,7 @@ func (w *worker) chooseOldVersion() uint64 {
 // runFolderTransaction lists a folder, moves its first files to another one and rewrites its manifest.
 func (w *worker) runFolderTransaction(ctx context.Context) {
 	source, destination := w.chooseFolderName(), w.chooseFolderName()
+	var movedKey string
 	w.client.transact(ctx, "", func(t *Transaction) ([]Write, error) {
 		read := t.Read(ctx, history.Query{Key: source + "/", IsListing: true}, history.Query{Key: getManifestKey(source), WithBody: true})
 		if read.Error != "" {
@@ -130,14 +131,14 @@ func (w *worker) runFolderTransaction(ctx context.Context) {
 		for _, object := range read.Reads[0].Objects {
 			if source != destination && len(writes) < folderMoveCount {
 				move := history.Write{Kind: history.WriteMove, Key: object.Key, Destination: destination + "/" + path.Base(object.Key), IsOverwrite: w.drawPercent(85)}
-				writes = append(writes, Write{Write: move})
+				writes, movedKey = append(writes, Write{Write: move}), []string{move.Key, move.Destination}[w.IntN(2)]
 			}
 		}
 		w.delayCommit(ctx)
 		return append(writes, w.choosePut(getManifestKey(source))), nil
 	})
-	if w.drawPercent(25) {
-		w.transactAfterWrite(ctx, fmt.Sprintf("%s/n%d", source, w.IntN(fileNameCount)))
+	if movedKey != "" {
+		w.transactAfterWrite(ctx, movedKey)
 	}
 }
 
@@ -147,19 +148,19 @@ func (w *worker) transactAfterWrite(ctx context.Context, key string) {
 	requests := [][]history.Query{{{Key: keyspace.GetFolder(key), IsListing: true}}}
 	if w.drawPercent(25) {
 		// The written key is outside the folder that determines the snapshot.
-		requests = [][]history.Query{{{Key: w.chooseFolderName() + "/", IsListing: true}}, {{Key: key}}}[:1+w.IntN(2)]
+		requests = [][]history.Query{{{Key: w.chooseFolderName() + "/", IsListing: true}}, {{Key: key}}}
 	}
 	if w.drawPercent(50) {
 		requests = append(requests, w.chooseQueries())
 	}
 	var writes []Write
 	var functionErr error
-	switch w.IntN(6) {
+	switch otherKey := w.chooseKey(); w.IntN(4) {
 	case 0:
-		writes = []Write{{Write: history.Write{Kind: history.WriteCopy, Key: key, Destination: w.chooseKey()}}}
+		writes = []Write{{Write: history.Write{Kind: history.WriteCopy, Key: key, Destination: otherKey}}}
 	case 1:
-		writes = []Write{{Write: history.Write{Kind: history.WriteCopy, Key: w.chooseKey(), Destination: key}}}
-	case 2, 3:
+		writes = []Write{w.choosePut(otherKey), {Write: history.Write{Kind: history.WriteCopy, Key: otherKey, Destination: key}}}
+	case 2:
 		functionErr = errApplication
 	}
 	w.client.transact(ctx, "", func(t *Transaction) ([]Write, error) {

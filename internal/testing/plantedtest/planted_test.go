@@ -81,17 +81,17 @@ var defects = []defect{
 	{
 		"return_from_stale_snapshot_under_faults",
 		"../transact.go", "if tx.session.mayBeStale &&", "if false &&",
-		"testing/faulttest", "TestRandomFaults/^nodes=5,", `(current_reads|fresh_snapshot): line`,
+		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|fresh_snapshot): line`,
 	},
 	{
 		"confirm_changed_snapshot_under_faults",
 		"gateway/confirm.go", "if isChanged ||", "if isChanged && false ||",
-		"testing/faulttest", "TestRandomFaults/^nodes=5,", `(current_reads|snapshot_read): line`,
+		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|snapshot_read): line`,
 	},
 	{
 		"return_stale_refusal",
 		"../freshness.go", "if commitErr == nil ||", "if true ||",
-		"testing/faulttest", "TestRandomFaults/^nodes=5,", `current_reads: line`,
+		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `current_reads: line`,
 	},
 	{
 		"skip_range_check",
