@@ -155,6 +155,20 @@ func TestTermsEqualReference(t *testing.T) {
 	})
 }
 
+func TestFoldedTextContainsEveryTerm(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		for range 50 {
+			text := []byte(strings.Join(rapid.SliceOfN(rapid.SampledFrom(fragments), 0, 6).Draw(t, "fragments"), ""))
+			folded, isComplete := AppendFoldedText(nil, text)
+			for _, term := range ListTerms(text, "") {
+				if isComplete && !strings.Contains(string(folded), term) {
+					t.Fatalf("text %+q folds to %+q, which lacks the term %+q", text, folded, term)
+				}
+			}
+		}
+	})
+}
+
 func TestWindowEndsAtWordBoundary(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		padding := rapid.SampledFrom([]string{"   ", "東", "..."}).Draw(t, "padding")

@@ -104,6 +104,26 @@ func foldWord(word []byte) []byte {
 	}, folded))
 }
 
+// AppendFoldedText folds text a character at a time, which is much cheaper than tokenizing it. If
+// isComplete, every word of text occurs in the result as foldWord returns it.
+func AppendFoldedText(buffer, text []byte) (folded []byte, isComplete bool) {
+	for len(text) > 0 {
+		if text[0] < utf8.RuneSelf {
+			buffer, text = append(buffer, text[0]|0x20), text[1:] // Digits have this bit already.
+			continue
+		}
+		character, size := utf8.DecodeRune(text)
+		info := getRuneInfo(character)
+		if text = text[size:]; info&flagContextFree == 0 {
+			return buffer, false
+		}
+		if buffer = utf8.AppendRune(buffer, rune(info&foldedRuneMask)); info&flagDoubled != 0 {
+			buffer = utf8.AppendRune(buffer, rune(info&foldedRuneMask))
+		}
+	}
+	return buffer, true
+}
+
 // appendExpansion appends a token for each word in the compatibility form of the symbol Text[start:end].
 func (b *Batch) appendExpansion(start, end uint32) {
 	text, firstIndex := b.Text, len(b.Tokens)

@@ -13,25 +13,62 @@ const (
 	filterHashBits = 13
 )
 
-// gramFilter is a Bloom filter, with one hash function, of the 4-byte substrings of page data.
-type gramFilter [1 << filterHashBits / 64]uint64
-
-func hashGram(data []byte) uint32 {
-	return binary.LittleEndian.Uint32(data) * 0x9e3779b1 >> (32 - filterHashBits)
+// gramFilter is a Bloom filter, with one hash function, of the 4-byte substrings of page data. It
+// ignores ASCII case, so that it serves both globs and the words of names.
+type gramFilter struct {
+	words [1 << filterHashBits / 64]uint64
+	// nonASCIIRecords has a bit for each record whose name has a byte above 0x7f.
+	nonASCIIRecords [(maxPackedCount + 63) / 64]uint64
+	recordCount     int
 }
 
-func newGramFilter(data []byte) *gramFilter {
-	filter := new(gramFilter)
-	for ; len(data) >= gramBytes; data = data[1:] {
+func hashGram(data []byte) uint32 {
+	return (binary.LittleEndian.Uint32(data) | 0x20202020) * 0x9e3779b1 >> (32 - filterHashBits)
+}
+
+func newGramFilter(packed *page) *gramFilter {
+	filter := &gramFilter{recordCount: len(packed.records)}
+	for index, entry := range packed.records {
+		if !isASCII(packed.getText(entry.nameOffset)) {
+			filter.nonASCIIRecords[index/64] |= 1 << (index % 64)
+		}
+	}
+	for data := packed.data; len(data) >= gramBytes; data = data[1:] {
 		hash := hashGram(data)
-		filter[hash/64] |= 1 << (hash % 64)
+		filter.words[hash/64] |= 1 << (hash % 64)
 	}
 	return filter
 }
 
+// appendLowered appends text with the case bit set in every byte, and up to 7 bytes of padding.
+func appendLowered(buffer, text []byte) []byte {
+	start := len(buffer)
+	buffer = append(append(buffer, text...), make([]byte, -len(text)&7)...)
+	for rest := buffer[start:]; len(rest) >= 8; rest = rest[8:] {
+		binary.LittleEndian.PutUint64(rest, binary.LittleEndian.Uint64(rest)|0x2020202020202020)
+	}
+	return buffer
+}
+
+func isASCII(text []byte) bool {
+	var union uint64
+	for ; len(text) >= 8; text = text[8:] {
+		union |= binary.LittleEndian.Uint64(text)
+	}
+	for _, value := range text {
+		union |= uint64(value)
+	}
+	return union&0x8080808080808080 == 0
+}
+
+// hasASCIIName reports whether the filter covers the record with recordIndex, and its name is ASCII.
+func (f *gramFilter) hasASCIIName(recordIndex uint8) bool {
+	return int(recordIndex) < f.recordCount && f.nonASCIIRecords[recordIndex/64]>>(recordIndex%64)&1 == 0
+}
+
 func (f *gramFilter) mayContain(literal []byte) bool {
 	for ; len(literal) >= gramBytes; literal = literal[1:] {
-		if hash := hashGram(literal); f[hash/64]&(1<<(hash%64)) == 0 {
+		if hash := hashGram(literal); f.words[hash/64]&(1<<(hash%64)) == 0 {
 			return false
 		}
 	}

@@ -71,7 +71,7 @@ func (p *packer) finishLeaf() {
 	leaf := &node{totals: Totals{Count: uint64(len(records)), Bytes: p.objectBytes}, editorID: p.editorID, page: page{
 		data:    append(slices.Grow([]byte(nil), len(data)+spareBytes), data...),
 		records: append(slices.Grow([]record(nil), len(records)+spareRecordCount), records...),
-		filter:  newGramFilter(data), filteredBytes: len(data), lineageID: p.lineageID,
+		filter:  newGramFilter(&p.scratch), filteredBytes: len(data), lineageID: p.lineageID,
 	}}
 	for index := range records {
 		leaf.slots[index] = uint8(index)

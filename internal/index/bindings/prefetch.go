@@ -118,7 +118,7 @@ func prefetchFilters(leaves []*node, requirements []glob.Requirement) (sum uint6
 		word = hashGram(literal) / 64
 	}
 	for _, leaf := range leaves {
-		sum += leaf.filter[word]
+		sum += leaf.filter.words[word]
 		if leaf.filteredBytes < len(leaf.data) {
 			sum += uint64(leaf.data[leaf.filteredBytes])
 		}

@@ -29,6 +29,8 @@ const (
 	// coresPerTokenizer leaves most cores to commits during a rebuild.
 	coresPerTokenizer = 4
 	maxTokenizerCount = 8
+	// coresPerExtractor is higher, since any tenant can start an import. See journal/document-extraction.md.
+	coresPerExtractor = 16
 )
 
 // Config holds what a Host needs from its node.
@@ -95,7 +97,7 @@ func Open(config Config) (*Host, error) {
 		workers:       map[assignment]worker{}, unassignedSince: map[uint64]time.Time{}, retireTimes: map[assignment]time.Time{},
 		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}), discardSignal: lifetime.NewSignal(),
 	}
-	h.deferredSlots = make(semaphore, cap(h.backfillSlots))
+	h.deferredSlots = make(semaphore, 1+max(1, runtime.GOMAXPROCS(0)/coresPerExtractor))
 	h.metrics = newMetrics(config.Metrics, h)
 	config.Catalog.SetOnCorruption(func(partitionID uint64, err error) {
 		if current := h.findPartition(partitionID).getCurrent(); current != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/bits"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -24,9 +23,9 @@ func (q *Query) listClauses() []*clause { return slices.Concat(q.scoringClauses,
 // NameMatcher finds the clauses of a query in file names. It belongs to one goroutine.
 type NameMatcher struct {
 	clauses []*clause
-	// literals has, for each clause, bytes that an ASCII name with the clause contains in lower case.
+	// literals has, for each clause, bytes that a name with the clause contains after folding.
 	literals  [][]byte
-	lowered   []byte
+	folded    []byte
 	tokenizer analysis.Tokenizer
 }
 
@@ -39,6 +38,9 @@ func (q *Query) NewNameMatcher() *NameMatcher {
 	}
 	return m
 }
+
+// GetLiterals returns byte strings of which every name with a clause contains one, after folding.
+func (m *NameMatcher) GetLiterals() [][]byte { return m.literals }
 
 // FindClauses returns the clauses that occur in name.
 func (m *NameMatcher) FindClauses(name []byte) (found ClauseSet) {
@@ -59,19 +61,9 @@ func (m *NameMatcher) FindClauses(name []byte) (found ClauseSet) {
 }
 
 func (m *NameMatcher) mayContainClause(name []byte) bool {
-	m.lowered = slices.Grow(m.lowered[:0], len(name))
-	lowered := m.lowered[:len(name)]
-	var union byte
-	for index, value := range name {
-		lowered[index] = value | 0x20 // Digits have this bit already.
-		union |= value
-	}
-	for _, literal := range m.literals {
-		if bytes.Contains(lowered, literal) {
-			return true
-		}
-	}
-	return union >= utf8.RuneSelf
+	var isComplete bool
+	m.folded, isComplete = analysis.AppendFoldedText(m.folded[:0], name)
+	return !isComplete || slices.ContainsFunc(m.literals, func(literal []byte) bool { return bytes.Contains(m.folded, literal) })
 }
 
 // NamedMatches evaluates a query for the objects that have one of its clauses in their names. A clause

@@ -23,7 +23,7 @@ var embeddedModule []byte
 const (
 	probeName = "FPDF_GetLastError"
 	// coresPerCompiler leaves most cores to commits.
-	coresPerCompiler = 4
+	coresPerCompiler = 16
 )
 
 type engine struct {
