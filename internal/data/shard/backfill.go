@@ -262,7 +262,7 @@ func (r *Replica) appendToBackfill(ctx context.Context, b backfill, block change
 	if err := b.Append(block); err != nil {
 		return err
 	}
-	if err := r.env.Background.WaitForBytes(ctx, b.GetPendingBytes()); err != nil {
+	if err := r.waitForBackfillBytes(ctx, b.GetPendingBytes()); err != nil {
 		return sourceError{err}
 	}
 	return cmp.Or(b.Flush(), b.Trim(0, math.MaxUint64))

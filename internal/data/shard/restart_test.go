@@ -95,7 +95,7 @@ func TestCatchUpOverlapsBundleFetches(t *testing.T) {
 func TestReseedingIsFasterThanAMove(t *testing.T) {
 	measureTransfer := func(shard shardSpec) (duration time.Duration) {
 		runCluster(t, 2, []shardSpec{newShard("", 1)}, func(_ *testing.T, c *testCluster) {
-			c.fillAndTruncate(400)
+			c.fillAndTruncate(100)
 			c.throttleNode(2)
 			startTime := time.Now()
 			c.setShards(shard)

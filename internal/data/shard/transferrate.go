@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
@@ -11,10 +12,26 @@ import (
 // copy. At the lowest background rate it would need longer than half of the absence that left it behind.
 const reseedRateFactor = 4
 
+func (r *Replica) isListedAsReplica(id topology.NodeID, key string) bool {
+	shard, _ := r.env.View.GetState().Map.FindShard(key)
+	return slices.Contains(shard.Replicas, id)
+}
+
 // waitForTransferBytes paces byteCount bytes of a transfer of the shard of key to the node target.
 func (r *Replica) waitForTransferBytes(ctx context.Context, target topology.NodeID, key string, byteCount int) error {
-	if shard, _ := r.env.View.GetState().Map.FindShard(key); slices.Contains(shard.Replicas, target) {
+	if r.isListedAsReplica(target, key) {
 		byteCount /= reseedRateFactor
 	}
 	return r.env.Background.WaitForBytes(ctx, byteCount)
+}
+
+// waitForBackfillBytes paces byteCount bytes of a backfill, which pauses while the replica reseeds a range.
+func (r *Replica) waitForBackfillBytes(ctx context.Context, byteCount int) error {
+	for {
+		state := r.ranges.Load()
+		imported := state.tracked.Subtract(state.held)
+		if len(imported) == 0 || !r.isListedAsReplica(r.env.NodeID, imported[0].Start) || !lifetime.Sleep(ctx, maintenanceInterval) {
+			return r.env.Background.WaitForBytes(ctx, byteCount)
+		}
+	}
 }
