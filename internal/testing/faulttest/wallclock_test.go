@@ -32,6 +32,7 @@ var allowedWallClockUses = map[string]string{
 	"internal/gateway/read.go":                  "reports the write time",
 	"internal/gateway/writes.go":                "sets the write time, and keeps the node's clock out of the digest",
 	"internal/base/object/descriptor.go":        "encodes the write time",
+	"internal/index/extraction/numberformat.go": "formats a date that a spreadsheet stores",
 	"internal/tools/s3gateway/buckets.go":       "reports a constant creation date",
 	"internal/tools/s3gateway/lastmodified.go":  "compares the change time with a date that the request states",
 	"internal/tools/s3gateway/documents.go":     "formats dates",

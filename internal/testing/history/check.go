@@ -152,7 +152,7 @@ func (c *checker) checkError(operation *Operation) {
 			c.addViolation(RuleExpiry, operation, "snapshot %d was refused as too old within the window of %v", operation.Snapshot, c.header.SnapshotWindow)
 		}
 	case ErrorOutcomeExpired:
-		if isExplained = operation.ID != ""; isExplained && !c.mayBeForgotten(operation) {
+		if isExplained = operation.ID != ""; isExplained && !c.mayBeForgotten(operation) && !c.isRefusedAsForeign(operation) {
 			c.addViolation(RuleExpiry, operation, "the outcome of id %q expired within the retention of %v", operation.ID, c.header.OutcomeRetention)
 		}
 	case ErrorNotFound, ErrorAlreadyExists, ErrorInvalidArgument:

@@ -118,6 +118,9 @@ func TestDoctoredHistoryFails(t *testing.T) {
 		{"a version below a version gap is refused", RuleExpiry, "old read", func(s *script, o operations) {
 			s.versionGaps, o["old read"].Error = []VersionGap{{LastShared: 2, LastAssigned: 6, End: 100}}, ErrorSnapshotTooOld
 		}},
+		{"a forced recovery expires the outcome of a chosen id", RuleExpiry, "resend", func(s *script, o operations) {
+			s.versionGaps, o["resend"].Outcome, o["resend"].Error = []VersionGap{{LastShared: 1, LastAssigned: 6, End: 100}}, nil, ErrorOutcomeExpired
+		}},
 		{"a commit expires early", RuleExpiry, "abort", func(_ *script, o operations) { o["abort"].Outcome.Reason = ReasonSnapshotTooOld }},
 		{"the outcome of a chosen id expires", RuleExpiry, "resend", func(_ *script, o operations) {
 			o["resend"].Outcome, o["resend"].Error, o["resend"].End = nil, ErrorOutcomeExpired, 2*time.Hour
@@ -162,6 +165,8 @@ func TestLegalVariationPasses(t *testing.T) {
 		"a forced recovery skips versions and refuses them": func(s *script) {
 			s.versionGaps, s.byName["final"].Snapshot = []VersionGap{{LastShared: 6, LastAssigned: 6, End: 100}}, 100
 			s.addOperation("foreign read", Operation{Kind: KindRead, Snapshot: 7, Error: ErrorSnapshotTooOld})
+			s.addOperation("foreign commit", newFailedCommit("foreign", 7, ErrorOutcomeUnknown))
+			s.addOperation("foreign resolve", Operation{Kind: KindResolve, ID: "foreign", Snapshot: 7, Error: ErrorOutcomeExpired})
 		},
 		"a concurrent resend at a stale snapshot gets the first outcome": func(s *script) {
 			s.byName["resend"].Start, s.byName["resend"].Snapshot = s.byName["move"].Start-1, 1

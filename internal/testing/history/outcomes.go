@@ -41,7 +41,7 @@ func (c *checker) determineOutcome(t *transaction) {
 		}
 	}
 	if t.firstReport == nil {
-		if index := slices.IndexFunc(t.operations, (*Operation).hasUnknownEffect); index >= 0 {
+		if index := slices.IndexFunc(t.operations, (*Operation).hasUnknownEffect); index >= 0 && !slices.ContainsFunc(t.operations, c.isRefusedAsForeign) {
 			c.addViolation(RuleCompleteHistory, t.operations[index], "id %q has an unknown outcome and was never resolved", t.operations[index].ID)
 		}
 		return

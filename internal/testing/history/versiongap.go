@@ -12,6 +12,13 @@ func (c *checker) isForeignVersion(version uint64) bool {
 	return slices.ContainsFunc(c.versionGaps, func(gap VersionGap) bool { return gap.LastShared < version && version < gap.End })
 }
 
+// isRefusedAsForeign reports whether operation got outcome_expired for a foreign snapshot, before any reply
+// had shown a decision of its id.
+func (c *checker) isRefusedAsForeign(operation *Operation) bool {
+	report := c.transactionByID[operation.ID].firstReport
+	return operation.Error == ErrorOutcomeExpired && c.isForeignVersion(operation.Snapshot) && (report == nil || report.End > operation.Start)
+}
+
 // skipVersionGaps returns the last version that follows version without a commit.
 func (c *checker) skipVersionGaps(version uint64) uint64 {
 	for _, gap := range c.versionGaps {
