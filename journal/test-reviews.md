@@ -143,3 +143,52 @@ that it had seen before the kill. The old CLI and `quire-bench` worked against t
 
 A cluster with one and then two new nodes had no leader, and passed the audit after the third. But no log named the cause, and
 `cluster status` advised a forced recovery. The newer node now logs it once a minute. The status still says "does not answer".
+
+## Tests that changed after 0.2.0
+
+These verdicts are model-made. The model had written none of the changes, and read every changed or deleted line of a test, the
+checker and the recorder from 525c4b7 to 4f818f0. Nobody else has checked its own changes, which the last column names.
+
+| Change | Verdict | Result |
+|---|---|---|
+| The recorder no longer marks the first listing of `Transact` as fresh | **Weaker.** It exempted retries and partial listings too, and nothing checked what `Transact` returns | Only a whole folder in the first attempt is exempt, and returns are checked; see below |
+| The turn table's tests were rewritten | **Weaker.** Nothing checked `MaxHold`, the skipping of an absent waiter, that writers cannot starve a turn, or two holders that write into each other's folders | Three tests restored. Removing each of the first three rules fails one. The cycle was detected at once, and now ends by a timeout after 600 ms |
+| Two turn tests of the gateway open all connections first | Right for `TestLongQueueKeepsItsOrder`: without it two early transactions swap in 9 of 10 runs. **Weaker** for `TestWritersFromOtherGatewaysAbortNoTransaction` | Removed from the second, which passed 60 of 60 runs |
+| `LocateShards` left the calls that refuse a prefix token | **Weaker.** Its narrowing had no test, nor had the confinement of `ConfirmSnapshot` | Both are tested |
+| The checker accepts version gaps | Sound, since the fixture requires one gap per forced recovery. But it had no negative test, and rejected a documented refusal | Five cases added; see below |
+| Only generated ids expire, in the checker, the certifier's model, `TestResendAfterLostReply` and `TestResendReturnsTheFirstOutcome` | Stricter. A chosen id must return its version past the retention, and expiry is still tested with a generated one | Kept |
+| `TestSteadyChurnLevelsOff` subtracts 29 bytes per chosen id | As strict for all other bytes. The count is the node's own metric; `TestStoreMatchesMap` checks that generated ids leave the runs | Kept |
+| Two forced recovery tests no longer expect the lost version again | Stricter. Every node must refuse that version, and answers at the new one are checked as before | Kept |
+| `TestRemoveRefusesToLoseData` restarts the node before it removes it | Stricter about loss. By design, a dead node whose peers have all restarted is no longer removable by a plain removal | Kept |
+| `TestEvaluateRefusesPastLimits` became a deadline test, and `TestBadQueriesAreRefused` answers a wide prefix | Right: the three limits are gone, and the wide prefix must find its hit. No test of the evaluator bounds the memory of one evaluation | Kept |
+| `TestEvaluationsAreBounded`; the admission queue's tests | Stricter. The three old queue cases remain per flow, and a property test bounds the held cost | Kept |
+| The heap limit's values; the watch limit follows memory; pin and lease hold limits | New rules with exact expectations. The pin limit has its own tests | Kept |
+| The test of `lazyDeadline` was deleted | The type was deleted too | Kept |
+| Terms, names in text search, text detection, the options of recursive writes, S3's reserved name, the report of a canceled run | The expectations follow changed behavior and are as exact. The checker still has its own tokenizer and scores | Kept |
+| The placement model accepts one copy of an item after an old image | It applies only to the new event, and losing the last copy still fails | Kept |
+
+### What `Transact` returns
+
+A read-only call is recorded as a fresh read at the version of its result, so `fresh_snapshot` and `snapshot_read` check it. A call
+that returns an error has no such version. The new rule `current_reads` requires that nothing on which its last attempt
+depended was overwritten between its snapshot and the newest version seen before the call. Requiring a fresh snapshot would be
+wrong, since a stale snapshot of an unchanged folder is legal.
+
+A replica lags by milliseconds, so the workers make these calls right after their own commit, on a key that it wrote.
+`TestRandomFaults` on 3 and 5 nodes, seeds 1 to 3:
+
+| Planted defect | Runs that fail | Violations |
+|---|---|---|
+| None | 0 of 6 | 0 |
+| `Transact` never confirms a stale snapshot | 5 of 6 | 64 |
+| The gateway confirms a changed snapshot | 6 of 6 | 44 |
+| `Transact` returns a commit's refusal from a stale snapshot | 5 of 6 | 15 |
+
+With a random key of the folder the last defect gave 9. One run can miss a defect, so each planted case has four.
+
+### Commits inside a version gap
+
+`TestForcedRecoveryEndsTheWaitForADeadVoter` failed once with the old load, and in 15 of 20 runs with the new one. The load draws
+old snapshots by subtracting from the newest version, which lands in the gap. Such a commit or resolve gets `outcome_expired`, as
+documented, and the checker called that an early expiry or an unresolved id. It now accepts that reply only for a foreign snapshot
+and an id without an earlier decision; `dense_versions` still shows that nothing committed. The test then passed 40 of 40 runs.
