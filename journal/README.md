@@ -43,6 +43,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Shard store and change journal](shard-store.md)
 - [Page store](page-store.md)
 - [History that is never written](deferred-checkpoints.md)
+- [The time that a returning node needs](restart-time.md)
 - [Range transfer](range-transfer.md)
 - [Reads through a gateway, or directly from replicas](direct-reads.md)
 
