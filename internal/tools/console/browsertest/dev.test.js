@@ -37,6 +37,7 @@ test("the console of a dev cluster", testOptions, async (suite) => {
       createPut("acme/long", "€".repeat(30_000)),
       createPut("acme/../script.js", "window.hasRunObject = true", { content_type: "text/javascript" }),
       createPut("script.js", "window.hasRunObject = true", { content_type: "text/javascript" }),
+      createPut("markup.txt", markupBody.replace("zebra", "giraffe"), { content_type: "text/plain" }),
       createPut(markupKey, markupBody, { content_type: "text/html", metadata: { "<b>name</b>": markup } }),
     ],
   });
@@ -77,7 +78,7 @@ test("the console of a dev cluster", testOptions, async (suite) => {
       await page.keyboard.press("Enter");
       await page.getByText(expected).waitFor();
     }
-    await runSearch("text", "budget", new RegExp(`^130 objects, .* at version ${version}$`));
+    await runSearch("text", "budget", new RegExp(`^130 objects, .* at version ${version}; \\d+ objects? in scope searched by name only$`));
     assert.deepEqual(await page.locator("mark").allTextContents(), Array(25).fill("budget"));
     await page.getByRole("button", { name: "Next" }).click();
     await page.getByText("Page 2").waitFor();
@@ -99,9 +100,9 @@ test("the console of a dev cluster", testOptions, async (suite) => {
     await expectNoInjectedElement();
     assert.equal((await downloadFile(page)).text, markupBody);
 
-    await page.goto(`${consoleUrl}#search?query=zebra`);
-    assert.equal(await page.locator("mark").textContent(), "zebra");
-    assert.match((await page.locator(".snippet").textContent()) ?? "", /^Größe 日本 zebra <img src=x/);
+    await page.goto(`${consoleUrl}#search?query=giraffe`);
+    assert.equal(await page.locator("mark").textContent(), "giraffe");
+    assert.match((await page.locator(".snippet").textContent()) ?? "", /^Größe 日本 giraffe <img src=x/);
     await expectNoInjectedElement();
 
     await page.goto(`${consoleUrl}#objects?${new URLSearchParams({ key: "<b>absent</b>" })}`);
