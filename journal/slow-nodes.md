@@ -45,9 +45,9 @@ The time from the fault until status names the node and another node leads:
 
 | Fault | Where | Time |
 |---|---|---|
-| 40 ms added to a leader, a follower, or a storage node of 10 | Simulated | 1.7 s |
+| 40 ms added to a leader, a follower, or a storage node of 10 | Simulated | At most 1.8 s |
 | 40 ms added to a leader's syncs; 400 ms to a follower's | Simulated | 1.4 s; 1.5 s |
-| The leader is stopped for 50 ms of every 100 ms | Real processes on one host | 1.3 s and 1.5 s |
+| The leader is stopped for 50 ms of every 100 ms | Real processes on one host | 1.3 to 1.6 s |
 
 The stopped node was unmarked 11 s after the fault. Nothing here was measured on separate machines. A marked voter can still
 win the election after a leader's crash, and then hands over. Barring it could delay that election by 2 s when it has the longest log.
