@@ -192,3 +192,9 @@ With a random key of the folder the last defect gave 9. One run can miss a defec
 old snapshots by subtracting from the newest version, which lands in the gap. Such a commit or resolve gets `outcome_expired`, as
 documented, and the checker called that an early expiry or an unresolved id. It now accepts that reply only for a foreign snapshot
 and an id without an earlier decision; `dense_versions` still shows that nothing committed. The test then passed 40 of 40 runs.
+
+### Scenarios without a conflict
+
+The new calls shift each worker's random sequence. `TestExhaustedDisksRefuseEveryCommit`, whose load commits for about 3 s, then had no
+visible conflict in 28 of 30 runs, which the fixture requires. The seed and the requirement stay: the load now continues after
+a scenario until it has had one.

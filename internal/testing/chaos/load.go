@@ -191,6 +191,9 @@ func (l *Load) GetCommitCount() int {
 	return commitCount
 }
 
+// HasConflict reports whether the reply to a commit has been an abort for a conflict.
+func (l *Load) HasConflict() bool { return l.recorder.hasConflict.Load() }
+
 // retryUntilDone calls attempt until it returns no failed operation.
 func retryUntilDone(ctx context.Context, timeout time.Duration, goal string, attempt func() (failed *history.Operation)) error {
 	for deadline := time.Now().Add(timeout); ; {

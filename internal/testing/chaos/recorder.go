@@ -3,6 +3,7 @@ package chaos
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -12,6 +13,7 @@ import (
 // recorder appends operations to a history, and tracks what the workers need to know from it.
 type recorder struct {
 	*history.Writer
+	hasConflict atomic.Bool
 
 	mutex sync.Mutex
 	// newestVersion is the highest version that a reply has shown.
@@ -28,6 +30,9 @@ func (r *recorder) recordOperation(operation *history.Operation, err error) *his
 		setError(operation, err)
 	}
 	r.Append(operation)
+	if operation.Kind == history.KindCommit && operation.Error == "" && operation.Outcome != nil && operation.Outcome.Reason == history.ReasonConflict {
+		r.hasConflict.Store(true)
+	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -64,6 +64,10 @@ func Run(t *testing.T, options Options, scenario func(*testing.T, *Fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := StartFixture(t, options)
 		scenario(t, f)
+		// A short scenario may end before the first conflict of its load.
+		for deadline := time.Now().Add(chaos.RecoveryTimeout); !f.Load.HasConflict() && time.Now().Before(deadline); {
+			time.Sleep(100 * time.Millisecond)
+		}
 		if report := f.CheckHistory(); report.ReplyCounts["commit aborted (conflict)"] == 0 {
 			t.Error("the load had no conflict, so it did not test certification")
 		}
