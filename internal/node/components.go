@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
 	"github.com/palisade-docs/quire/internal/index/builder"
+	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/query"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
@@ -114,7 +115,9 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 
 	leader := sequencer.NewClient(env)
 	n.deferClose(leader.Close)
-	indexes, err := n.startIndexes(env, shards, blobs, leader)
+	extractor := subprocess.NewExtractor(n.config.ExtractorCommand)
+	n.closers = append(n.closers, extractor.Close)
+	indexes, err := n.startIndexes(env, shards, blobs, leader, extractor)
 	if err != nil {
 		return err
 	}
@@ -144,7 +147,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	env.Metrics.MustRegister(clusterCollector{isLeader: n.isLeader, controller: controllerClient})
 	n.public.SetBackend(&publicapi.Backend{
 		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: env.View,
-		Searcher: query.NewCoordinator(env, shards, blobs, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
+		Searcher: query.NewCoordinator(env, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})
 	return nil
 }

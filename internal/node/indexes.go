@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/index/builder"
+	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
@@ -15,12 +16,14 @@ import (
 const indexDirectory = "index"
 
 // startIndexes builds the index partitions that the map assigns to this node, and serves queries on them.
-func (n *Node) startIndexes(env environment.Environment, shards *shard.Router, blobs *blob.Client, leader *sequencer.Client) (*builder.Host, error) {
+func (n *Node) startIndexes(
+	env environment.Environment, shards *shard.Router, blobs *blob.Client, leader *sequencer.Client, extractor *subprocess.Extractor,
+) (*builder.Host, error) {
 	catalog := generation.NewCatalog()
 	n.deferClose(catalog.Close)
 	query.Serve(env, catalog)
 	host, err := builder.Open(builder.Config{
-		Environment: env, Directory: n.getPath(indexDirectory), Catalog: catalog, Shards: shards, Blobs: blobs, Sequencer: leader,
+		Environment: env, Directory: n.getPath(indexDirectory), Catalog: catalog, Shards: shards, Blobs: blobs, Sequencer: leader, Extractor: extractor,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the index builder: %w", err)

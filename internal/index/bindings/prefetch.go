@@ -109,7 +109,7 @@ func prefetchRecords(leaves []*node) (sum uint32) {
 // prefetchFilters loads what maySatisfy reads first.
 //
 //go:noinline
-func prefetchFilters(leaves []*node, requirements []glob.Requirement) (sum uint64) {
+func prefetchFilters(leaves []*node, requirements []glob.Requirement) (sum uint64) { //nolint:unparam // The result keeps the compiler from removing the loads.
 	if len(requirements) == 0 {
 		return 0
 	}

@@ -46,7 +46,7 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document 
 func (l *lineage) addExtractedText(ctx context.Context, writer *segment.Writer, document uint32, content []byte, variant extraction.Variant) error {
 	var text bytes.Buffer
 	var reason extraction.SkipReason
-	switch err := extraction.WriteText(ctx, &text, content, variant); {
+	switch err := l.host.config.Extractor.WriteText(ctx, &text, content, variant); {
 	case errors.As(err, &reason):
 		writer.AddSkipped(document, string(reason))
 	case err != nil:

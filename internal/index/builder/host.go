@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
@@ -30,7 +31,7 @@ const (
 	coresPerTokenizer = 4
 	maxTokenizerCount = 8
 	// coresPerExtractor is higher, since any tenant can start an import. See journal/document-extraction.md.
-	coresPerExtractor = 16
+	coresPerExtractor = 8
 )
 
 // Config holds what a Host needs from its node.
@@ -41,6 +42,7 @@ type Config struct {
 	Shards    *shard.Router
 	Blobs     *blob.Client
 	Sequencer *sequencer.Client
+	Extractor *subprocess.Extractor
 }
 
 // assignment is this node's part in one partition. Any change of it restarts the worker.

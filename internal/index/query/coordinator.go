@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -43,12 +44,13 @@ type Coordinator struct {
 // NewCoordinator returns a Coordinator. checkVersion returns the store's version for 0, and
 // otherwise its argument, or an error if that is in the future or of another history.
 func NewCoordinator(
-	env environment.Environment, objects ObjectSource, chunks ChunkSource, checkVersion func(context.Context, uint64) (uint64, error),
+	env environment.Environment, objects ObjectSource, chunks ChunkSource, extractor *subprocess.Extractor,
+	checkVersion func(context.Context, uint64) (uint64, error),
 ) *Coordinator {
 	return &Coordinator{
 		env: env, checkVersion: checkVersion, searches: newSlotQueue(env.Metrics, "coordinated searches", maxConcurrentSearches, 0),
 		snippets: &snippetBuilder{
-			objects: objects, chunks: chunks,
+			objects: objects, chunks: chunks, extractor: extractor,
 			readers: newSlotQueue(env.Metrics, "snippet readers", maxSnippetReaders, 0), workers: newSlotQueue(env.Metrics, "snippet workers", getWorkerCount(), 0),
 		},
 		searchSeconds: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{

@@ -86,7 +86,7 @@ func newFixture(t *testing.T, bounds ...string) *fixture {
 		} else {
 			Serve(env, catalog)
 		}
-		f.coordinators = append(f.coordinators, NewCoordinator(env, f, f, f.checkVersion))
+		f.coordinators = append(f.coordinators, NewCoordinator(env, f, f, nil, f.checkVersion))
 	}
 	return f
 }

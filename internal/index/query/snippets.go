@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/index/extraction"
+	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/textquery"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -24,8 +25,9 @@ const (
 )
 
 type snippetBuilder struct {
-	objects ObjectSource
-	chunks  ChunkSource
+	objects   ObjectSource
+	chunks    ChunkSource
+	extractor *subprocess.Extractor
 	// workers bounds the concurrent tokenization.
 	readers, workers *admission.Queue
 }
@@ -107,18 +109,18 @@ func (b *snippetBuilder) buildSnippet(ctx context.Context, flow admission.Flow, 
 	if extraction.IsPlainText(body, variant) {
 		return query.BuildSnippet(bytes.NewReader(body), descriptor.ContentType)
 	}
-	return buildExtractedSnippet(ctx, query, body, variant)
+	return b.buildExtractedSnippet(ctx, query, body, variant)
 }
 
 // buildExtractedSnippet extracts only as far as the first match.
-func buildExtractedSnippet(ctx context.Context, query *textquery.Query, body []byte, variant extraction.Variant) (textquery.Snippet, error) {
+func (b *snippetBuilder) buildExtractedSnippet(ctx context.Context, query *textquery.Query, body []byte, variant extraction.Variant) (textquery.Snippet, error) {
 	reader, writer := io.Pipe()
 	var extractor sync.WaitGroup
 	defer extractor.Wait()
 	defer reader.Close()
 	extractor.Go(func() {
 		// After a timeout, or at the end of a truncated body, the text so far still gives a snippet.
-		_ = extraction.WriteText(ctx, writer, body, variant)
+		_ = b.extractor.WriteText(ctx, writer, body, variant)
 		_ = writer.Close()
 	})
 	return query.BuildSnippet(reader, "")

@@ -88,7 +88,7 @@ Exit codes: 0 success; 1 any other error; 2 usage; 3 aborted; 4 refused, with no
 	addCommandGroup(root, "Search and changes", inv.newSearchCommand(), inv.newWatchCommand(), inv.newIndexCommand())
 	addCommandGroup(root, "Backups", inv.newBackupCommand(), inv.newRestoreCommand())
 	addCommandGroup(root, "Clusters",
-		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newClusterCommand(), inv.newTokenCommand())
+		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newExtractorCommand(), inv.newClusterCommand(), inv.newTokenCommand())
 	root.AddCommand(inv.newVersionCommand())
 	inv.registerCompletions(root)
 	inv.trackStart(root)

@@ -69,6 +69,11 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 	}
 	heapsize.SetMemoryLimit(int64(flags.memoryMiB) << 20)
 	defer heapsize.StartTuning()()
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	config.ExtractorCommand = []string{executable, extractorCommandName}
 	server, err := node.Start(config)
 	if err == nil {
 		select {

@@ -22,8 +22,8 @@ var embeddedModule []byte
 
 const (
 	probeName = "FPDF_GetLastError"
-	// coresPerCompiler leaves most cores to commits.
-	coresPerCompiler = 16
+	// coresPerCompiler leaves cores to the other formats.
+	coresPerCompiler = 2
 )
 
 type engine struct {
