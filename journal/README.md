@@ -64,6 +64,9 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [The path index: a copy-on-write tree of slotted pages](path-index.md)
 - [Text segments and query evaluation](text-segments.md)
 - [Tokenizer](tokenizer.md)
+- [Extracting the text of documents](document-extraction.md)
+- [Slow bodies and other tenants](deferred-documents.md)
+- [Words as people type them, and file names](typed-words.md)
 - [Search queries: one version across partitions and pages](search-queries.md)
 - [Search limits that ignore other tenants](scope-independence.md)
 

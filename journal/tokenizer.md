@@ -28,8 +28,7 @@ The fast paths are compared with the reference by a property test, a test over t
 
 - **Katakana is split into characters.** UAX #29 keeps a Katakana run together, so `ファイル` would not find `ファイルシステム`.
   Bigrams would shorten the lists but need a second rule for one-character queries; they were not measured.
-- **The other UAX #29 rules are untouched**, although `notes.txt` and `max_size` are single terms. The library stays the
-  specification, and a prefix query finds the first part.
+- **Words also end at all punctuation.** At first `notes.txt` and `max_size` were single terms; see [typed-words.md](typed-words.md).
 - **A declared charset is honoured.** It is the fallback argument of `BOMOverride`, so decoding is still one call. The
   `replacement` decoder of the WHATWG list would discard a whole body and counts as unknown. `BOMOverride` does not validate
   UTF-8 after a byte order mark, and uax29 joins a truncated sequence to the last word, so a validating decoder follows it.
