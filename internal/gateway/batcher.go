@@ -21,9 +21,9 @@ import (
 
 const (
 	// batchInterval is the spacing of batches under load; see journal/batching.md.
-	batchInterval = time.Millisecond
+	batchInterval = 2 * time.Millisecond
 	// maxBatchesPerSecond bounds the batches of all gateways together.
-	maxBatchesPerSecond = 5000
+	maxBatchesPerSecond = 2500
 	// maxPendingBatches is how many batches may be stored or proposed at once. While the leader is slow
 	// or absent the batches therefore grow, and a new leader gets a bounded number of them.
 	maxPendingBatches = 16
