@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
@@ -298,15 +299,19 @@ func (b *batcher) storeBundles(ctx context.Context, batch *commitBatch) (object.
 	return ref, err
 }
 
-// appendRecipients adds the nodes that will apply mutations to the set recipients.
-func appendRecipients(recipients []topology.NodeID, clusterMap *topology.Map, mutations []object.Mutation) []topology.NodeID {
+// appendRecipients adds the relays of the nodes that will apply mutations to the set recipients.
+func appendRecipients(recipients []topology.NodeID, state *topology.State, mutations []object.Mutation) []topology.NodeID {
 	var coveredEnd string
 	for _, mutation := range mutations {
 		if mutation.Key >= coveredEnd {
-			keyShard, shardRange := clusterMap.FindShard(mutation.Key)
+			keyShard, shardRange := state.Map.FindShard(mutation.Key)
 			recipients = append(append(recipients, keyShard.Replicas...), keyShard.Joining...)
 			coveredEnd = shardRange.End
 		}
+	}
+	relays := feed.NewRelays(state)
+	for index, id := range recipients {
+		recipients[index] = relays.FindRelay(id)
 	}
 	slices.Sort(recipients)
 	return slices.Compact(recipients)

@@ -166,7 +166,7 @@ func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutati
 	item := batchItem{
 		snapshot:   record.Snapshot,
 		bundle:     object.AppendBundle(make([]byte, 0, keyBytes/2+descriptorBytes+128), mutations),
-		recipients: appendRecipients(make([]topology.NodeID, 0, 6), g.config.View.GetState().Map, mutations),
+		recipients: appendRecipients(make([]topology.NodeID, 0, 6), g.config.View.GetState(), mutations),
 	}
 	if len(item.bundle) > keyspace.MaxBundleBytes {
 		return batchItem{}, newBundleLimitError(len(item.bundle))

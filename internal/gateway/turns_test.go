@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -286,5 +287,27 @@ func TestUncheckedDestinationHoldsBackOnlyItsOwnRecord(t *testing.T) {
 		f.cluster.Heal()
 		clients.Wait()
 		f.requireBodies(map[string]string{"b/free": "1", "c/2": "2", "b/occupied": "3", "d/other": "4"})
+	})
+}
+
+func TestReplicasGetBundlesWithTheFeed(t *testing.T) {
+	runWithSeparateRoles(t, func(f *separatedFixture) {
+		const body = "an inline body that only a bundle carries"
+		roleByAddress, deliveryCounts := map[string]string{}, map[string]int{}
+		for index, role := range separateMachines.roles {
+			roleByAddress[f.cluster.GetAddress(index)] = role
+		}
+		f.openConnections()
+		f.cluster.Network.SetTap(func(from, to string, _ uint64, data []byte) {
+			if roleByAddress[to] == placement.RoleStorage {
+				deliveryCounts[roleByAddress[from]] += bytes.Count(data, []byte(body))
+			}
+		})
+		f.putObjects(map[string]string{"a/key": body})
+		time.Sleep(time.Second)
+		f.cluster.Network.SetTap(nil)
+		if deliveryCounts[placement.RoleVoter] != 3 || deliveryCounts[placement.RoleGateway] != 0 {
+			f.Errorf("storage nodes got the bundle %v times by sender, expected 3 times from voters only", deliveryCounts)
+		}
 	})
 }

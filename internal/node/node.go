@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -43,6 +44,8 @@ type Node struct {
 	discovery *membership.Discovery
 	// voter is nil until the node has that role.
 	voter atomic.Pointer[voter]
+	// holder is nil until the storage is open.
+	holder atomic.Pointer[blob.Holder]
 	// aggregator is nil until the components have started.
 	aggregator atomic.Pointer[statistics.Aggregator]
 	// voterDamage receives at most one error from each run of the voter.

@@ -26,6 +26,7 @@ func (n *Node) recoverStorage(env environment.Environment) (holder *blob.Holder,
 		if holder, err = blob.OpenHolder(env, n.getPath(blobDirectory)); err != nil {
 			return fmt.Errorf("open the blob holder: %w", err)
 		}
+		n.holder.Store(holder)
 		holderDuration = time.Since(startTime)
 		return nil
 	})

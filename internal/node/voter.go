@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
@@ -93,7 +94,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	started.log, started.closers = log, append(started.closers, log.Close)
 	started.hasQuarantine = n.hasPath(env.FS.PathJoin(voterDirectory, damagedCertifierDirectory))
 
-	feedServer.Serve(env.Server, log)
+	feedServer.Serve(env.Server, log, func(refs []object.BundleRef) [][]byte { return n.holder.Load().FindCachedBundles(refs) })
 	heartbeats := heartbeat.NewTracker(env, machine, log)
 	restartGate := controller.NewRestartGate(log, machine)
 	gapGate := controller.NewGapGate(restartGate, env.View, n.member.GetSharedVersions)

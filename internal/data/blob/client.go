@@ -120,7 +120,7 @@ type Batch struct {
 	// bundle floor is above it.
 	NewestSnapshot uint64
 	Bundles        [][]byte
-	// Recipients has, for each bundle, the replicas that will apply it. It may be nil.
+	// Recipients has, for each bundle, the nodes that will apply or relay it. It may be nil.
 	Recipients [][]topology.NodeID
 }
 

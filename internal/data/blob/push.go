@@ -3,6 +3,7 @@ package blob
 import (
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 )
@@ -31,4 +32,24 @@ func (c *Client) pushBundles(batchID uint64, batch Batch, holders []topology.Nod
 
 func (h *Holder) handlePush(request *blobpb.PushRequest) {
 	h.cache.insertBatch(request.BatchId, request.Batch)
+}
+
+// FindCachedBundles implements feed.BundleCache. It verifies no hash. A nil Holder has no bundles.
+func (h *Holder) FindCachedBundles(refs []object.BundleRef) [][]byte {
+	if h == nil {
+		return nil
+	}
+	bundles := make([][]byte, len(refs))
+	var reader batchReader
+	for index, ref := range refs {
+		if index == 0 || ref.Batch != refs[index-1].Batch {
+			// The reader of an absent or malformed batch finds nothing.
+			reader = batchReader{}
+			if batch, _ := h.cache.findBatch(ref.Batch.BatchID); batch != nil {
+				reader, _ = newBatchReader(batch)
+			}
+		}
+		bundles[index] = reader.findBundle(ref.Index)
+	}
+	return bundles
 }

@@ -131,13 +131,21 @@ func (r *Replica) loadCommits(ctx context.Context, references []feed.Commit, ran
 		return nil, nil, nil
 	}
 	startTime := time.Now()
-	refs := make([]object.BundleRef, len(references))
-	for index, reference := range references {
-		refs[index] = reference.Bundle
+	var missingRefs []object.BundleRef
+	for _, reference := range references {
+		if reference.Content == nil {
+			missingRefs = append(missingRefs, reference.Bundle)
+		}
 	}
-	bundles, err := r.bundles.GetBundles(ctx, refs)
+	fetched, err := r.bundles.GetBundles(ctx, missingRefs)
 	if err != nil {
 		return nil, nil, err
+	}
+	bundles := make([][]byte, len(references))
+	for index, reference := range references {
+		if bundles[index] = reference.Content; reference.Content == nil {
+			bundles[index], fetched = fetched[0], fetched[1:]
+		}
 	}
 	commits, encodings, err := decodeCommits(references, bundles, ranges)
 	r.metrics.bundleSeconds.Observe(time.Since(startTime).Seconds())

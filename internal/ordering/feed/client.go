@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
@@ -21,8 +22,7 @@ const (
 	substituteDuration = 3 * time.Second
 )
 
-// Client polls the feed. Each node has its own default voter: itself if it is one, and otherwise
-// one chosen by node id, which spreads the nodes over the followers.
+// Client polls the feed. It asks the node's relay first.
 type Client struct {
 	env environment.Environment
 
@@ -41,9 +41,10 @@ func NewClient(env environment.Environment) *Client { return &Client{env: env} }
 // with an OldestVersion after which a fetch works.
 func (c *Client) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awaitedVersion keyspace.Version, maxWait time.Duration) (Page, error) {
 	state := c.env.View.GetState()
-	voters := c.orderVoters(state.Map.GetVoterIDs(), state.LeaderID)
+	voters := c.orderVoters(NewRelays(state))
 	request := &feedpb.FetchRequest{
 		Ranges: topology.EncodeRangeSet(ranges), After: after, AwaitedVersion: awaitedVersion, MaxWaitMs: uint64(maxWait.Milliseconds()),
+		NeedsBundles: voters[0] != c.env.NodeID,
 	}
 	delay := hedgeDelay
 	if awaitedVersion <= after {
@@ -77,25 +78,24 @@ func (c *Client) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awa
 		return Page{}, truncated
 	}
 	commits, err := decodeCommits(result.Commits)
+	for index, bundle := range result.Bundles[:min(len(result.Bundles), len(commits))] {
+		if len(bundle) > 0 && object.HashBundle(bundle) == commits[index].Bundle.Hash {
+			// The copy keeps a retained commit from retaining the whole page.
+			commits[index].Content = slices.Clone(bundle)
+		}
+	}
 	return Page{Commits: commits, Through: result.Through}, err
 }
 
 // orderVoters rotates voters so that the one to ask first is at index 0.
-func (c *Client) orderVoters(voters []topology.NodeID, leaderID topology.NodeID) []topology.NodeID {
+func (c *Client) orderVoters(relays Relays) []topology.NodeID {
 	c.mutex.Lock()
-	preferred := c.env.NodeID
-	if time.Now().Before(c.substituteUntil) {
+	voters, preferred := relays.voters, relays.FindRelay(c.env.NodeID)
+	if time.Now().Before(c.substituteUntil) && slices.Contains(voters, c.substitute) {
 		preferred = c.substitute
 	}
 	c.mutex.Unlock()
 	first := slices.Index(voters, preferred)
-	if first < 0 {
-		first = int(c.env.NodeID % uint64(len(voters)))
-		// The leader is the busiest voter.
-		if leaderIndex := slices.Index(voters, leaderID); leaderIndex >= 0 && len(voters) > 1 {
-			first = (leaderIndex + 1 + int(c.env.NodeID%uint64(len(voters)-1))) % len(voters)
-		}
-	}
 	for range voters {
 		if voters[first] == c.env.NodeID || c.env.Peers.IsPreferred(voters[first]) {
 			break

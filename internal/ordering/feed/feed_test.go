@@ -2,6 +2,7 @@ package feed
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -56,7 +57,7 @@ func TestScanMissesNoCommitInRange(t *testing.T) {
 		}
 		commits, err := decodeCommits(response.Commits)
 		for _, commit := range expected {
-			if err != nil || !slices.Contains(commits, commit) {
+			if err != nil || !slices.ContainsFunc(commits, func(actual Commit) bool { return reflect.DeepEqual(actual, commit) }) {
 				t.Fatalf("commit %v is missing from %v; error %v", commit, commits, err)
 			}
 		}
@@ -71,7 +72,7 @@ func TestFetchFiltersWaitsAndFailsOver(t *testing.T) {
 		lagging, current, log := NewServer(), NewServer(), testLog{}
 		for id, server := range map[uint64]*Server{1: lagging, 2: current} {
 			server.Reset(keyspace.InitialVersion)
-			server.Serve(cluster.Environments[id].Server, log)
+			server.Serve(cluster.Environments[id].Server, log, func([]object.BundleRef) [][]byte { return [][]byte{[]byte("another bundle")} })
 		}
 		log.publishCommit(current, 2, "a/x")
 		log.publishCommit(current, 3, "z/x")
@@ -83,7 +84,7 @@ func TestFetchFiltersWaitsAndFailsOver(t *testing.T) {
 			t.Fatalf("an awaited version returned %v and %v after %v", page, err, time.Since(startedAt))
 		}
 		time.AfterFunc(100*time.Millisecond, func() { log.publishCommit(current, 4, "a/y") })
-		if page, err = client.Fetch(t.Context(), ranges, 3, 0, time.Second); err != nil || len(page.Commits) != 1 || page.Through != 4 {
+		if page, err = client.Fetch(t.Context(), ranges, 3, 0, time.Second); err != nil || len(page.Commits) != 1 || page.Commits[0].Content != nil || page.Through != 4 {
 			t.Fatalf("a long poll returned %v and %v", page, err)
 		}
 		current.Trim(3)

@@ -20,6 +20,8 @@ const minCommitBytes = 3 + 8 + len(object.BundleHash{})
 type Commit struct {
 	Version keyspace.Version
 	Bundle  object.BundleRef
+	// Content is the verified bundle, or nil if the voter did not send it.
+	Content []byte
 }
 
 // Page is the answer to one poll.

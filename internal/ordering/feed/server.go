@@ -146,12 +146,15 @@ func (s *Server) SummarizeWrites(after, through keyspace.Version) (summary []byt
 }
 
 // Serve answers polls on server, and reads entries that have left memory from log.
-func (s *Server) Serve(server *transport.Server, log Log) {
+func (s *Server) Serve(server *transport.Server, log Log, findBundles BundleCache) {
 	fetchMethod.Handle(server, func(ctx context.Context, request *feedpb.FetchRequest) (*feedpb.FetchResponse, error) {
 		response, err := s.poll(ctx, request, log)
 		// A voter that is behind the caller repeats the caller's version, of which it knows nothing.
 		if err == nil && response.Through > request.After {
 			response.Term, response.LogIndex = log.GetCommitPosition()
+		}
+		if err == nil && request.NeedsBundles {
+			err = attachBundles(response, findBundles)
 		}
 		return response, err
 	})

@@ -29,6 +29,7 @@ type FetchRequest struct {
 	// If above `after`, the voter answers as soon as it has decided this version.
 	AwaitedVersion uint64 `protobuf:"varint,3,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
 	MaxWaitMs      uint64 `protobuf:"varint,4,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	NeedsBundles   bool   `protobuf:"varint,5,opt,name=needs_bundles,json=needsBundles,proto3" json:"needs_bundles,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -91,6 +92,13 @@ func (x *FetchRequest) GetMaxWaitMs() uint64 {
 	return 0
 }
 
+func (x *FetchRequest) GetNeedsBundles() bool {
+	if x != nil {
+		return x.NeedsBundles
+	}
+	return false
+}
+
 type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Packed; see appendCommit.
@@ -99,8 +107,10 @@ type FetchResponse struct {
 	// The voter has dropped commits above `after`. A fetch after `through` works.
 	IsTruncated bool `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	// With `through`, these form a CommitPosition.
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	LogIndex      uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Term     uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// The unverified bundles of the first commits. One that the voter lacks is empty.
+	Bundles       [][]byte `protobuf:"bytes,6,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,22 +180,31 @@ func (x *FetchResponse) GetLogIndex() uint64 {
 	return 0
 }
 
+func (x *FetchResponse) GetBundles() [][]byte {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
+}
+
 var File_internal_ordering_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"(internal/ordering/feed/feedpb/feed.proto\x12\x13quire.internal.feed\x1a3internal/cluster/topology/topologypb/topology.proto\"\xa8\x01\n" +
+	"(internal/ordering/feed/feedpb/feed.proto\x12\x13quire.internal.feed\x1a3internal/cluster/topology/topologypb/topology.proto\"\xcd\x01\n" +
 	"\fFetchRequest\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
 	"\x0fawaited_version\x18\x03 \x01(\x04R\x0eawaitedVersion\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x04 \x01(\x04R\tmaxWaitMs\"\x97\x01\n" +
+	"\vmax_wait_ms\x18\x04 \x01(\x04R\tmaxWaitMs\x12#\n" +
+	"\rneeds_bundles\x18\x05 \x01(\bR\fneedsBundles\"\xb1\x01\n" +
 	"\rFetchResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x05 \x01(\x04R\blogIndexB>Z<github.com/palisade-docs/quire/internal/ordering/feed/feedpbb\x06proto3"
+	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\x12\x18\n" +
+	"\abundles\x18\x06 \x03(\fR\abundlesB>Z<github.com/palisade-docs/quire/internal/ordering/feed/feedpbb\x06proto3"
 
 var (
 	file_internal_ordering_feed_feedpb_feed_proto_rawDescOnce sync.Once
