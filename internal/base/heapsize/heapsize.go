@@ -8,7 +8,6 @@ import (
 	"runtime/metrics"
 	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
@@ -57,10 +56,6 @@ func StartTuning() (stop func()) {
 		metrics.Read(samples)
 		if setsPercent && state.updatePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
 			debug.SetGCPercent(state.percent)
-		}
-		// A huge page is resident whole, so only a busy process with memory to spare gets them.
-		if len(ballast) > 0 && state.neededBytes > float64(len(ballast)) {
-			collapseHeap(uintptr(unsafe.Pointer(&ballast[0])), memoryLimit/2)
 		}
 		copy(recentLiveBytes[1:], recentLiveBytes[:])
 		recentLiveBytes[0] = int64(samples[1].Value.Uint64())

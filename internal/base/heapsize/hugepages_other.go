@@ -1,5 +1,0 @@
-//go:build !linux
-
-package heapsize
-
-func collapseHeap(uintptr, int64) {}
