@@ -46,7 +46,7 @@ type batchItem struct {
 	// deadline is zero for a commit that is not small.
 	deadline time.Time
 	// registrations are sent while the bundle is stored. If one is then pending, or hasOtherChecks is set,
-	// the record is late: it is proposed by itself, once finishChecks has returned nil.
+	// the record is late: it is proposed in a later entry, once finishChecks has returned nil.
 	registrations  []registration
 	hasOtherChecks bool
 	finishChecks   func() error
@@ -64,6 +64,8 @@ type commitBatch struct {
 	// ref and storeErr are set before any item is told that it is late.
 	ref      object.BatchRef
 	storeErr error
+	// openLateEntry still accepts records, or is nil. The batcher's mutex guards it.
+	openLateEntry *lateEntry
 	// deadline is the earliest of its items, or zero.
 	deadline time.Time
 
@@ -112,6 +114,7 @@ type batcher struct {
 	background *throttle.Limiter
 	metrics    *metrics
 	bulkSlot   chan struct{}
+	lateSlots  chan struct{}
 	// meanDuration is a moving average of the time to store and certify a batch, in nanoseconds.
 	meanDuration atomic.Int64
 
@@ -124,6 +127,7 @@ func newBatcher(config Config, metrics *metrics) *batcher {
 	return &batcher{
 		peers: config.Peers, blobs: config.Blobs, sequencer: config.Sequencer, background: config.Background, metrics: metrics,
 		bulkSlot:       make(chan struct{}, 1),
+		lateSlots:      make(chan struct{}, maxLateEntryCount),
 		withBundles:    batchQueue{slots: make(chan struct{}, maxPendingBatches)},
 		withoutBundles: batchQueue{slots: make(chan struct{}, maxPendingBatches)},
 	}
@@ -143,8 +147,7 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 	if err := item.finishChecks(); err != nil {
 		return certifier.Outcome{}, 0, err
 	}
-	b.metrics.lateCount.Inc()
-	return b.proposeRecords(batch, append(make([][]byte, index), item.record), item.deadline).getOutcome(index)
+	return b.proposeLateRecord(batch, index).getOutcome(index)
 }
 
 // addItem returns the batch that item has joined, and its index there.
@@ -178,9 +181,7 @@ func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 	batch.bundles.Recipients = append(batch.bundles.Recipients, item.recipients)
 	batch.bundles.NewestSnapshot = max(batch.bundles.NewestSnapshot, item.snapshot)
 	batch.byteCount += byteCount
-	if !item.deadline.IsZero() && (batch.deadline.IsZero() || item.deadline.Before(batch.deadline)) {
-		batch.deadline = item.deadline
-	}
+	batch.deadline = selectEarlierDeadline(batch.deadline, item.deadline)
 	b.mutex.Unlock()
 
 	if isOwner {
@@ -270,12 +271,7 @@ func (b *batcher) proposeRecords(batch *commitBatch, records [][]byte, deadline 
 // closeBatch takes one of slots, unless it returns an error, and closes the batch in either case.
 func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan struct{}) error {
 	timer := startStage(b.metrics.queueSeconds)
-	var err error
-	select {
-	case slots <- struct{}{}:
-	case <-ctx.Done():
-		err = errcode.New(errcode.Unavailable, "earlier commits have been waiting for blob holders or the leader for %v", storeTimeout)
-	}
+	err := acquireSlot(ctx, slots)
 	timer.stop()
 	b.mutex.Lock()
 	if queue := batch.queue; queue.open == batch {

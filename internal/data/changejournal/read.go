@@ -65,6 +65,13 @@ func (j *Journal) Read(keyRange keyspace.Range, after keyspace.Version, maxBytes
 	return builder.page, nil
 }
 
+// IsInMemory reports whether a Read of the commits after the given version needs no stored block.
+func (j *Journal) IsInMemory(after keyspace.Version) bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return after >= j.recentAfter
+}
+
 func (j *Journal) checkCoverage(keyRange keyspace.Range, after keyspace.Version) error {
 	oldest := max(j.oldest, j.coverage.GetMax(keyRange))
 	if oldest == notCovered {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -24,7 +25,7 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 		if err := r.waitForVersion(ctx, waitedVersion); err != nil {
 			return changejournal.Page{}, err
 		}
-		page, err := r.readJournals(ctx, keyRange, after, options.MaxBytes)
+		page, err := r.readJournalsPaced(ctx, keyRange, after, options.MaxBytes)
 		if err != nil || len(page.Commits) > 0 || isUrgent && page.Through >= options.AwaitedVersion {
 			return page, err
 		}
@@ -50,6 +51,14 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 			return page, nil
 		}
 	}
+}
+
+func (r *Replica) readJournalsPaced(ctx context.Context, keyRange keyspace.Range, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
+	if !r.journal.IsInMemory(after) {
+		r.history.waitForBudget(ctx)
+		defer r.history.chargeRead(time.Now(), runtime.GOMAXPROCS(0))
+	}
+	return r.readJournals(ctx, keyRange, after, maxBytes)
 }
 
 // detectStalls fails the long polls whenever the replica has been stalled or behind for versionTimeout,

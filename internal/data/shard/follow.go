@@ -219,6 +219,7 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 		return nil
 	}
 	r.Turns.ObserveCommits(block.Commits)
+	r.history.lastCommitTime.Store(&startTime)
 	byteCount := 0
 	for _, commit := range block.Commits {
 		byteCount += changejournal.GetCommitBytes(commit)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"container/heap"
 	"context"
 	"slices"
 	"sync"
@@ -21,7 +22,7 @@ type progress struct {
 	promptSignal lifetime.Signal
 
 	mutex   sync.Mutex
-	waiters []*waiter
+	waiters waiterHeap
 	// urgentCount is the number of urgent waiters.
 	urgentCount int
 	// cancelPoll ends the current poll. isPollUrgent tells whether it returns on any progress.
@@ -33,6 +34,30 @@ type waiter struct {
 	version  keyspace.Version
 	isUrgent bool
 	reached  chan struct{}
+	// index is the position in the heap.
+	index int
+}
+
+// waiterHeap has the lowest version first. A replica that lags has thousands of waiters.
+type waiterHeap []*waiter
+
+func (h *waiterHeap) Len() int           { return len(*h) }
+func (h *waiterHeap) Less(i, j int) bool { return (*h)[i].version < (*h)[j].version }
+
+func (h *waiterHeap) Swap(i, j int) {
+	waiters := *h
+	waiters[i], waiters[j] = waiters[j], waiters[i]
+	waiters[i].index, waiters[j].index = i, j
+}
+
+func (h *waiterHeap) Push(value any) {
+	added, _ := value.(*waiter)
+	added.index, *h = len(*h), append(*h, added)
+}
+
+func (h *waiterHeap) Pop() any {
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
 }
 
 func (p *progress) getApplied() keyspace.Version { return p.applied.Load() }
@@ -42,20 +67,17 @@ func (p *progress) publish(applied keyspace.Version) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.applied.Store(applied)
-	p.removeWaiters(func(w *waiter) bool { return w.version <= applied })
+	for len(p.waiters) > 0 && p.waiters[0].version <= applied {
+		p.removeWaiter(p.waiters[0])
+	}
 }
 
-func (p *progress) removeWaiters(isSelected func(*waiter) bool) {
-	p.waiters = slices.DeleteFunc(p.waiters, func(w *waiter) bool {
-		if !isSelected(w) {
-			return false
-		}
-		if w.isUrgent {
-			p.urgentCount--
-		}
-		close(w.reached)
-		return true
-	})
+func (p *progress) removeWaiter(w *waiter) {
+	heap.Remove(&p.waiters, w.index)
+	if w.isUrgent {
+		p.urgentCount--
+	}
+	close(w.reached)
 }
 
 // waitForVersion reports whether the applied version reaches version before timeout passes or ctx
@@ -68,7 +90,7 @@ func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version,
 		return isReached
 	}
 	own := &waiter{version: version, isUrgent: isUrgent, reached: make(chan struct{})}
-	p.waiters = append(p.waiters, own)
+	heap.Push(&p.waiters, own)
 	if isUrgent {
 		if p.urgentCount++; !p.isPollUrgent {
 			p.cancelPollLocked()
@@ -86,7 +108,11 @@ func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version,
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.removeWaiters(func(w *waiter) bool { return w == own })
+	select {
+	case <-own.reached:
+	default:
+		p.removeWaiter(own)
+	}
 	return p.getApplied() >= version
 }
 

@@ -85,6 +85,7 @@ type Replica struct {
 
 	ranges   atomic.Pointer[rangeState]
 	progress progress
+	history  historyPacer
 	leases   map[topology.NodeID]lease
 
 	// olderChangesRecovered is closed once the journal and the backfills list all their stored commits.

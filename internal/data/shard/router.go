@@ -24,6 +24,10 @@ const (
 	// latency, within these bounds. A fixed one would triple the reads of a saturated gateway.
 	hedgeDelay    = 20 * time.Millisecond
 	maxHedgeDelay = 250 * time.Millisecond
+	// More than maxHedgeCount hedges in flight mean that the other replicas are slow too. Further calls
+	// then wait for overloadedHedgeDelay.
+	maxHedgeCount        = 64
+	overloadedHedgeDelay = 2 * maxHedgeDelay
 	// callTimeout bounds one call, beyond the time for which it asks the replica to wait.
 	callTimeout = versionTimeout + time.Second
 	// retryWindow is the time during which a read that no replica served is routed again with the
@@ -42,6 +46,7 @@ type Router struct {
 	missedVersion atomic.Uint64
 	// meanLatency is a moving average of the calls to replicas, in nanoseconds.
 	meanLatency atomic.Int64
+	hedgeCount  atomic.Int64
 }
 
 // NewRouter returns a Router that prefers the local replica, which may be nil.
@@ -139,7 +144,15 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	startTime, delay := time.Now(), min(max(hedgeDelay, 3*time.Duration(r.meanLatency.Load())), maxHedgeDelay)
-	first, err := transport.Hedge(callContext, len(candidates), delay, func(ctx context.Context, index int) (answer, error) {
+	waitDuration := delay
+	if r.hedgeCount.Load() > maxHedgeCount {
+		waitDuration = overloadedHedgeDelay
+	}
+	first, err := transport.Hedge(callContext, len(candidates), waitDuration, func(ctx context.Context, index int) (answer, error) {
+		if index > 0 {
+			r.hedgeCount.Add(1)
+			defer r.hedgeCount.Add(-1)
+		}
 		value, err := call(ctx, r.env.Peers.GetPeer(candidates[index]))
 		if errcode.Has(err, errcode.SnapshotTooOld) {
 			return answer{refusal: err}, nil
