@@ -26,7 +26,7 @@ const (
 	// up to maxHolderWait. A home that takes homeTimeout longer is ignored. See journal/home-replica.md.
 	holderWaitFactor = 3
 	maxHolderWait    = 100 * time.Millisecond
-	homeTimeout      = 100 * time.Millisecond
+	homeTimeout      = 300 * time.Millisecond
 )
 
 var (

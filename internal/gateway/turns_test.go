@@ -298,6 +298,9 @@ func TestReplicasGetBundlesWithTheFeed(t *testing.T) {
 			roleByAddress[f.cluster.GetAddress(index)] = role
 		}
 		f.openConnections()
+		for range 20 {
+			f.putObjects(map[string]string{"a/key": "opens the connections to the relays"})
+		}
 		f.cluster.Network.SetTap(func(from, to string, _ uint64, data []byte) {
 			if roleByAddress[to] == placement.RoleStorage {
 				deliveryCounts[roleByAddress[from]] += bytes.Count(data, []byte(body))

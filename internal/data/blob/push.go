@@ -8,8 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 )
 
-// pushBundles sends each recipient its bundles. It needs them only once their records are committed, so
-// the pushes of several batches share a packet. A recipient fetches those that do not reach it.
+// pushBundles sends each recipient its bundles. A recipient fetches those that do not reach it.
 func (c *Client) pushBundles(batchID uint64, batch Batch, holders []topology.NodeID) {
 	pushes := map[topology.NodeID][]byte{}
 	for index, recipients := range batch.Recipients[:min(len(batch.Recipients), len(batch.Bundles))] {
@@ -26,7 +25,7 @@ func (c *Client) pushBundles(batchID uint64, batch Batch, holders []topology.Nod
 		}
 	}
 	for recipient, push := range pushes {
-		_ = pushMethod.SendDelayed(c.env.Peers.GetPeer(recipient), &blobpb.PushRequest{BatchId: batchID, Batch: push})
+		_ = pushMethod.Send(c.env.Peers.GetPeer(recipient), &blobpb.PushRequest{BatchId: batchID, Batch: push})
 	}
 }
 

@@ -3,9 +3,6 @@ package blob
 import (
 	"testing"
 	"testing/synctest"
-	"time"
-
-	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 func TestPushesReachEveryRecipient(t *testing.T) {
@@ -14,7 +11,6 @@ func TestPushesReachEveryRecipient(t *testing.T) {
 		recipients := [][]uint64{{2, 4, 5}, {5, 6, 7}, {1, 8, 9}}
 		for range 20 {
 			batch := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("first"), []byte("second"), []byte("third")}, Recipients: recipients})
-			time.Sleep(transport.MaxSendDelay)
 			synctest.Wait()
 			for index, ids := range recipients {
 				for _, id := range ids {

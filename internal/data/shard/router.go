@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// localTimeout is the wait for the local replica after which it counts as lagging.
-	localTimeout = 50 * time.Millisecond
+	// localTimeout is the wait for the local replica after which it counts as lagging. A remote read costs
+	// several local ones, so a short wait keeps saturated replicas saturated. See journal/hot-replicas.md.
+	localTimeout = 500 * time.Millisecond
 	// The wait for one replica after which the next one is asked as well is three times the mean
 	// latency, within these bounds. A fixed one would triple the reads of a saturated gateway.
 	hedgeDelay    = 20 * time.Millisecond

@@ -245,11 +245,12 @@ func (o *outgoingCall) waitForReply(ctx context.Context) (frame, error) {
 }
 
 // sendOneWay queues a one-way request, also while the connection is dialing.
-func (c *clientConnection) sendOneWay(methodID uint32, request encoder, requestBytes int, mode flushMode) error {
+func (c *clientConnection) sendOneWay(methodID uint32, request encoder, requestBytes int) error {
 	c.mutex.Lock()
 	c.expectBytesLocked()
 	c.mutex.Unlock()
-	if mode == flushDirect && time.Since(c.creationTime)-time.Duration(c.lastSendTime.Load()) < sendBurstInterval {
+	mode := flushDirect
+	if time.Since(c.creationTime)-time.Duration(c.lastSendTime.Load()) < sendBurstInterval {
 		mode = flushAsync
 	}
 	err := c.queue.enqueue(frameHeader{kind: kindOneWay, methodID: methodID}, request, requestBytes, overflowFail, mode)

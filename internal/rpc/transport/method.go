@@ -139,19 +139,10 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) Call(ctx con
 // Send queues a one-way request and never blocks. The requests of one connection arrive in order;
 // those in transit when it fails are lost. An error means that request was dropped.
 func (m Method[Request, Response, RequestPointer, ResponsePointer]) Send(peer *Peer, request *Request) error {
-	return m.sendWithMode(peer, request, flushDirect)
-}
-
-// SendDelayed is Send for a request that may wait up to MaxSendDelay to share a packet with later ones.
-func (m Method[Request, Response, RequestPointer, ResponsePointer]) SendDelayed(peer *Peer, request *Request) error {
-	return m.sendWithMode(peer, request, flushDelayed)
-}
-
-func (m Method[Request, Response, RequestPointer, ResponsePointer]) sendWithMode(peer *Peer, request *Request, mode flushMode) error {
 	if peer.local != nil {
 		return peer.local.sendLocal(m.info, peer.target, RequestPointer(request))
 	}
-	return peer.send(m.info, RequestPointer(request), mode)
+	return peer.send(m.info, RequestPointer(request))
 }
 
 // registration is a handler with its message types erased.

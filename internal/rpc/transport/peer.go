@@ -100,13 +100,13 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 	}
 }
 
-func (p *Peer) send(method methodInfo, request encoder, mode flushMode) error {
+func (p *Peer) send(method methodInfo, request encoder) error {
 	requestBytes := request.SizeVT()
 	if requestBytes > MaxMessageBytes {
 		return newTooLargeError(method.name+" request", requestBytes)
 	}
 	err := p.useConnection(method.lane, func(connection *clientConnection) error {
-		return connection.sendOneWay(method.id, request, requestBytes, mode)
+		return connection.sendOneWay(method.id, request, requestBytes)
 	})
 	if err != nil {
 		return newNotSentError(method.name, p.target, err)

@@ -15,8 +15,6 @@ const (
 	// maxDirectCallCount is the number of concurrent calls on a connection up to which each frame
 	// is written at once. Above it, batching saves more than the goroutine handoff costs.
 	maxDirectCallCount = 4
-	// MaxSendDelay is how long a request of SendDelayed waits for others to share its packet.
-	MaxSendDelay = 5 * time.Millisecond
 	// One write has at most maxWriteBytes, and fails after between half of writeTimeout and all of it.
 	maxWriteBytes = 512 << 10
 	writeTimeout  = time.Minute
@@ -32,8 +30,6 @@ const (
 	flushAsync
 	// flushBatched starts the writer goroutine, which first yields so that others can add frames.
 	flushBatched
-	// flushDelayed leaves the frame to the next write, which begins within MaxSendDelay.
-	flushDelayed
 )
 
 func selectFlushMode(concurrentCallCount int) flushMode {
@@ -71,8 +67,6 @@ type sendQueue struct {
 	// releasedBytes counts the bytes that have ever left the queue.
 	releasedBytes  uint64
 	unwrittenCalls []unwrittenCall
-	// delayTimer is nil unless a delayed frame has armed it.
-	delayTimer *time.Timer
 	// isWriting grants exclusive use of the fields below. It is also true until start.
 	isWriting bool
 	isClosed  bool
@@ -110,7 +104,6 @@ func (q *sendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isClosed, q.pending = true, nil
-	q.stopDelayTimerLocked()
 	q.releaseWrittenCallsLocked()
 	q.hasRoom.Broadcast()
 }
@@ -210,33 +203,12 @@ func (q *sendQueue) flushLocked(mode flushMode) {
 	if q.isWriting {
 		return
 	}
-	if mode == flushDelayed {
-		if q.delayTimer == nil {
-			q.delayTimer = time.AfterFunc(MaxSendDelay, q.flushDelayedFrames)
-		}
-		return
-	}
-	q.stopDelayTimerLocked()
 	q.isWriting = true
 	delay := q.pacer.reserveWrite()
 	if delay == 0 && mode == flushDirect {
 		q.writeDirectLocked()
 	}
 	q.handOverLocked(mode, delay)
-}
-
-func (q *sendQueue) stopDelayTimerLocked() {
-	if q.delayTimer != nil {
-		q.delayTimer.Stop()
-		q.delayTimer = nil
-	}
-}
-
-func (q *sendQueue) flushDelayedFrames() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.stopDelayTimerLocked()
-	q.flushLocked(flushDirect)
 }
 
 // writeDirectLocked writes as much as the socket accepts without blocking if there is only one
