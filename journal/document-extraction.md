@@ -52,3 +52,15 @@ Three nodes share one idle 32-core VM and serve 2,000 folder transactions per se
 
 Two wrong guesses: that the workers took too many cores, and that they disturbed the node's garbage collector. All these windows include the
 compilation of PDFium on every node. The child process stays for another reason: a fatal error of a parser does not end the node.
+
+A third wrong guess was the compilation. With a window of its own for that:
+
+| Child process | p99, ms | Ratio |
+|---|---|---|
+| Only the first PDF file on each node | 12.9 (12.4-13.4) | 1.49 (1.43-1.61) |
+| The import after it, 4 workers and 8 threads. Chosen | 17.8 (17.7-17.9) | 2.07 (2.04-2.14) |
+| The import after it, 1 worker and 2 threads | 20.2 (14.2-24.7) | 2.34 (1.71-2.42) |
+
+The target of 1.5 is missed, and the cause is unknown. The upload alone uses most of that margin. Fewer workers never helped, so the cost
+is not in proportion to the CPU time of extraction. Untested candidates are first-touch page faults in the VM, and the node's own work of fetching
+bodies and merging their segments. Separate machines were not measured.
