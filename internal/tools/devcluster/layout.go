@@ -34,6 +34,7 @@ type layout struct {
 }
 
 // resolveLayout returns the layout stored in options.Directory, or a new one if no node has data.
+// Its ports are free. Each is probed only once, because a concurrent fork keeps the probe's socket open until its exec.
 func resolveLayout(options Options) (layout, error) {
 	stored, err := readLayout(options.Directory)
 	if err != nil {
@@ -50,7 +51,14 @@ func resolveLayout(options Options) (layout, error) {
 		return layout{}, fmt.Errorf("%w: %s holds a cluster on ports from %d, which --port %d cannot move; omit --port to reuse it, or choose another --dir",
 			ErrInvalidOptions, options.Directory, stored.BasePort, options.BasePort)
 	}
-	return stored, nil
+	return stored, stored.checkPorts()
+}
+
+func (l layout) checkPorts() error {
+	if err := checkPortsFree(l.BasePort, l.NodeCount); err != nil {
+		return fmt.Errorf("%w; stop the process that uses the port, or start a new cluster with another --port", err)
+	}
+	return nil
 }
 
 func newLayout(options Options) (layout, error) {
@@ -60,10 +68,13 @@ func newLayout(options Options) (layout, error) {
 		BasePort:      cmp.Or(options.BasePort, options.DefaultBasePort),
 	}
 	var err error
-	if result.BasePort == 0 {
+	switch {
+	case result.BasePort == 0:
 		result.BasePort, err = FindFreePorts(result.NodeCount)
-	} else if result.BasePort < 0 || result.BasePort > maxPort-result.NodeCount+1 {
+	case result.BasePort < 0 || result.BasePort > maxPort-result.NodeCount+1:
 		err = fmt.Errorf("%w: %d ports from %d do not fit in 1 to %d", ErrInvalidOptions, result.NodeCount, result.BasePort, maxPort)
+	default:
+		err = result.checkPorts()
 	}
 	return result, err
 }

@@ -89,9 +89,6 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := checkPortsFree(clusterLayout.BasePort, clusterLayout.NodeCount); err != nil {
-		return fmt.Errorf("%w; stop the process that uses the port, or start a new cluster with another --port", err)
-	}
 	layoutPath := filepath.Join(c.directory, layoutFileName)
 	if err := writeJSONFile(layoutPath, clusterLayout); err != nil {
 		return err
