@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -42,6 +43,10 @@ func newIndexScript() *script {
 	addSearch("negation", Search{Kind: SearchText, Pattern: `NOT "x y"`, Expression: negation, PageSize: 9, Pages: []SearchPage{
 		{Version: 4, Total: 2, TotalBytes: 6, Hits: []Hit{{"d/b", 3, 2, 0}, {"d/m", 3, 4, 0}}},
 	}})
+	// None of the four texts contains raw, so that word in a name scores ln(1 + 4.5/0.5).
+	addSearch("name", Search{Kind: SearchText, Pattern: "raw", Expression: newPhrase("raw"), PageSize: 9, Pages: []SearchPage{
+		{Version: 4, Total: 1, TotalBytes: 3, Hits: []Hit{{"d/raw", 3, 2, math.Ln10}}},
+	}})
 	s.addOperation("refused", Operation{Kind: KindSearch, Search: &Search{Kind: SearchPrefix}, Error: ErrorIndexUnavailable})
 	s.addOperation("watch", Operation{Kind: KindWatch, Snapshot: 2, Watch: &Watch{Prefix: "d/", Events: []WatchEvent{
 		{Version: 3}, {Version: 4, Changes: []Object{{Key: "d/c"}, newTextObject("d/m", 4, "y z")}},
@@ -82,6 +87,12 @@ func TestDoctoredSearchOrWatchFails(t *testing.T) {
 		{"a tie is not in key order", RuleSearchAnswer, "text", func(o *Operation) { o.Search.Pages[0].Hits[1].Key = "d/s/a" }},
 		{"a score is wrong", RuleSearchAnswer, "text", func(o *Operation) { o.Search.Pages[0].Hits[0].Score *= 1.000001 }},
 		{"a binary object is a hit", RuleSearchAnswer, "text", func(o *Operation) { o.Search.Pages[0].Hits[1].Key = "d/raw" }},
+		{"a name is not searched", RuleSearchAnswer, "name", func(o *Operation) { o.Search.Pages[0] = SearchPage{Version: 4} }},
+		{"a name has no score", RuleSearchAnswer, "name", func(o *Operation) { o.Search.Pages[0].Hits[0].Score = 0 }},
+		{"a parent segment matches", RuleSearchAnswer, "name", func(o *Operation) { o.Search.Expression = newPhrase("d") }},
+		{"a negated name is a hit", RuleSearchAnswer, "negation", func(o *Operation) {
+			o.Search.Expression.Operands[0] = &Expression{Operator: OperatorOr, Operands: []*Expression{newPhrase("x", "y"), newPhrase("m")}}
+		}},
 		{"a hit has an old version", RuleSearchAnswer, "negation", func(o *Operation) { o.Search.Pages[0].Hits[1].Version = 2 }},
 		{"a hit has a wrong size", RuleSearchAnswer, "path", func(o *Operation) { o.Search.Pages[1].Hits[0].Size++ }},
 		{"a later total is wrong", RuleSearchAnswer, "path", func(o *Operation) { o.Search.Pages[1].Total++ }},
