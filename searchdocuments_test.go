@@ -22,6 +22,8 @@ func TestDocumentsAreFoundWhateverTheirDeclaredType(t *testing.T) {
 			"text/html":            []byte("<html><p>Die <b>K&uuml;ndigung</b> gilt<!--" + strings.Repeat("x", 2<<20) + "-->"),
 			"application/rtf":      []byte(`{\rtf1 Die K\'fcndigung gilt}`),
 			"message/rfc822":       []byte("From: a\nContent-Transfer-Encoding: quoted-printable\n\nDie K=C3=BCndigung gilt"),
+			"application/xml":      []byte("<?xml version=\"1.0\" encoding=\"ISO-8859-1\"?><note>Die K\xfcndigung gilt</note>"),
+			"text/xml":             []byte("<?xml version='1.0' encoding='latin1'?><note>Die K\xfcndigung gilt</note>" + strings.Repeat(" ", 2<<20)),
 			"application/x-subrip": []byte("BMW\v Die Kündigung gilt\x1a"),
 		} {
 			for _, declaredType := range []string{"", "application/octet-stream", toolType} {

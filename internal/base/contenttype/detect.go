@@ -33,7 +33,9 @@ const Opaque = "application/x-binary"
 func DetectType(body []byte) string {
 	head := body[:min(len(body), HeadBytes)]
 	switch detected := http.DetectContentType(head); {
-	case detected == PDF, detected == "application/postscript", detected != PlainText && strings.HasPrefix(detected, "text/"):
+	case bytes.HasPrefix(bytes.TrimLeft(head, "\ufeff \t\r\n"), []byte("%PDF-")): // PDF readers accept such leading bytes.
+		return PDF
+	case detected == "application/postscript", detected != PlainText && strings.HasPrefix(detected, "text/"):
 		return detected
 	case bytes.HasPrefix(head, []byte("\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1")):
 		return CompoundFile
@@ -55,11 +57,14 @@ func isBinaryByte(value byte) bool {
 var mailFieldNames = []string{"from", "received", "return-path", "delivered-to", "mime-version", "message-id", "dkim-signature", "arc-seal", "x-mozilla-status"}
 
 // hasMailHeader reports whether head starts with at least two header fields, one of them specific to mail.
+// If the header continues beyond head, a recipient field is sufficient.
 func hasMailHeader(head []byte) bool {
+	isTruncated := len(head) == HeadBytes
+	head = bytes.TrimPrefix(head, []byte("\ufeff"))
 	if bytes.HasPrefix(head, []byte("From ")) {
 		_, head, _ = bytes.Cut(head, []byte("\n"))
 	}
-	fieldCount, hasMailField := 0, false
+	fieldCount, hasMailField, hasRecipientField := 0, false, false
 	for line := range bytes.Lines(head) {
 		if isContinuation := fieldCount > 0 && (line[0] == ' ' || line[0] == '\t'); isContinuation {
 			continue
@@ -72,9 +77,10 @@ func hasMailHeader(head []byte) bool {
 			return hasMailField && fieldCount > 1 && len(bytes.TrimSpace(line)) == 0
 		}
 		fieldCount++
+		hasRecipientField = hasRecipientField || bytes.HasPrefix(line, []byte("To:")) || bytes.HasPrefix(line, []byte("Cc:"))
 		hasMailField = hasMailField || slices.ContainsFunc(mailFieldNames, func(name string) bool { return bytes.EqualFold(line[:nameBytes], []byte(name)) })
 	}
-	return hasMailField && (fieldCount > 1 || len(head) == HeadBytes)
+	return hasMailField && fieldCount > 1 || isTruncated && (hasMailField || hasRecipientField)
 }
 
 // IsTextType reports whether contentType declares text, whatever the bytes of the body.

@@ -23,7 +23,7 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document 
 		if !extraction.IsPlainText(body.content, variant) {
 			return l.addExtractedText(ctx, writer, document, body.content, variant)
 		}
-		writer.AddBytes(document, body.content, descriptor.ContentType)
+		writer.AddBytes(document, body.content, extraction.GetPlainTextType(body.content, descriptor.ContentType))
 		return nil
 	}
 	reader := bufio.NewReader(&chunkReader{ctx: ctx, blobs: l.host.config.Blobs, limiter: limiter, chunks: descriptor.Chunks})
@@ -31,7 +31,7 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document 
 	case err != nil:
 		return err
 	case extraction.IsPlainText(head, variant):
-		return l.addLongText(writer, document, reader, descriptor.ContentType)
+		return l.addLongText(writer, document, reader, extraction.GetPlainTextType(head, descriptor.ContentType))
 	case descriptor.Size > extraction.MaxDocumentBytes:
 		writer.AddSkipped(document, string(extraction.TooLarge))
 		return nil

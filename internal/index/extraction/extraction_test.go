@@ -25,6 +25,8 @@ func expectTerms(t *testing.T, body []byte, variant Variant, expected string) {
 	}
 }
 
+const multipartHeader = "From: a\nContent-Type: multipart/mixed; boundary=b\n\n"
+
 type example struct {
 	name     string
 	body     []byte
@@ -62,6 +64,12 @@ func listExamples() []example {
 			"--b\r\nContent-Type: application/octet-stream; name=plan.docx\r\nContent-Transfer-Encoding: base64\r\n\r\n" +
 			base64.StdEncoding.EncodeToString(extractiontest.BuildDocx("attached")) + "\r\n--b--\r\n"), "from ann subject grusse kundigung plan docx attached"},
 		{"mbox", []byte("From a Mon\nFrom: a\nTo: b\n\none\n\nFrom c Tue\nFrom: c\nContent-Transfer-Encoding: base64\n\ndHdv\n"), "from a to b one from c two"},
+		{"mail with a byte order mark", []byte("\ufeffFrom: a\nContent-Transfer-Encoding: base64\n\ndHdv"), "from a two"},
+		{"mail with a long recipient list first", []byte("To: " + strings.Repeat(",\n ", 200) + "b\nFrom: a\nContent-Transfer-Encoding: base64\n\ndHdv"), "to b from a two"},
+		{"attached mail without a sender", []byte("From: a\nContent-Type: message/rfc822\n\nContent-Transfer-Encoding: base64\n\ndHdv"), "from a two"},
+		{"mail without a final boundary", []byte(multipartHeader + "--b\n\none\n"), "from a one"},
+		{"mail with a footer after base64", []byte("From: a\nContent-Transfer-Encoding: base64\n\ndHdv\n____\n"), "from a two"},
+		{"xhtml with an encoding", []byte("<?xml version='1.0' encoding='ISO-8859-1'?><html>K\xfcndigung"), "kundigung"},
 		{"text that starts like mail", []byte("from: a\nto: b"), "from a to b"},
 	}
 }
@@ -69,6 +77,7 @@ func listExamples() []example {
 func TestTextOfExamples(t *testing.T) {
 	for _, test := range append(listExamples(),
 		example{"pdf", extractiontest.BuildPDF(`K\374ndigung 2024`), "kundigung 2024"},
+		example{"pdf after a byte order mark and a line break", append([]byte("\ufeff\r\n"), extractiontest.BuildPDF("text")...), "text"},
 		example{"pdf with character spacing", extractiontest.BuildPDFFromStream(
 			"BT /F1 10 Tf 72 700 Td (An) Tj 2.5 Tc (yw) Tj 0 Tc [250 (ord)] TJ 0 -14 Td 2 Tc (TITLE) Tj ET", "", ""), "any word title"},
 		example{"pdf with a hyphen", extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td (the fore-) Tj 0 -14 Td (cast is) Tj ET", "", ""), "the forecast is fore cast"},
@@ -79,6 +88,12 @@ func TestTextOfExamples(t *testing.T) {
 		})
 	}
 	expectTerms(t, []byte("Die K\xfcndigung <b>gilt</b>"), Variant{IsHTML: true, Charset: "windows-1252"}, "die kundigung gilt")
+}
+
+func TestCharsetOfMailAppliesOnlyWhereNoneIsDeclared(t *testing.T) {
+	body := "Subject: Gr\xfc\xdfe\n" + multipartHeader + "--b\nContent-Type: text/plain; charset=iso-8859-1\n\nK\xfcndigung\n" +
+		"--b\nContent-Type: text/plain; charset=utf-8\n\nмир\n--b\n\nM\xfcller\n--b\nContent-Transfer-Encoding: Base64\n\n0LTQsA==\n--b--\n"
+	expectTerms(t, []byte(body), Variant{Charset: "windows-1252"}, "subject grusse from a kundigung мир muller да")
 }
 
 func TestSkipReasons(t *testing.T) {
@@ -99,6 +114,9 @@ func TestSkipReasons(t *testing.T) {
 		"truncated rtf":  {[]byte(`{\rtf1 text`), Damaged},
 		"malformed XML":  {extractiontest.BuildDocx("<"), Damaged},
 		"missing string": {extractiontest.BuildZip("xl/workbook.xml", "", "xl/worksheets/a.xml", `<c t="s"><v>0</v></c>`), Damaged},
+		"no mail part":   {[]byte(multipartHeader + "text\n"), Damaged},
+		"no part header": {[]byte(multipartHeader + "--b\n\none\n--b\ntwo\n--b\n\nthree\n--b--\n"), Damaged},
+		"undecodable":    {[]byte("From: a\nContent-Transfer-Encoding: quoted-printable\n\none \f two\n"), Damaged},
 		"long XML token": {extractiontest.BuildDocx(strings.Repeat("x", maxXMLTokenBytes+1<<16)), TooLarge},
 		"deep rtf":       {[]byte(`{\rtf1` + strings.Repeat("{", maxNestingDepth)), TooLarge},
 		"deep mail":      {[]byte(strings.Repeat("From: a\nContent-Type: message/rfc822\n\n", maxMailDepth+1)), TooLarge},

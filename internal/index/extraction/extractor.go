@@ -68,7 +68,7 @@ func (e *extractor) extractBody(body []byte, variant Variant) SkipReason {
 	case contenttype.HTML:
 		e.extractHTML(body, variant.Charset)
 	case contenttype.Mail:
-		e.extractMailbox(body, variant.Charset)
+		return e.extractMailbox(body, variant.Charset)
 	case contenttype.RTF:
 		return e.extractRTF(body)
 	case contenttype.PDF:

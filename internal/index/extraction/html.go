@@ -2,8 +2,8 @@ package extraction
 
 import (
 	"bytes"
+	"cmp"
 	"mime"
-	"strings"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -17,7 +17,7 @@ const maxMetaOffset = 8 << 10
 // extractHTML uses a tokenizer and builds no tree, so that its memory is independent of the nesting.
 func (e *extractor) extractHTML(body []byte, charset string) {
 	if charset == "" {
-		charset = findMetaCharset(body[:min(len(body), maxMetaOffset)])
+		charset = cmp.Or(findMetaCharset(body[:min(len(body), maxMetaOffset)]), findXMLEncoding(body))
 	}
 	tokenizer := html.NewTokenizer(analysis.NewDecodingReader(bytes.NewReader(body), charset))
 	isHidden := false
@@ -56,8 +56,7 @@ func findMetaCharset(head []byte) string {
 			if attribute.Key == "charset" {
 				charset = attribute.Val
 			}
-			// A declaration of UTF-16 that is readable as ASCII is wrong.
-			if charset != "" && !strings.HasPrefix(strings.ToLower(charset), "utf-16") {
+			if charset != "" && isDeclarableInASCII(charset) {
 				return charset
 			}
 		}
