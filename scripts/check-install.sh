@@ -14,6 +14,7 @@ scripts/release.sh "$work_directory/dist" "$@"
 (cd "$work_directory/dist" && sha256sum --check --quiet SHA256SUMS)
 mkdir "$work_directory/archive"
 tar -xzf "$work_directory"/dist/*-"$platform".tar.gz -C "$work_directory/archive" --strip-components=1
+diff --recursive licenses/pdfium "$work_directory/archive/licenses/pdfium"
 
 echo "-- go install from a local git URL"
 git clone --quiet --bare . "$work_directory/quire.git"

@@ -49,7 +49,7 @@ for target in "${targets[@]}"; do
   staging_directory=$work_directory/staging
   go build -trimpath -buildvcs=true -ldflags='-s -w' -o "$staging_directory/bin/" ./cmd/...
   release=$(go version -m "$staging_directory/bin/quire" | awk '$1 == "mod" { print $3 }')
-  cp -R LICENSE README.md CHANGELOG.md docs deploy "$staging_directory/"
+  cp -R LICENSE README.md CHANGELOG.md docs deploy licenses "$staging_directory/"
   copy_licenses "$staging_directory/licenses"
 
   name=quire-$release-$GOOS-$GOARCH
