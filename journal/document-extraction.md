@@ -64,3 +64,22 @@ A third wrong guess was the compilation. With a window of its own for that:
 The target of 1.5 is missed, and the cause is unknown. The upload alone uses most of that margin. Fewer workers never helped, so the cost
 is not in proportion to the CPU time of extraction. Untested candidates are first-touch page faults in the VM, and the node's own work of fetching
 bodies and merging their segments. Separate machines were not measured.
+
+## An independent check
+
+Another model checked a cluster of three processes. Files on both sides of each size, count and nesting limit got the documented status;
+for PDF only the memory limit was exceeded. Meanwhile a neighbour's note was searchable after 20 ms (at most 44 ms, 63 samples). The
+resident memory peaked at 0.8 GiB in one node and 1.0 GiB in its child, so the limits for one file do not keep a node within 1 GiB.
+
+The check found these losses of text, all but one with the status `indexed`:
+
+| Input | Fix |
+|---|---|
+| Mail after a byte order mark, or with 512 bytes of recipients before `From`; PDF after a mark or white space | Detected |
+| An attached message that detection misses | Its declared type decides |
+| 8-bit mail uploaded with the `charset` that `file --mime` reports | It was decoded twice. A part's own charset now wins |
+| The encoding in an XML declaration | Honoured, on the plain text path so that large XML files keep no limit |
+| A missing boundary, a malformed part header, invalid quoted-printable text | `damaged`. Indexing the raw remainder would add base64 as words |
+
+Still lost: the text after an unclosed `<script>` in Markdown that starts with an HTML tag or comment, since the stored type
+does not say whether HTML was declared or detected. RTF after a byte order mark, and mail with bare CR line ends, are not decoded.

@@ -198,3 +198,20 @@ and an id without an earlier decision; `dense_versions` still shows that nothing
 The new calls shift each worker's random sequence. `TestExhaustedDisksRefuseEveryCommit`, whose load commits for about 3 s, then had no
 visible conflict in 28 of 30 runs, which the fixture requires. The seed and the requirement stay: the load now continues after
 a scenario until it has had one.
+
+### Text search in documents
+
+This review is model-made. The model had written none of the changes, and read every changed test line of bfdd18e, 6e10b52 and
+e9c82e8. No check was weakened. Nobody else has checked the cases that it added.
+
+| Change | Verdict |
+|---|---|
+| The checker's model matches and scores file names | As strict: totals, order and scores stay exact. But no test ran the rule, since the load's names are `n0`, `n1` and so on. One valid and four doctored histories now do. With `n1` temporarily in the vocabulary, `TestRandomFaults` passed on seeds 1 and 2, and failed on both when the model ignored names |
+| The chaos vocabulary expects `3 14`, `munchen`, `munze` and `отчет` | Follows from splitting at punctuation and removing accents. The spellings and their order are unchanged, so seeds draw the same bodies |
+| The tokenizer's examples and reference; `muller` matches | Follow from the same rules. Expectations are still exact, and `mueller` is the new negative case |
+| The query fixture expects `unindexed`; the segment test alters both versions | Stricter |
+| Builder, gateway and root tests exclude a body with `application/x-binary` | Follows from the rule that bytes decide the format. Each test still has an excluded body. The gateway's table does not assert `IsDocument` |
+| The CLI finds three hits, not two; the corpus scan includes names | Follow from matching names. The CLI's order is still exact |
+| `TestNoDecisionUsesTheWallClock` exempts `numberformat.go` (8afbdee) | Right. It formats a cell's date in UTC, and reads no clock |
+
+The chaos load has no documents, and the checker does not compare `unindexed`, so neither is checked under faults.
