@@ -31,9 +31,10 @@ type progress struct {
 }
 
 type waiter struct {
-	version  keyspace.Version
-	isUrgent bool
-	reached  chan struct{}
+	version   keyspace.Version
+	isUrgent  bool
+	reached   chan struct{}
+	startTime time.Time
 	// index is the position in the heap.
 	index int
 }
@@ -89,7 +90,7 @@ func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version,
 		p.mutex.Unlock()
 		return isReached
 	}
-	own := &waiter{version: version, isUrgent: isUrgent, reached: make(chan struct{})}
+	own := &waiter{version: version, isUrgent: isUrgent, reached: make(chan struct{}), startTime: time.Now()}
 	heap.Push(&p.waiters, own)
 	if isUrgent {
 		if p.urgentCount++; !p.isPollUrgent {

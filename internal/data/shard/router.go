@@ -48,6 +48,7 @@ type Router struct {
 	// meanLatency is a moving average of the calls to replicas, in nanoseconds.
 	meanLatency atomic.Int64
 	hedgeCount  atomic.Int64
+	refusals    refusalTable
 }
 
 // NewRouter returns a Router that prefers the local replica, which may be nil.
@@ -145,11 +146,16 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	startTime, delay := time.Now(), min(max(hedgeDelay, 3*time.Duration(r.meanLatency.Load())), maxHedgeDelay)
+	var isRefused atomic.Bool
 	waitDuration := delay
 	if r.hedgeCount.Load() > maxHedgeCount {
 		waitDuration = overloadedHedgeDelay
 	}
 	first, err := transport.Hedge(callContext, len(candidates), waitDuration, func(ctx context.Context, index int) (answer, error) {
+		if r.refusals.isRefusing(candidates[index]) {
+			isRefused.Store(true)
+			return answer{}, errBacklogged
+		}
 		if index > 0 {
 			r.hedgeCount.Add(1)
 			defer r.hedgeCount.Add(-1)
@@ -158,8 +164,15 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 		if errcode.Has(err, errcode.SnapshotTooOld) {
 			return answer{refusal: err}, nil
 		}
+		if errcode.Has(err, errcode.Overloaded) {
+			isRefused.Store(true)
+			r.refusals.recordRefusal(candidates[index])
+		}
 		return answer{value: value}, err
 	})
+	if err != nil && isRefused.Load() && ctx.Err() == nil {
+		return first.value, errBacklogged
+	}
 	if err != nil {
 		return first.value, newUnavailableError(ctx, candidates, err)
 	}

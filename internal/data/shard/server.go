@@ -38,7 +38,7 @@ func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*
 		if err := r.checkKeys(r.ranges.Load(), entries, request.Version); err != nil {
 			return nil, err
 		}
-		if err := r.waitForVersion(ctx, request.Version); err != nil {
+		if err := r.admitRead(ctx, request.Version); err != nil {
 			return nil, err
 		}
 	}
@@ -70,7 +70,7 @@ func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) 
 	if r.findHeldEnd(options.Range.Start) == "" {
 		return nil, r.newNotHeldError(options.Range)
 	}
-	if err := r.waitForVersion(ctx, request.Version); err != nil {
+	if err := r.admitRead(ctx, request.Version); err != nil {
 		return nil, err
 	}
 	page, err := r.listEntries(request.Version, options)
