@@ -49,6 +49,7 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 		request.TimeoutMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
 	}
 	options.Gateway, options.IsForHome = s.client.router.PickHome(request.Lists[0].Prefix), true
+	startTime := time.Now()
 	for method := api.Read; ; method = api.ReadPending {
 		response, err := sendRequest(ctx, s.client, options, method.Call, request)
 		if err != nil {
@@ -67,7 +68,9 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 			}
 			return response, nil
 		}
-		request.TurnTicket = response.TurnTicket
+		// At a fixed interval, the polls of a long queue would take the time in which its home could serve it.
+		options.ServerWait = min(2*time.Since(startTime), turn.MaxPollWait)
+		request.TurnTicket, request.TurnWaitMs = response.TurnTicket, uint32(options.ServerWait.Milliseconds())
 	}
 }
 

@@ -19,10 +19,10 @@ import (
 const (
 	// maxTurnWait bounds a call of TakeTurn.
 	maxTurnWait = 10 * time.Second
-	// turnPollInterval bounds the wait of one read for a turn. It is below the client's hedge delay.
+	// turnPollInterval is the shortest wait of one read for a turn. It is below the client's hedge delay.
 	turnPollInterval = 100 * time.Millisecond
-	// After forwardTimeout a read whose home is silent goes on without a turn.
-	forwardTimeout = 3 * turnPollInterval
+	// forwardTimeout after its wait, a read whose home is silent goes on without a turn.
+	forwardTimeout = 2 * turnPollInterval
 	// A first read that queues beyond maxFirstReadPosition returns at once, so that its caller waits on
 	// another connection than that of ordinary reads.
 	maxFirstReadPosition = 4
@@ -59,6 +59,10 @@ func canTakeTurn(ctx context.Context, request *quirev1.ReadRequest) bool {
 	return principal.Rights.Has(auth.RightWrite) && keyspace.GetFolder(prefix) == prefix
 }
 
+func getPollWait(request *quirev1.ReadRequest) time.Duration {
+	return min(max(time.Duration(request.TurnWaitMs)*time.Millisecond, turnPollInterval), turn.MaxPollWait)
+}
+
 // readInTurn serves a read in a turn on the folder of its first listing. beforeWait is called before
 // the read waits for the turn or for another node.
 func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest, beforeWait func()) (*quirev1.ReadResponse, error) {
@@ -69,7 +73,7 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest, 
 		return g.readAtHome(ctx, request, !state.Map.FindNode(home).GetIsCommitGateway(), beforeWait)
 	}
 	beforeWait()
-	callContext, cancel := context.WithTimeout(ctx, forwardTimeout)
+	callContext, cancel := context.WithTimeout(ctx, getPollWait(request)+forwardTimeout)
 	defer cancel()
 	response, err := readAtHomeMethod.Call(callContext, g.config.Peers.GetPeer(home), request)
 	if err != nil {
@@ -103,7 +107,7 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 	if position > 0 && beforeWait != nil {
 		beforeWait()
 	}
-	state, snapshot, err := g.waitForTurn(ctx, list.Prefix, ticket, request.MinSnapshot, turnPollInterval)
+	state, snapshot, err := g.waitForTurn(ctx, list.Prefix, ticket, request.MinSnapshot, getPollWait(request))
 	switch {
 	case err != nil:
 	case state == turn.StateWaiting:

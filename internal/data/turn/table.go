@@ -15,6 +15,8 @@ import (
 const (
 	// MaxHold bounds the time from the grant of a turn until its commit is applied.
 	MaxHold = 2 * time.Second
+	// MaxPollWait bounds the wait of one read for a turn.
+	MaxPollWait = 2 * time.Second
 	// writeTimeout bounds how long a write that is never applied delays the next turn.
 	writeTimeout = 250 * time.Millisecond
 	// partitionCount divides 65,536, so that a ticket selects the partition of its name.

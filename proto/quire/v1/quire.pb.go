@@ -273,7 +273,9 @@ type ReadRequest struct {
 	// The transaction has had a conflict on the folder. Its turn comes first, and writers wait for all of it.
 	TurnRetry bool `protobuf:"varint,7,opt,name=turn_retry,json=turnRetry,proto3" json:"turn_retry,omitempty"`
 	// If set, the time until the caller gives up. See turn_refusal.
-	TimeoutMs     uint32 `protobuf:"varint,8,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,8,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The wait for the turn after which the response is turn_pending. It is clamped to 100 to 2,000.
+	TurnWaitMs    uint32 `protobuf:"varint,9,opt,name=turn_wait_ms,json=turnWaitMs,proto3" json:"turn_wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *ReadRequest) GetTurnRetry() bool {
 func (x *ReadRequest) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetTurnWaitMs() uint32 {
+	if x != nil {
+		return x.TurnWaitMs
 	}
 	return 0
 }
@@ -4614,7 +4623,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15content_type_declared\x18\t \x01(\bR\x13contentTypeDeclared\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb8\x02\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
 	"\x04gets\x18\x02 \x03(\v2\r.quire.v1.GetR\x04gets\x12$\n" +
@@ -4627,7 +4636,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\n" +
 	"turn_retry\x18\a \x01(\bR\tturnRetry\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\b \x01(\rR\ttimeoutMs\"4\n" +
+	"timeout_ms\x18\b \x01(\rR\ttimeoutMs\x12 \n" +
+	"\fturn_wait_ms\x18\t \x01(\rR\n" +
+	"turnWaitMs\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x86\x01\n" +

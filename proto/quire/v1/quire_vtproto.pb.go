@@ -113,6 +113,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.MinSnapshot = m.MinSnapshot
 	r.TurnRetry = m.TurnRetry
 	r.TimeoutMs = m.TimeoutMs
+	r.TurnWaitMs = m.TurnWaitMs
 	if rhs := m.Gets; rhs != nil {
 		tmpContainer := make([]*Get, len(rhs))
 		for k, v := range rhs {
@@ -1886,6 +1887,11 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TurnWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnWaitMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
@@ -5865,6 +5871,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.TimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
+	if m.TurnWaitMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnWaitMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8178,6 +8187,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnWaitMs", wireType)
+			}
+			m.TurnWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnWaitMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18000,6 +18028,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnWaitMs", wireType)
+			}
+			m.TurnWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnWaitMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
