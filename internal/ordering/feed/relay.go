@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
 )
 
-// maxAttachedBytes bounds the bundles of one page, which shares a connection with heartbeats.
+// maxAttachedBytes bounds the bundles of one page, which shares a connection with bundle writes.
 const maxAttachedBytes = 512 << 10
 
 // BundleCache returns, for each of refs, the bundle if it is in memory, and otherwise nil.

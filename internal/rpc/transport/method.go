@@ -14,9 +14,9 @@ type Lane uint8
 const (
 	// LaneConsensus carries Raft messages.
 	LaneConsensus Lane = iota
-	// LaneCommit carries commits, proposals, version requests, the feed and heartbeats.
+	// LaneCommit carries commits, proposals, version requests and heartbeats.
 	LaneCommit
-	// LaneBundle carries the write bundles of transactions.
+	// LaneBundle carries the write bundles of transactions. The feed uses it too, since its pages contain bundles.
 	LaneBundle
 	// LaneRead carries gets and listings.
 	LaneRead
