@@ -11,17 +11,17 @@ import (
 
 var errStaleSnapshot = newError(CodeUnavailable, "the transaction read a snapshot that may lack acknowledged commits")
 
-// confirmFreshness is called for an attempt that read a replica's snapshot and ended without a logged
-// decision, so that nothing has validated its reads. It returns nil if the attempt's result or error
+// confirmFreshness is called for an attempt that read a replica's snapshot and did not commit,
+// so that nothing has validated its reads. It returns nil if the attempt's result or error
 // stands, and errStaleSnapshot if the transaction must run again at a fresh snapshot.
 func (t *transaction) confirmFreshness(ctx context.Context, tx *Tx, result *Result, commitErr error) error {
 	if tx.request != nil {
 		// These failures say nothing about the stored objects.
-		if commitErr == nil || tx.hasUnknownEffect || errors.Is(commitErr, ErrUnavailable) || errors.Is(commitErr, ErrOverloaded) {
+		if tx.hasUnknownEffect || errors.Is(commitErr, ErrUnavailable) || errors.Is(commitErr, ErrOverloaded) {
 			return nil
 		}
 		// The gateway has read more than the client knows of. It may also have logged an abort of the id.
-		if t.ids != nil && convertError(commitErr).Outcome != nil {
+		if t.ids != nil && (tx.decision != nil || commitErr != nil && convertError(commitErr).Outcome != nil) {
 			t.ids.number++
 		}
 		return errStaleSnapshot

@@ -118,7 +118,8 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket, t.minSnapshot = tx.bodies, tx.session.gateway, 0, 0, 0
 	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)
 	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
-	if tx.session.mayBeStale && tx.decision == nil {
+	// function may have called Commit itself, and returned its refusal or abort.
+	if tx.session.mayBeStale && (tx.decision == nil || functionErr != nil && !tx.decision.Outcome.GetCommitted()) {
 		if staleErr := t.confirmFreshness(ctx, tx, &result, err); staleErr != nil {
 			return Result{}, errors.Is(staleErr, errStaleSnapshot), staleErr
 		}

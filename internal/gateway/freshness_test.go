@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -14,10 +15,8 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// runBehindStaleReplicas calls Transact when the replicas have applied "a/old" and not yet a later commit,
-// which has replaced it by "a/new".
-func (f *separatedFixture) runBehindStaleReplicas(function func(*quire.Tx, *quire.Listing) error) error {
-	f.putObjects(map[string]string{"a/old": "1"})
+// commitWithoutReplicas partitions the storage nodes from the others, and commits the writes of addWrites.
+func (f *separatedFixture) commitWithoutReplicas(addWrites func(*quire.Tx)) quire.Result {
 	for range 3 {
 		f.requireOneAttempt(f.transactInFolder("a/", 0, func(tx *quire.Tx) { tx.Put("a/old", []byte("1")) }))
 		time.Sleep(100 * time.Millisecond)
@@ -25,13 +24,23 @@ func (f *separatedFixture) runBehindStaleReplicas(function func(*quire.Tx, *quir
 	storageIndexes := []int{9, 10, 11, 12}
 	f.cluster.Partition([]int{0, 1, 2, 3, 4, 5, 6, 7, 8}, storageIndexes)
 	acknowledged, err := f.client.Transact(f.Context(), func(tx *quire.Tx) error {
-		tx.Delete("a/old")
-		tx.Put("a/new", []byte("2"))
+		addWrites(tx)
 		return nil
 	})
 	if err != nil {
 		f.Fatal(err)
 	}
+	return acknowledged
+}
+
+// runBehindStaleReplicas calls Transact when the replicas have applied "a/old" and not yet a later commit,
+// which has replaced it by "a/new".
+func (f *separatedFixture) runBehindStaleReplicas(function func(*quire.Tx, *quire.Listing) error) error {
+	f.putObjects(map[string]string{"a/old": "1"})
+	acknowledged := f.commitWithoutReplicas(func(tx *quire.Tx) {
+		tx.Delete("a/old")
+		tx.Put("a/new", []byte("2"))
+	})
 	var firstVersion quire.Version
 	result, err := f.client.Transact(f.Context(), func(tx *quire.Tx) error {
 		listing, err := tx.List(f.Context(), "a/")
@@ -64,6 +73,16 @@ func TestTransactNeverReturnsFromAStaleSnapshot(t *testing.T) {
 		"precondition": func(tx *quire.Tx, _ *quire.Listing) error {
 			tx.Copy("a/new", "b/new")
 			return nil
+		},
+		"precondition of the function's own Commit": func(tx *quire.Tx, _ *quire.Listing) error {
+			tx.Copy("a/new", "b/new")
+			_, err := tx.Commit(context.Background())
+			return err
+		},
+		"conflict of the function's own Commit": func(tx *quire.Tx, _ *quire.Listing) error {
+			tx.Put("b/new", nil)
+			_, err := tx.Commit(context.Background())
+			return err
 		},
 		"write": func(tx *quire.Tx, listing *quire.Listing) error {
 			tx.Copy(listing.Entries[0].Key, "b/new")

@@ -90,7 +90,7 @@ var defects = []defect{
 	},
 	{
 		"return_stale_refusal",
-		"../freshness.go", "if commitErr == nil ||", "if true ||",
+		"../freshness.go", "if tx.hasUnknownEffect ||", "if true ||",
 		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `current_reads: line`,
 	},
 	{
