@@ -3,10 +3,14 @@ package faulttest
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/chaos"
+	"github.com/palisade-docs/quire/internal/testing/scenario"
 )
 
 var (
@@ -22,17 +26,36 @@ func TestRandomFaults(t *testing.T) {
 			seed := *firstSeed + offset
 			t.Run(fmt.Sprintf("nodes=%d,seed=%d", nodeCount, seed), func(t *testing.T) {
 				runScenario(t, nodeCount, seed, func(t *testing.T, f *fixture) {
-					t.Logf("replay: go test ./internal/testing/faulttest -run 'TestRandomFaults/nodes=%d,' -fault.seed=%d -fault.seed-count=1 -fault.duration=%v",
-						nodeCount, seed, *faultDuration)
-					_, err := chaos.InjectFaults(t.Context(), f.Cluster, f.Load, chaos.Schedule{
-						Seed: seed, Duration: *faultDuration, Progress: t.Output(),
-						Kinds: []chaos.FaultKind{chaos.FaultPowerLoss, chaos.FaultPartition, chaos.FaultKill, chaos.FaultPause},
-					})
-					if err != nil {
-						t.Error(err)
-					}
+					injectRandomFaults(t, f.Fixture, seed)
 				})
 			})
 		}
+	}
+}
+
+// With separate roles, moves use sealed sources and remote absence checks, and voters relay the bundles.
+func TestSeparateRolesUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	roles := slices.Concat(
+		slices.Repeat([]string{placement.RoleVoter}, 3), slices.Repeat([]string{placement.RoleGateway}, 2), slices.Repeat([]string{placement.RoleStorage}, 4))
+	for offset := range *seedCount {
+		options := scenario.Options{
+			NodeCount: len(roles), Seed: *firstSeed + offset, FaultTolerance: new(1),
+			ConfigureNode: func(index int, config *node.Config) { config.Role = roles[index] },
+		}
+		t.Run(fmt.Sprintf("seed=%d", options.Seed), func(t *testing.T) {
+			scenario.Run(t, options, func(t *testing.T, f *scenario.Fixture) { injectRandomFaults(t, f, options.Seed) })
+		})
+	}
+}
+
+func injectRandomFaults(t *testing.T, f *scenario.Fixture, seed uint64) {
+	t.Logf("replay: go test ./internal/testing/faulttest -run '%s' -fault.seed=%d -fault.seed-count=1 -fault.duration=%v", t.Name(), seed, *faultDuration)
+	_, err := chaos.InjectFaults(t.Context(), f.Cluster, f.Load, chaos.Schedule{
+		Seed: seed, Duration: *faultDuration, Progress: t.Output(),
+		Kinds: []chaos.FaultKind{chaos.FaultPowerLoss, chaos.FaultPartition, chaos.FaultKill, chaos.FaultPause},
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }

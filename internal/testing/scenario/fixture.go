@@ -35,6 +35,8 @@ const (
 type Options struct {
 	NodeCount int
 	Seed      uint64
+	// FaultTolerance is as in quire.InitOptions.
+	FaultTolerance *int
 	// DiskBytes is the size of each disk. With 0 the disks report no size and never fill.
 	DiskBytes int64
 	// These default to the constants of the same names.
@@ -82,7 +84,7 @@ func StartFixture(t *testing.T, options Options) *Fixture {
 		NodeCount: options.NodeCount, Seed: options.Seed, LogLevel: slog.LevelInfo, OnNodeFailure: options.OnNodeFailure, ConfigureNode: options.ConfigureNode,
 		Init: quire.InitOptions{
 			ConflictWindow: ConflictWindow, ReadWindow: ReadWindow, JournalRetention: journalRetention,
-			OutcomeRetention: outcomeRetention, UploadLease: UploadLease,
+			OutcomeRetention: outcomeRetention, UploadLease: UploadLease, FaultTolerance: options.FaultTolerance,
 		},
 	})
 	config := cluster.GetClientConfig()
