@@ -1,11 +1,18 @@
 package blob
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 const (
 	// batchCacheBytes holds about 200 ms of bundles at 60,000 transactions per second.
 	batchCacheBytes     = 16 << 20
 	maxCachedBatchBytes = batchCacheBytes / 4
+	// A relay's cache takes 1/relayMemoryDivisor of the memory, up to maxRelayCacheBytes. A replica that
+	// lags beyond it must fetch from the holders, which slows it further.
+	relayMemoryDivisor = 128
+	maxRelayCacheBytes = 256 << 20
 	// cacheEntryBytes is charged for each entry besides its batch.
 	cacheEntryBytes = 128
 )
@@ -18,6 +25,8 @@ type batchCache struct {
 	// insertionOrder has the ids of batches, oldest first.
 	insertionOrder []uint64
 	byteCount      int
+	// relayLimitBytes raises the limit once the node has served as a relay.
+	relayLimitBytes atomic.Int64
 	// inserted, if not nil, is closed by the next insertion.
 	inserted chan struct{}
 }
@@ -37,7 +46,7 @@ func (c *batchCache) insertBatch(batchID uint64, batch []byte) {
 	c.batches[batchID] = batch
 	c.insertionOrder = append(c.insertionOrder, batchID)
 	c.byteCount += len(batch) + cacheEntryBytes
-	for c.byteCount > batchCacheBytes {
+	for c.byteCount > max(batchCacheBytes, int(c.relayLimitBytes.Load())) {
 		oldestID := c.insertionOrder[0]
 		c.byteCount -= len(c.batches[oldestID]) + cacheEntryBytes
 		delete(c.batches, oldestID)

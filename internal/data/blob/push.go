@@ -38,6 +38,9 @@ func (h *Holder) FindCachedBundles(refs []object.BundleRef) [][]byte {
 	if h == nil {
 		return nil
 	}
+	if h.cache.relayLimitBytes.Load() == 0 {
+		h.cache.relayLimitBytes.Store(min(h.env.GetMemoryBytes()/relayMemoryDivisor, maxRelayCacheBytes))
+	}
 	bundles := make([][]byte, len(refs))
 	var reader batchReader
 	for index, ref := range refs {

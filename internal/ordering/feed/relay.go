@@ -9,7 +9,7 @@ import (
 )
 
 // maxAttachedBytes bounds the bundles of one page, which shares a connection with bundle writes.
-const maxAttachedBytes = 512 << 10
+const maxAttachedBytes = 4 << 20
 
 // BundleCache returns, for each of refs, the bundle if it is in memory, and otherwise nil.
 type BundleCache func(refs []object.BundleRef) [][]byte
