@@ -232,3 +232,39 @@ The own workloads had all fault kinds of the first check. "Invariants" is its pr
 Reading gave no counterexample in moves from a listing, the destination check, pooled commit memory, both caches, packed listings, direct reads,
 both deferrals, prepared entries, the record encoding, retired groups, map differences, the fence, the token rules, journal gaps and partition handover.
 No run exercised S3 multipart uploads, and none was built to reach the 20 KiB entries that are decoded in parallel; their unit tests cover them.
+
+## Fourth check, of the changes since 0.2.0
+
+A model that did not write these changes checked 5bf6e54, and repeated a part on b623ca9, which has the fix below.
+`quire-chaos run` used 3, 5 and 12 processes equally often, with kills, pauses, partitions, the three index faults and new seeds.
+
+| Commit | Runs | Faults | Operations | Commits | Violations |
+|---|---|---|---|---|---|
+| 5bf6e54 | 9 | 377 | 1,263,979 | 178,932 | 0 |
+| b623ca9 | 3 | 93 | 419,725 | 59,686 | 0 |
+
+| Simulation, without a violation | Runs on 5bf6e54 (first seed) | Runs on b623ca9 (first seed) |
+|---|---|---|
+| `TestRandomFaults` | 200 (8800000) | 40 (8850000) |
+| `TestRandomImagesAcrossMembershipChanges` | 45 (8810000) | |
+| `TestRandomIndexFaults` | 24 (8820000) | |
+| `healtest` and `disktest`, with their default seeds | Once | |
+| `TestSeparateRolesUnderRandomFaults`, which is new | | 100 (8840000) |
+| That test and `TestRandomIndexFaults` on a modified build | | 32 (8860000) and 12 (8870000) |
+
+In the modified build, replicas refused read calls as `overloaded` for 400 ms of every 1.7 s, and a third of the `BeginWrites` calls
+waited up to 450 ms, to force late records and home timeouts. All 29 planted defects were caught on 5bf6e54, and the 6 that concern
+stale reads again on b623ca9.
+
+13. **A stale refusal; fixed in a2aeca7.** If the function of `Transact` listed a folder, called `Commit` itself and returned its error,
+    the caller got `not_found` for a key that was acknowledged before the call, or a conflict with that earlier commit. The client took
+    the absence of an error from its own commit, which it had skipped, for a failure that says nothing about stored objects. Nothing wrong
+    was committed. Two new cases of `TestTransactNeverReturnsFromAStaleSnapshot` failed before the fix.
+14. **No scenario under the checker had separate roles.** The new one passed at once, as did
+    `TestReadOnlyTransactSeesEveryKindOfUnappliedCommit` and `TestSealedMovesKeepEveryKindOfBody`.
+
+Reading gave no counterexample in seals, absence checks, late records, relayed bundles, the server's callers of a backlogged replica,
+lasting refusals, blob handoff, voter recovery, version gaps and journal replay.
+
+Not covered: separate roles, power loss or TLS on real processes; a real backlog; a seal across a collection or a forced recovery, and the
+retry budget, except by reading; a backup against a backlogged replica. Repair sources, failed syncs and version gaps got no new test.
