@@ -149,17 +149,17 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 // ended or the client is closed.
 func (c *call[Request, Response]) runAttempts(target *Gateway) {
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRetryBackoff), maxRetryBackoff) {
-		isOverloaded := false
+		var budget *retryBudget
 		if target != nil {
 			response, err := c.send(c.ctx, target.peer, c.request)
 			if isFinal := c.endAttempt(target, response, err); isFinal {
 				return
 			}
-			if isOverloaded = errcode.Has(err, errcode.Overloaded); isOverloaded {
-				backoff = max(backoff, minRetryBackoff)
+			if errcode.Has(err, errcode.Overloaded) {
+				budget, backoff = &target.budget, max(backoff, minRetryBackoff)
 			}
 		}
-		if !c.waitForRetry(backoff, isOverloaded) {
+		if !c.waitForRetry(backoff, budget) {
 			return
 		}
 		c.mutex.Lock()
@@ -171,7 +171,7 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 			<-c.ctx.Done()
 			return
 		}
-		if isOverloaded && c.options.IsForHome && !c.records[c.findRecord(target)].isInFlight {
+		if budget != nil && c.options.IsForHome && !c.records[c.findRecord(target)].isInFlight {
 			c.beginAttempt(target)
 		} else {
 			target = c.beginNextAttempt()
@@ -180,10 +180,10 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 	}
 }
 
-// waitForRetry returns false if the call has ended.
-func (c *call[Request, Response]) waitForRetry(backoff time.Duration, needsBudget bool) bool {
+// waitForRetry returns false if the call has ended. budget is that of an overloaded gateway, or nil.
+func (c *call[Request, Response]) waitForRetry(backoff time.Duration, budget *retryBudget) bool {
 	for ; lifetime.Sleep(c.ctx, lifetime.AddJitter(backoff)) && !c.router.IsClosed(); backoff = min(4*backoff, maxBudgetBackoff) {
-		if !needsBudget || c.router.budget.takeRetry() {
+		if budget == nil || budget.takeRetry() && c.router.budget.takeRetry() {
 			return true
 		}
 	}
@@ -258,6 +258,7 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	record.isInFlight = false
 	if err == nil {
 		target.successCount.Add(1)
+		target.budget.recordSuccess()
 		c.router.budget.recordSuccess()
 		if reply, hasMark := any(response).(interface{ GetIsNodeSlow() bool }); hasMark && reply.GetIsNodeSlow() {
 			c.router.requestRefresh()
@@ -356,7 +357,7 @@ func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	case !newest.isInFlight:
 		return false
 	case isBusy:
-		return elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.budget.takeRetry()
+		return elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && newest.gateway.budget.takeRetry() && c.router.budget.takeRetry()
 	default:
 		return elapsed >= c.options.ServerWait+c.options.HedgeDelay || !newest.gateway.peer.IsHealthy() && elapsed >= c.options.HedgeDelay/4
 	}

@@ -56,6 +56,7 @@ type Gateway struct {
 	hasFailedProbe atomic.Bool
 	// successCount distinguishes a busy gateway from a stalled one.
 	successCount atomic.Uint64
+	budget       retryBudget
 }
 
 // GetPeer returns the connections to g.

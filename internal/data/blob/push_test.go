@@ -3,6 +3,8 @@ package blob
 import (
 	"testing"
 	"testing/synctest"
+
+	"github.com/palisade-docs/quire/internal/base/object"
 )
 
 func TestPushesReachEveryRecipient(t *testing.T) {
@@ -24,4 +26,23 @@ func TestPushesReachEveryRecipient(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRelayKeepsMoreBatchesThanOtherHolders(t *testing.T) {
+	const batchCount = 40
+	bundle := make([]byte, 1<<20)
+	batch, oldest := appendBundle(newBatchBuffer(len(bundle)), 0, bundle), []object.BundleRef{{}}
+	for _, isRelay := range []bool{false, true} {
+		holder := &Holder{cache: newBatchCache()}
+		holder.env.MemoryBytes = 8 << 30
+		if isRelay {
+			holder.FindCachedBundles(oldest)
+		}
+		for id := range uint64(batchCount) {
+			holder.cache.insertBatch(id, batch)
+		}
+		if found := holder.FindCachedBundles(oldest)[0]; (len(found) == len(bundle)) != isRelay {
+			t.Errorf("with isRelay=%v the oldest bundle has %d cached bytes", isRelay, len(found))
+		}
+	}
 }
