@@ -18,6 +18,9 @@ Figures here are history, taken at the commit that added them. The current ones 
 
 - [Batching, gateways and processors on one machine](batching.md)
 - [Sequential round trips on separate machines](round-trips.md)
+- [The folder transaction on separate machines: turns at a replica](home-replica.md)
+- [Bundles travel with the feed](feed-relay.md)
+- [When a hot tenant saturates its replicas](hot-replicas.md)
 - [One client's latency](commit-latency.md)
 - [The third sync](deferred-syncs.md)
 - [Hot folders: a turn before the first snapshot](hot-folders.md)
@@ -29,6 +32,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 
 - [Consensus: threads, log and snapshots](consensus.md)
 - [Voter recovery](voter-recovery.md)
+- [A voter that stayed behind](voter-catch-up.md)
 - [Disk images from before a membership change](old-configurations.md)
 - [Suspends and machine snapshots](suspend.md)
 - [Conflict history](conflict-history.md)

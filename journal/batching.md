@@ -1,5 +1,7 @@
 # Batching, gateways and processors on one machine
 
+Turns, batch intervals and the choice of gateway have since [changed](home-replica.md).
+
 **Problem.** At the baseline a commit cost 1,700 µs of server CPU, and a third of that was in the kernel. A batch costs
 about 14 messages, 6 syncs and 30 thread wakeups whatever its size. On these virtual machines a sync takes 100 to 200 µs
 of CPU and waking an idle vCPU about 100 µs. Self-clocking batches (two in flight per gateway, the next at once)

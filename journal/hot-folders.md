@@ -1,11 +1,13 @@
 # Hot folders: a turn before the first snapshot
 
+Turns, batch intervals and the choice of gateway have since [changed](home-replica.md).
+
 **Problem.** A folder transaction aborts if anything is written into its folder between its snapshot and its record. The
 hottest folders get 10 transactions/s and as many inbound moves. On 300 machines an attempt took about 50 ms, p99 was 0.6 to
 2.7 s and transactions timed out ([fleet.md](fleet.md)). The first turns ([overload.md](overload.md)) began after three
 aborts and held back only the writers of the same gateway. On one machine 2 to 5% of the attempts aborted, so p99 was a
 second attempt, and the folder of `quire-bench run --scenario hot-folder` reached 67% of its serial limit, against a
-[target](../docs/performance.md#targets) of 70%.
+[target](../docs/performance.md#scenarios) of 70%.
 
 ## Options
 

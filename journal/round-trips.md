@@ -1,5 +1,7 @@
 # Sequential round trips on separate machines
 
+Turns, batch intervals and the choice of gateway have since [changed](home-replica.md).
+
 **Problem.** With voters, gateways and replicas on different machines, one attempt of the folder transaction took ten
 sequential round trips:
 
