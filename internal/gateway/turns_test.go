@@ -29,9 +29,14 @@ type separatedFixture struct {
 }
 
 func runWithSeparateRoles(t *testing.T, test func(f *separatedFixture)) {
+	runWithSeparateRolesAndOptions(t, quire.InitOptions{}, test)
+}
+
+func runWithSeparateRolesAndOptions(t *testing.T, options quire.InitOptions, test func(f *separatedFixture)) {
+	options.FaultTolerance = new(1)
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{
-			NodeCount: len(separateMachines.roles), Init: quire.InitOptions{FaultTolerance: new(1)},
+			NodeCount: len(separateMachines.roles), Init: options,
 			ConfigureNode: func(index int, config *node.Config) { config.Role = separateMachines.roles[index] },
 		})
 		cluster.Network.SetDelay(roundTrip/2, 0)
