@@ -268,3 +268,21 @@ lasting refusals, blob handoff, voter recovery, version gaps and journal replay.
 
 Not covered: separate roles, power loss or TLS on real processes; a real backlog; a seal across a collection or a forced recovery, and the
 retry budget, except by reading; a backup against a backlogged replica. Repair sources, failed syncs and version gaps got no new test.
+
+## Fifth check, of the last fixes
+
+Another model checked 7cf8616 and found no violation. Reading a2aeca7, bf34e75 and 7cf8616 gave no counterexample.
+
+- `quire-chaos run`, 90 s each on 3, 5 and 12 processes (seeds 991003, 991005 and 9910012), with all six kinds of faults:
+  60 faults, 139,039 operations and 20,013 commits. The longest commit stalls were 5.6, 0.8 and 1.7 s.
+- `TestRandomFaults` passed 40 runs and `TestSeparateRolesUnderRandomFaults` 10, both from seed 9920000.
+- The new `TestSealedMoveNeverCommitsCollectedChunks` deletes or overwrites a sealed source, and sends the move before and after
+  the sweep of its chunks. It passed 16 of 16 runs. It fails if the gateway omits the source from the read set, or replaces an expired snapshot.
+- 8afbdee relaxes `expiry` and `complete_history` only for `outcome_expired` at a snapshot inside a version gap. The model takes such an id
+  as uncommitted, so an effect of it would still be a violation. The commit also exempts `numberformat.go` from the wall clock check; that file only formats a stored date.
+- d50e80b weakens no safety check. A scenario without a conflict gets up to a minute more before its health check, and its conflict may follow its faults.
+
+One cost in availability: a call that was refused as `overloaded` needs that node's retry budget even to try another node, and spends it
+also when the client's budget then refuses the retry.
+
+Not covered: the fourth check's other gaps. No run was built to exhaust a retry budget or to fill a relay's larger cache.
