@@ -20,4 +20,7 @@ The first relay had the 16 MiB cache of any holder, about one second of traffic,
 behind had to fetch from the holders. One run of 3 minutes at 17,000/s had an apply lag p99 of 11.5 s and 18,101 failures. With up to 256 MiB and
 4 MiB the next had 0.34 s and none. That is one run each, the first began during an index rebuild, and the shards had moved, so the cause is not proven.
 
+With only a byte limit, the larger cache filled with useless batches at any rate. `TestSteadyChurnLevelsOff` caught that: 374 MB of heap against 102 MB.
+Batches above the first 16 MiB now expire after 15 s.
+
 Four followers send about 7 KB per commit together. At 100,000/s that is 175 MB/s each, and another tier of relays is then needed.

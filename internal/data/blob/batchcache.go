@@ -3,16 +3,18 @@ package blob
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	// batchCacheBytes holds about 200 ms of bundles at 60,000 transactions per second.
 	batchCacheBytes     = 16 << 20
 	maxCachedBatchBytes = batchCacheBytes / 4
-	// A relay's cache takes 1/relayMemoryDivisor of the memory, up to maxRelayCacheBytes. A replica that
-	// lags beyond it must fetch from the holders, which slows it further.
+	// A relay's cache takes 1/relayMemoryDivisor of the memory, up to maxRelayCacheBytes, for batches of
+	// the last maxRelayAge. A replica that lags beyond it must fetch from the holders, which slows it further.
 	relayMemoryDivisor = 128
 	maxRelayCacheBytes = 256 << 20
+	maxRelayAge        = 15 * time.Second
 	// cacheEntryBytes is charged for each entry besides its batch.
 	cacheEntryBytes = 128
 )
@@ -24,6 +26,7 @@ type batchCache struct {
 	batches map[uint64][]byte
 	// insertionOrder has the ids of batches, oldest first.
 	insertionOrder []uint64
+	insertionTimes []time.Time
 	byteCount      int
 	// relayLimitBytes raises the limit once the node has served as a relay.
 	relayLimitBytes atomic.Int64
@@ -44,13 +47,13 @@ func (c *batchCache) insertBatch(batchID uint64, batch []byte) {
 		return
 	}
 	c.batches[batchID] = batch
-	c.insertionOrder = append(c.insertionOrder, batchID)
+	c.insertionOrder, c.insertionTimes = append(c.insertionOrder, batchID), append(c.insertionTimes, time.Now())
 	c.byteCount += len(batch) + cacheEntryBytes
-	for c.byteCount > max(batchCacheBytes, int(c.relayLimitBytes.Load())) {
+	for c.byteCount > batchCacheBytes && (c.byteCount > int(c.relayLimitBytes.Load()) || time.Since(c.insertionTimes[0]) > maxRelayAge) {
 		oldestID := c.insertionOrder[0]
 		c.byteCount -= len(c.batches[oldestID]) + cacheEntryBytes
 		delete(c.batches, oldestID)
-		c.insertionOrder = c.insertionOrder[1:]
+		c.insertionOrder, c.insertionTimes = c.insertionOrder[1:], c.insertionTimes[1:]
 	}
 	if c.inserted != nil {
 		close(c.inserted)

@@ -3,6 +3,7 @@ package blob
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/object"
 )
@@ -45,4 +46,18 @@ func TestRelayKeepsMoreBatchesThanOtherHolders(t *testing.T) {
 			t.Errorf("with isRelay=%v the oldest bundle has %d cached bytes", isRelay, len(found))
 		}
 	}
+}
+
+func TestRelayCacheDoesNotGrowAtALowRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, batch := newBatchCache(), make([]byte, 1<<20)
+		cache.relayLimitBytes.Store(maxRelayCacheBytes)
+		for id := range uint64(100) {
+			cache.insertBatch(id, batch)
+			time.Sleep(2 * time.Second)
+		}
+		if cache.byteCount > batchCacheBytes {
+			t.Errorf("the cache has %d bytes, expected at most %d", cache.byteCount, batchCacheBytes)
+		}
+	})
 }
