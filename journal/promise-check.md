@@ -286,3 +286,8 @@ One cost in availability: a call that was refused as `overloaded` needs that nod
 also when the client's budget then refuses the retry.
 
 Not covered: the fourth check's other gaps. No run was built to exhaust a retry budget or to fill a relay's larger cache.
+
+A sixth check, by a model, of ee1e3a0 found no violation, by reading or in these runs: `quire-chaos run` for 60 s each on 3 and 12 processes (seeds 99300003 and 99300012;
+32 faults, 172,190 operations, 24,914 commits), 16 of `TestRandomFaults` and 4 of `TestSeparateRolesUnderRandomFaults` (from seed 9940000). The latter also passed 9 runs (from 9950000)
+with a batch cache of 512 bytes, or 4 KiB and 20 ms on relays, which evicted about 20,900 batches by age and 1,900 by size. Batches expire only at an insertion and above 16 MiB,
+so an idle relay keeps its cache, within its byte limit. No fault run was built to reach expiry at the real limits.
