@@ -1,0 +1,63 @@
+package knownissue
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	modeVariable   = "QUIRE_KNOWN_ISSUES"
+	reportVariable = "QUIRE_KNOWN_ISSUES_REPORT"
+	bodyTimeout    = 2 * time.Minute
+
+	resultExpectedFailure = "fails as expected"
+	resultOtherFailure    = "fails with another message"
+	resultPass            = "PASSES: if its bug is fixed, remove ExpectFailure and the entry in README.md"
+)
+
+// ExpectFailure must be the first statement of a top-level test. It runs the test in a child process, expects
+// it to fail with expectedMessage in its output, and skips it in this process. With -short it only skips.
+func ExpectFailure(t *testing.T, expectedMessage string) {
+	t.Helper()
+	mode := os.Getenv(modeVariable)
+	if mode == "run" {
+		return
+	}
+	if testing.Short() {
+		t.Skip("known issues do not run with -short")
+	}
+	command := exec.Command(os.Args[0], "-test.run=^"+regexp.QuoteMeta(t.Name())+"$", "-test.timeout="+bodyTimeout.String())
+	command.Env, command.WaitDelay = append(os.Environ(), modeVariable+"=run"), time.Second
+	output, err := command.CombinedOutput()
+	result := resultOtherFailure
+	if err == nil {
+		result = resultPass
+	} else if strings.Contains(string(output), expectedMessage) {
+		result = resultExpectedFailure
+	}
+	appendReport(t, result)
+	if mode == "strict" && result != resultExpectedFailure {
+		t.Fatalf("the test %s; expected a failure with %q. Its output:\n%s", result, expectedMessage, output)
+	}
+	t.Skip("known issue: the test " + result)
+}
+
+func appendReport(t *testing.T, result string) {
+	path := os.Getenv(reportVariable)
+	if path == "" {
+		return
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if _, err := fmt.Fprintf(file, "%s %s\n", t.Name(), result); err != nil {
+		t.Fatal(err)
+	}
+}
