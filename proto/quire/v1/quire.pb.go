@@ -1613,9 +1613,16 @@ type Put struct {
 	// If set, a different body is refused with checksum_mismatch.
 	ExpectedSha256 []byte `protobuf:"bytes,6,opt,name=expected_sha256,json=expectedSha256,proto3" json:"expected_sha256,omitempty"`
 	// The object's write time, as Unix time through the year 9999. If 0, the node's clock is used.
-	WriteTimeMs   uint64 `protobuf:"varint,7,opt,name=write_time_ms,json=writeTimeMs,proto3" json:"write_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteTimeMs uint64 `protobuf:"varint,7,opt,name=write_time_ms,json=writeTimeMs,proto3" json:"write_time_ms,omitempty"`
+	// For a resend whose body cannot be uploaded again: its size. expected_sha256 is then required, and body has
+	// only the first 512 bytes. The request gets the earlier decision of its id, or else invalid_argument.
+	OmittedBodySize uint64 `protobuf:"varint,8,opt,name=omitted_body_size,json=omittedBodySize,proto3" json:"omitted_body_size,omitempty"`
+	// For a restore, by a token without a prefix: the change_time_ms that the object had.
+	ChangeTimeMs uint64 `protobuf:"varint,9,opt,name=change_time_ms,json=changeTimeMs,proto3" json:"change_time_ms,omitempty"`
+	// For a restore: content_type had been detected, so the object's content_type_declared is false.
+	ContentTypeDetected bool `protobuf:"varint,10,opt,name=content_type_detected,json=contentTypeDetected,proto3" json:"content_type_detected,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -1695,6 +1702,27 @@ func (x *Put) GetWriteTimeMs() uint64 {
 		return x.WriteTimeMs
 	}
 	return 0
+}
+
+func (x *Put) GetOmittedBodySize() uint64 {
+	if x != nil {
+		return x.OmittedBodySize
+	}
+	return 0
+}
+
+func (x *Put) GetChangeTimeMs() uint64 {
+	if x != nil {
+		return x.ChangeTimeMs
+	}
+	return 0
+}
+
+func (x *Put) GetContentTypeDetected() bool {
+	if x != nil {
+		return x.ContentTypeDetected
+	}
+	return false
 }
 
 type Delete struct {
@@ -4317,8 +4345,11 @@ type BeginHistoryRequest struct {
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The other cluster's version at which the copy was made.
 	ForeignVersion uint64 `protobuf:"varint,2,opt,name=foreign_version,json=foreignVersion,proto3" json:"foreign_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The other cluster's outcomes cannot be imported, so a resend would commit again. Chosen ids are refused for
+	// the outcome retention, or until an ImportOutcomes request sets is_last.
+	LacksOutcomes bool `protobuf:"varint,3,opt,name=lacks_outcomes,json=lacksOutcomes,proto3" json:"lacks_outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginHistoryRequest) Reset() {
@@ -4363,6 +4394,13 @@ func (x *BeginHistoryRequest) GetForeignVersion() uint64 {
 		return x.ForeignVersion
 	}
 	return 0
+}
+
+func (x *BeginHistoryRequest) GetLacksOutcomes() bool {
+	if x != nil {
+		return x.LacksOutcomes
+	}
+	return false
 }
 
 type BeginHistoryResponse struct {
@@ -4519,8 +4557,10 @@ func (x *ExportOutcomesResponse) GetNextCursor() []byte {
 }
 
 type ImportOutcomesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// Ends the import, after which the cluster refuses pages. page may then be empty.
+	IsLast        bool `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4560,6 +4600,13 @@ func (x *ImportOutcomesRequest) GetPage() []byte {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *ImportOutcomesRequest) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
 }
 
 type ImportOutcomesResponse struct {
@@ -4724,7 +4771,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x06delete\x18\x02 \x01(\v2\x10.quire.v1.DeleteH\x00R\x06delete\x12(\n" +
 	"\x04move\x18\x03 \x01(\v2\x12.quire.v1.TransferH\x00R\x04move\x12(\n" +
 	"\x04copy\x18\x04 \x01(\v2\x12.quire.v1.TransferH\x00R\x04copyB\v\n" +
-	"\toperation\"\xb6\x02\n" +
+	"\toperation\"\xbc\x03\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12#\n" +
@@ -4732,7 +4779,11 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x127\n" +
 	"\bmetadata\x18\x05 \x03(\v2\x1b.quire.v1.Put.MetadataEntryR\bmetadata\x12'\n" +
 	"\x0fexpected_sha256\x18\x06 \x01(\fR\x0eexpectedSha256\x12\"\n" +
-	"\rwrite_time_ms\x18\a \x01(\x04R\vwriteTimeMs\x1a;\n" +
+	"\rwrite_time_ms\x18\a \x01(\x04R\vwriteTimeMs\x12*\n" +
+	"\x11omitted_body_size\x18\b \x01(\x04R\x0fomittedBodySize\x12$\n" +
+	"\x0echange_time_ms\x18\t \x01(\x04R\fchangeTimeMs\x122\n" +
+	"\x15content_type_detected\x18\n" +
+	" \x01(\bR\x13contentTypeDetected\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +
@@ -4939,10 +4990,11 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fis_reachable\x18\x03 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vwait_reason\x18\x04 \x01(\tR\n" +
 	"waitReason\x12$\n" +
-	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\"N\n" +
+	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\"u\n" +
 	"\x13BeginHistoryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
-	"\x0fforeign_version\x18\x02 \x01(\x04R\x0eforeignVersion\"0\n" +
+	"\x0fforeign_version\x18\x02 \x01(\x04R\x0eforeignVersion\x12%\n" +
+	"\x0elacks_outcomes\x18\x03 \x01(\bR\rlacksOutcomes\"0\n" +
 	"\x14BeginHistoryResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"I\n" +
 	"\x15ExportOutcomesRequest\x12\x18\n" +
@@ -4951,9 +5003,10 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x16ExportOutcomesResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"+\n" +
+	"nextCursor\"D\n" +
 	"\x15ImportOutcomesRequest\x12\x12\n" +
-	"\x04page\x18\x01 \x01(\fR\x04page\"\x18\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12\x17\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x18\n" +
 	"\x16ImportOutcomesResponse2\xc0\a\n" +
 	"\fStoreService\x125\n" +
 	"\x04Read\x12\x15.quire.v1.ReadRequest\x1a\x16.quire.v1.ReadResponse\x12A\n" +

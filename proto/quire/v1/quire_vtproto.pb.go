@@ -658,6 +658,9 @@ func (m *Put) CloneVT() *Put {
 	r.Key = m.Key
 	r.ContentType = m.ContentType
 	r.WriteTimeMs = m.WriteTimeMs
+	r.OmittedBodySize = m.OmittedBodySize
+	r.ChangeTimeMs = m.ChangeTimeMs
+	r.ContentTypeDetected = m.ContentTypeDetected
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1543,6 +1546,7 @@ func (m *BeginHistoryRequest) CloneVT() *BeginHistoryRequest {
 	r := new(BeginHistoryRequest)
 	r.Id = m.Id
 	r.ForeignVersion = m.ForeignVersion
+	r.LacksOutcomes = m.LacksOutcomes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1624,6 +1628,7 @@ func (m *ImportOutcomesRequest) CloneVT() *ImportOutcomesRequest {
 		return (*ImportOutcomesRequest)(nil)
 	}
 	r := new(ImportOutcomesRequest)
+	r.IsLast = m.IsLast
 	if rhs := m.Page; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3101,6 +3106,26 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContentTypeDetected {
+		i--
+		if m.ContentTypeDetected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ChangeTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeTimeMs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.OmittedBodySize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedBodySize))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.WriteTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteTimeMs))
@@ -5534,6 +5559,16 @@ func (m *BeginHistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksOutcomes {
+		i--
+		if m.LacksOutcomes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ForeignVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForeignVersion))
 		i--
@@ -5707,6 +5742,16 @@ func (m *ImportOutcomesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLast {
+		i--
+		if m.IsLast {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Page) > 0 {
 		i -= len(m.Page)
@@ -6381,6 +6426,15 @@ func (m *Put) SizeVT() (n int) {
 	}
 	if m.WriteTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteTimeMs))
+	}
+	if m.OmittedBodySize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OmittedBodySize))
+	}
+	if m.ChangeTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeTimeMs))
+	}
+	if m.ContentTypeDetected {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7287,6 +7341,9 @@ func (m *BeginHistoryRequest) SizeVT() (n int) {
 	if m.ForeignVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForeignVersion))
 	}
+	if m.LacksOutcomes {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7348,6 +7405,9 @@ func (m *ImportOutcomesRequest) SizeVT() (n int) {
 	l = len(m.Page)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLast {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11163,6 +11223,64 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedBodySize", wireType)
+			}
+			m.OmittedBodySize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedBodySize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTimeMs", wireType)
+			}
+			m.ChangeTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentTypeDetected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContentTypeDetected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16738,6 +16856,26 @@ func (m *BeginHistoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17116,6 +17254,26 @@ func (m *ImportOutcomesRequest) UnmarshalVT(dAtA []byte) error {
 				m.Page = []byte{}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLast", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLast = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21005,6 +21163,64 @@ func (m *Put) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedBodySize", wireType)
+			}
+			m.OmittedBodySize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedBodySize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeTimeMs", wireType)
+			}
+			m.ChangeTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentTypeDetected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContentTypeDetected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26709,6 +26925,26 @@ func (m *BeginHistoryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27075,6 +27311,26 @@ func (m *ImportOutcomesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Page = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLast", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLast = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

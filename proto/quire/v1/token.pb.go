@@ -113,7 +113,10 @@ type CreateTokenRequest struct {
 	Description string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
 	// Optional: the access key id of a token whose transaction ids, pins and uploads the new one shares. That
 	// token may be revoked, or of the cluster that this one was restored from. It is not revoked by this call.
-	Replaces      string `protobuf:"bytes,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces string `protobuf:"bytes,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// The token replaces none, and has transaction ids of its own. Either this or replaces is required for a token
+	// with the right to write, once another token with the same prefix has used a chosen id.
+	Separate      bool `protobuf:"varint,6,opt,name=separate,proto3" json:"separate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +184,13 @@ func (x *CreateTokenRequest) GetReplaces() string {
 		return x.Replaces
 	}
 	return ""
+}
+
+func (x *CreateTokenRequest) GetSeparate() bool {
+	if x != nil {
+		return x.Separate
+	}
+	return false
 }
 
 type CreateTokenResponse struct {
@@ -486,14 +496,15 @@ const file_proto_quire_v1_token_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06rights\x18\x04 \x03(\tR\x06rights\x12 \n" +
-	"\vdescription\x18\x05 \x01(\tR\vdescription\"\xa1\x01\n" +
+	"\vdescription\x18\x05 \x01(\tR\vdescription\"\xbd\x01\n" +
 	"\x12CreateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06rights\x18\x03 \x03(\tR\x06rights\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x1a\n" +
-	"\breplaces\x18\x05 \x01(\tR\breplaces\"<\n" +
+	"\breplaces\x18\x05 \x01(\tR\breplaces\x12\x1a\n" +
+	"\bseparate\x18\x06 \x01(\bR\bseparate\"<\n" +
 	"\x13CreateTokenResponse\x12%\n" +
 	"\x05token\x18\x01 \x01(\v2\x0f.quire.v1.TokenR\x05token\"\x13\n" +
 	"\x11ListTokensRequest\"=\n" +

@@ -366,6 +366,120 @@ func (x *DescribeMemberResponse) GetPosition() *topologypb.CommitPosition {
 	return nil
 }
 
+// SkipVersionsRequest is a BeginHistoryRequest with its caller.
+type SkipVersionsRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	ForeignVersion uint64                 `protobuf:"varint,2,opt,name=foreign_version,json=foreignVersion,proto3" json:"foreign_version,omitempty"`
+	LacksOutcomes  bool                   `protobuf:"varint,3,opt,name=lacks_outcomes,json=lacksOutcomes,proto3" json:"lacks_outcomes,omitempty"`
+	PrincipalName  string                 `protobuf:"bytes,4,opt,name=principal_name,json=principalName,proto3" json:"principal_name,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SkipVersionsRequest) Reset() {
+	*x = SkipVersionsRequest{}
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkipVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkipVersionsRequest) ProtoMessage() {}
+
+func (x *SkipVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkipVersionsRequest.ProtoReflect.Descriptor instead.
+func (*SkipVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SkipVersionsRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SkipVersionsRequest) GetForeignVersion() uint64 {
+	if x != nil {
+		return x.ForeignVersion
+	}
+	return 0
+}
+
+func (x *SkipVersionsRequest) GetLacksOutcomes() bool {
+	if x != nil {
+		return x.LacksOutcomes
+	}
+	return false
+}
+
+func (x *SkipVersionsRequest) GetPrincipalName() string {
+	if x != nil {
+		return x.PrincipalName
+	}
+	return ""
+}
+
+// OutcomeImportRequest asks for the state of the import of outcomes.
+type OutcomeImportRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShouldFinish  bool                   `protobuf:"varint,1,opt,name=should_finish,json=shouldFinish,proto3" json:"should_finish,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeImportRequest) Reset() {
+	*x = OutcomeImportRequest{}
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeImportRequest) ProtoMessage() {}
+
+func (x *OutcomeImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeImportRequest.ProtoReflect.Descriptor instead.
+func (*OutcomeImportRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OutcomeImportRequest) GetShouldFinish() bool {
+	if x != nil {
+		return x.ShouldFinish
+	}
+	return false
+}
+
 var File_internal_cluster_controller_controllerpb_controller_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "" +
@@ -392,7 +506,14 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12C\n" +
-	"\bposition\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\bpositionBIZGgithub.com/palisade-docs/quire/internal/cluster/controller/controllerpbb\x06proto3"
+	"\bposition\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"\x9c\x01\n" +
+	"\x13SkipVersionsRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
+	"\x0fforeign_version\x18\x02 \x01(\x04R\x0eforeignVersion\x12%\n" +
+	"\x0elacks_outcomes\x18\x03 \x01(\bR\rlacksOutcomes\x12%\n" +
+	"\x0eprincipal_name\x18\x04 \x01(\tR\rprincipalName\";\n" +
+	"\x14OutcomeImportRequest\x12#\n" +
+	"\rshould_finish\x18\x01 \x01(\bR\fshouldFinishBIZGgithub.com/palisade-docs/quire/internal/cluster/controller/controllerpbb\x06proto3"
 
 var (
 	file_internal_cluster_controller_controllerpb_controller_proto_rawDescOnce sync.Once
@@ -406,7 +527,7 @@ func file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(
 	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescData
 }
 
-var file_internal_cluster_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_cluster_controller_controllerpb_controller_proto_goTypes = []any{
 	(*AdmitRequest)(nil),              // 0: quire.internal.controller.AdmitRequest
 	(*AdmitResponse)(nil),             // 1: quire.internal.controller.AdmitResponse
@@ -414,21 +535,23 @@ var file_internal_cluster_controller_controllerpb_controller_proto_goTypes = []a
 	(*DescribeVoterResponse)(nil),     // 3: quire.internal.controller.DescribeVoterResponse
 	(*DescribeMemberRequest)(nil),     // 4: quire.internal.controller.DescribeMemberRequest
 	(*DescribeMemberResponse)(nil),    // 5: quire.internal.controller.DescribeMemberResponse
-	(*topologypb.Node)(nil),           // 6: quire.internal.topology.Node
-	(*topologypb.ClusterMap)(nil),     // 7: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 8: quire.internal.topology.CommitPosition
+	(*SkipVersionsRequest)(nil),       // 6: quire.internal.controller.SkipVersionsRequest
+	(*OutcomeImportRequest)(nil),      // 7: quire.internal.controller.OutcomeImportRequest
+	(*topologypb.Node)(nil),           // 8: quire.internal.topology.Node
+	(*topologypb.ClusterMap)(nil),     // 9: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 10: quire.internal.topology.CommitPosition
 }
 var file_internal_cluster_controller_controllerpb_controller_proto_depIdxs = []int32{
-	6, // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
-	7, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
-	8, // 2: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
-	8, // 3: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
-	8, // 4: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8,  // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
+	9,  // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
+	10, // 2: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
+	10, // 3: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
+	10, // 4: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_controller_controllerpb_controller_proto_init() }
@@ -442,7 +565,7 @@ func file_internal_cluster_controller_controllerpb_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_controller_controllerpb_controller_proto_rawDesc), len(file_internal_cluster_controller_controllerpb_controller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

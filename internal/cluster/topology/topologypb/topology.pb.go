@@ -104,12 +104,16 @@ type ClusterMap struct {
 	IndexRebuildCount uint64 `protobuf:"varint,21,opt,name=index_rebuild_count,json=indexRebuildCount,proto3" json:"index_rebuild_count,omitempty"`
 	// In order of creation.
 	AccessTokens []*AccessToken `protobuf:"bytes,40,rep,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
+	// Revoked tokens and those of a restored backup, oldest first, at most one for each principal.
+	FormerTokens []*AccessToken `protobuf:"bytes,45,rep,name=former_tokens,json=formerTokens,proto3" json:"former_tokens,omitempty"`
 	// The latest restarts of the voters without a leader, oldest first.
 	RestartMarks []*RestartMark `protobuf:"bytes,60,rep,name=restart_marks,json=restartMarks,proto3" json:"restart_marks,omitempty"`
 	// The addresses of the latest members that an operator has removed, oldest first.
 	RetiredAddresses []string `protobuf:"bytes,61,rep,name=retired_addresses,json=retiredAddresses,proto3" json:"retired_addresses,omitempty"`
 	// Ascending by end.
-	VersionGaps   []*VersionGap `protobuf:"bytes,80,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
+	VersionGaps []*VersionGap `protobuf:"bytes,80,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
+	// Set from a BeginHistory request until the last page of outcomes.
+	OutcomeImport *OutcomeImport `protobuf:"bytes,81,opt,name=outcome_import,json=outcomeImport,proto3" json:"outcome_import,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +260,13 @@ func (x *ClusterMap) GetAccessTokens() []*AccessToken {
 	return nil
 }
 
+func (x *ClusterMap) GetFormerTokens() []*AccessToken {
+	if x != nil {
+		return x.FormerTokens
+	}
+	return nil
+}
+
 func (x *ClusterMap) GetRestartMarks() []*RestartMark {
 	if x != nil {
 		return x.RestartMarks
@@ -277,6 +288,13 @@ func (x *ClusterMap) GetVersionGaps() []*VersionGap {
 	return nil
 }
 
+func (x *ClusterMap) GetOutcomeImport() *OutcomeImport {
+	if x != nil {
+		return x.OutcomeImport
+	}
+	return nil
+}
+
 // VersionGap is the jump of the version counter at a restore or a forced recovery. Another history may have
 // assigned the versions above last_shared and below end.
 type VersionGap struct {
@@ -288,7 +306,9 @@ type VersionGap struct {
 	// The version before the jump.
 	LastAssigned uint64 `protobuf:"varint,3,opt,name=last_assigned,json=lastAssigned,proto3" json:"last_assigned,omitempty"`
 	// The version after the jump. No commit has it.
-	End           uint64 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	End uint64 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	// The outcomes from before the jump are dropped, like the objects that their transactions wrote.
+	DropsOutcomes bool `protobuf:"varint,5,opt,name=drops_outcomes,json=dropsOutcomes,proto3" json:"drops_outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +371,68 @@ func (x *VersionGap) GetEnd() uint64 {
 	return 0
 }
 
+func (x *VersionGap) GetDropsOutcomes() bool {
+	if x != nil {
+		return x.DropsOutcomes
+	}
+	return false
+}
+
+// OutcomeImport is the state of a history that does not have all outcomes of its source.
+type OutcomeImport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The principal that may import besides root.
+	PrincipalName string `protobuf:"bytes,1,opt,name=principal_name,json=principalName,proto3" json:"principal_name,omitempty"`
+	// The log time until which chosen ids without a decision are refused, or 0.
+	RefusalEndMs  uint64 `protobuf:"varint,2,opt,name=refusal_end_ms,json=refusalEndMs,proto3" json:"refusal_end_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeImport) Reset() {
+	*x = OutcomeImport{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeImport) ProtoMessage() {}
+
+func (x *OutcomeImport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeImport.ProtoReflect.Descriptor instead.
+func (*OutcomeImport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OutcomeImport) GetPrincipalName() string {
+	if x != nil {
+		return x.PrincipalName
+	}
+	return ""
+}
+
+func (x *OutcomeImport) GetRefusalEndMs() uint64 {
+	if x != nil {
+		return x.RefusalEndMs
+	}
+	return 0
+}
+
 // RestartMark is the first change of the map after an election among voters that recovered without a leader.
 type RestartMark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -366,7 +448,7 @@ type RestartMark struct {
 
 func (x *RestartMark) Reset() {
 	*x = RestartMark{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[3]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +460,7 @@ func (x *RestartMark) String() string {
 func (*RestartMark) ProtoMessage() {}
 
 func (x *RestartMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[3]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +473,7 @@ func (x *RestartMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartMark.ProtoReflect.Descriptor instead.
 func (*RestartMark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestartMark) GetId() uint64 {
@@ -430,7 +512,7 @@ type MapEdits struct {
 
 func (x *MapEdits) Reset() {
 	*x = MapEdits{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[4]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +524,7 @@ func (x *MapEdits) String() string {
 func (*MapEdits) ProtoMessage() {}
 
 func (x *MapEdits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[4]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +537,7 @@ func (x *MapEdits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapEdits.ProtoReflect.Descriptor instead.
 func (*MapEdits) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MapEdits) GetNodes() []uint32 {
@@ -495,14 +577,16 @@ type AccessToken struct {
 	Rights      uint32 `protobuf:"varint,3,opt,name=rights,proto3" json:"rights,omitempty"`
 	Description string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
 	// Identifies resends of the request that created the token.
-	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The token has sent no commit with a chosen id. It is false for a token of a release that did not record this.
+	HasNoChosenIds bool `protobuf:"varint,10,opt,name=has_no_chosen_ids,json=hasNoChosenIds,proto3" json:"has_no_chosen_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AccessToken) Reset() {
 	*x = AccessToken{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +598,7 @@ func (x *AccessToken) String() string {
 func (*AccessToken) ProtoMessage() {}
 
 func (x *AccessToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +611,7 @@ func (x *AccessToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessToken.ProtoReflect.Descriptor instead.
 func (*AccessToken) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AccessToken) GetAccessKeyId() string {
@@ -565,6 +649,13 @@ func (x *AccessToken) GetRequestId() string {
 	return ""
 }
 
+func (x *AccessToken) GetHasNoChosenIds() bool {
+	if x != nil {
+		return x.HasNoChosenIds
+	}
+	return false
+}
+
 // Settings are the cluster-wide windows, in log time, and the limits of placement.
 type Settings struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -585,7 +676,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +688,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +701,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetConflictWindowMs() uint64 {
@@ -703,7 +794,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +806,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +819,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Node) GetId() uint64 {
@@ -832,7 +923,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +935,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +948,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -961,7 +1052,7 @@ type BlobGroup struct {
 
 func (x *BlobGroup) Reset() {
 	*x = BlobGroup{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1064,7 @@ func (x *BlobGroup) String() string {
 func (*BlobGroup) ProtoMessage() {}
 
 func (x *BlobGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1077,7 @@ func (x *BlobGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobGroup.ProtoReflect.Descriptor instead.
 func (*BlobGroup) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BlobGroup) GetId() uint64 {
@@ -1085,7 +1176,7 @@ type IndexPartition struct {
 
 func (x *IndexPartition) Reset() {
 	*x = IndexPartition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1188,7 @@ func (x *IndexPartition) String() string {
 func (*IndexPartition) ProtoMessage() {}
 
 func (x *IndexPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1201,7 @@ func (x *IndexPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartition.ProtoReflect.Descriptor instead.
 func (*IndexPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexPartition) GetId() uint64 {
@@ -1170,7 +1261,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1273,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1286,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pin) GetId() string {
@@ -1265,7 +1356,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1368,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1381,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Watermarks) GetLogIndex() uint64 {
@@ -1391,7 +1482,7 @@ type CommitPosition struct {
 
 func (x *CommitPosition) Reset() {
 	*x = CommitPosition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1494,7 @@ func (x *CommitPosition) String() string {
 func (*CommitPosition) ProtoMessage() {}
 
 func (x *CommitPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1507,7 @@ func (x *CommitPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
 func (*CommitPosition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitPosition) GetVersion() uint64 {
@@ -1490,7 +1581,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1593,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1606,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -1684,7 +1775,7 @@ type NodeSignals struct {
 
 func (x *NodeSignals) Reset() {
 	*x = NodeSignals{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1787,7 @@ func (x *NodeSignals) String() string {
 func (*NodeSignals) ProtoMessage() {}
 
 func (x *NodeSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1800,7 @@ func (x *NodeSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSignals.ProtoReflect.Descriptor instead.
 func (*NodeSignals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeSignals) GetRoundTrips() []*RoundTrip {
@@ -1757,7 +1848,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1860,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1873,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoundTrip) GetVoterId() uint64 {
@@ -1816,7 +1907,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1919,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1932,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -1889,7 +1980,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1992,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2005,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -1940,7 +2031,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2043,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2056,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -1992,7 +2083,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2095,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2108,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -2062,7 +2153,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x94\b\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xae\t\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2085,17 +2176,23 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x10index_drop_count\x18\x14 \x01(\x04R\x0eindexDropCount\x12.\n" +
 	"\x13index_rebuild_count\x18\x15 \x01(\x04R\x11indexRebuildCount\x12I\n" +
 	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokens\x12I\n" +
+	"\rformer_tokens\x18- \x03(\v2$.quire.internal.topology.AccessTokenR\fformerTokens\x12I\n" +
 	"\rrestart_marks\x18< \x03(\v2$.quire.internal.topology.RestartMarkR\frestartMarks\x12+\n" +
 	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddresses\x12F\n" +
-	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGapsB\x19\n" +
-	"\x17_stated_fault_tolerance\"t\n" +
+	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGaps\x12M\n" +
+	"\x0eoutcome_import\x18Q \x01(\v2&.quire.internal.topology.OutcomeImportR\routcomeImportB\x19\n" +
+	"\x17_stated_fault_tolerance\"\x9b\x01\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vlast_shared\x18\x02 \x01(\x04R\n" +
 	"lastShared\x12#\n" +
 	"\rlast_assigned\x18\x03 \x01(\x04R\flastAssigned\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x04R\x03end\"G\n" +
+	"\x03end\x18\x04 \x01(\x04R\x03end\x12%\n" +
+	"\x0edrops_outcomes\x18\x05 \x01(\bR\rdropsOutcomes\"\\\n" +
+	"\rOutcomeImport\x12%\n" +
+	"\x0eprincipal_name\x18\x01 \x01(\tR\rprincipalName\x12$\n" +
+	"\x0erefusal_end_ms\x18\x02 \x01(\x04R\frefusalEndMs\"G\n" +
 	"\vRestartMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2105,14 +2202,16 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1f\n" +
 	"\vblob_groups\x18\x03 \x03(\rR\n" +
 	"blobGroups\x12)\n" +
-	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\"\xa2\x01\n" +
+	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\"\xcd\x01\n" +
 	"\vAccessToken\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06rights\x18\x03 \x01(\rR\x06rights\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"\xa7\x03\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12)\n" +
+	"\x11has_no_chosen_ids\x18\n" +
+	" \x01(\bR\x0ehasNoChosenIds\"\xa7\x03\n" +
 	"\bSettings\x12,\n" +
 	"\x12conflict_window_ms\x18\x01 \x01(\x04R\x10conflictWindowMs\x12,\n" +
 	"\x12conflict_key_limit\x18\x02 \x01(\x04R\x10conflictKeyLimit\x12$\n" +
@@ -2272,58 +2371,61 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
 	(*VersionGap)(nil),           // 2: quire.internal.topology.VersionGap
-	(*RestartMark)(nil),          // 3: quire.internal.topology.RestartMark
-	(*MapEdits)(nil),             // 4: quire.internal.topology.MapEdits
-	(*AccessToken)(nil),          // 5: quire.internal.topology.AccessToken
-	(*Settings)(nil),             // 6: quire.internal.topology.Settings
-	(*Node)(nil),                 // 7: quire.internal.topology.Node
-	(*Shard)(nil),                // 8: quire.internal.topology.Shard
-	(*BlobGroup)(nil),            // 9: quire.internal.topology.BlobGroup
-	(*IndexPartition)(nil),       // 10: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 11: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 12: quire.internal.topology.Watermarks
-	(*CommitPosition)(nil),       // 13: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 14: quire.internal.topology.NodeReport
-	(*NodeSignals)(nil),          // 15: quire.internal.topology.NodeSignals
-	(*RoundTrip)(nil),            // 16: quire.internal.topology.RoundTrip
-	(*IndexPartitionReport)(nil), // 17: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 18: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 19: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 20: quire.internal.topology.ShardReport
+	(*OutcomeImport)(nil),        // 3: quire.internal.topology.OutcomeImport
+	(*RestartMark)(nil),          // 4: quire.internal.topology.RestartMark
+	(*MapEdits)(nil),             // 5: quire.internal.topology.MapEdits
+	(*AccessToken)(nil),          // 6: quire.internal.topology.AccessToken
+	(*Settings)(nil),             // 7: quire.internal.topology.Settings
+	(*Node)(nil),                 // 8: quire.internal.topology.Node
+	(*Shard)(nil),                // 9: quire.internal.topology.Shard
+	(*BlobGroup)(nil),            // 10: quire.internal.topology.BlobGroup
+	(*IndexPartition)(nil),       // 11: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 12: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 13: quire.internal.topology.Watermarks
+	(*CommitPosition)(nil),       // 14: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 15: quire.internal.topology.NodeReport
+	(*NodeSignals)(nil),          // 16: quire.internal.topology.NodeSignals
+	(*RoundTrip)(nil),            // 17: quire.internal.topology.RoundTrip
+	(*IndexPartitionReport)(nil), // 18: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 19: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 20: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 21: quire.internal.topology.ShardReport
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
-	6,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
-	7,  // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
-	8,  // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
-	9,  // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	10, // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
-	5,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
-	3,  // 6: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
-	2,  // 7: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
-	0,  // 8: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
-	0,  // 9: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	10, // 10: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
-	0,  // 11: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	11, // 12: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	0,  // 13: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	18, // 14: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	18, // 15: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	18, // 16: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	19, // 17: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	17, // 18: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	15, // 19: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	16, // 20: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	20, // 21: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
+	8,  // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
+	9,  // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
+	10, // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
+	11, // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	6,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
+	6,  // 6: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
+	4,  // 7: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
+	2,  // 8: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
+	3,  // 9: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
+	0,  // 10: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
+	0,  // 11: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
+	11, // 12: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	0,  // 13: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	12, // 14: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	0,  // 15: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	19, // 16: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	19, // 17: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	19, // 18: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	20, // 19: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	18, // 20: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	16, // 21: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	17, // 22: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	21, // 23: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -2338,7 +2440,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -208,6 +208,51 @@ func (x *RemoveResponse) GetWasPresent() bool {
 	return false
 }
 
+// TokenList holds tokens without their descriptions and request ids. Backups store it.
+type TokenList struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Tokens        []*topologypb.AccessToken `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenList) Reset() {
+	*x = TokenList{}
+	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenList) ProtoMessage() {}
+
+func (x *TokenList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
+func (*TokenList) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TokenList) GetTokens() []*topologypb.AccessToken {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 var File_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDesc = "" +
@@ -223,7 +268,9 @@ const file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_ra
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\"1\n" +
 	"\x0eRemoveResponse\x12\x1f\n" +
 	"\vwas_present\x18\x01 \x01(\bR\n" +
-	"wasPresentBOZMgithub.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypbb\x06proto3"
+	"wasPresent\"I\n" +
+	"\tTokenList\x12<\n" +
+	"\x06tokens\x18\x01 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokensBOZMgithub.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypbb\x06proto3"
 
 var (
 	file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescOnce sync.Once
@@ -237,21 +284,23 @@ func file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_raw
 	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescData
 }
 
-var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_goTypes = []any{
 	(*FetchRequest)(nil),           // 0: quire.internal.tokenregistry.FetchRequest
 	(*FetchResponse)(nil),          // 1: quire.internal.tokenregistry.FetchResponse
 	(*RemoveRequest)(nil),          // 2: quire.internal.tokenregistry.RemoveRequest
 	(*RemoveResponse)(nil),         // 3: quire.internal.tokenregistry.RemoveResponse
-	(*topologypb.AccessToken)(nil), // 4: quire.internal.topology.AccessToken
+	(*TokenList)(nil),              // 4: quire.internal.tokenregistry.TokenList
+	(*topologypb.AccessToken)(nil), // 5: quire.internal.topology.AccessToken
 }
 var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_depIdxs = []int32{
-	4, // 0: quire.internal.tokenregistry.FetchResponse.tokens:type_name -> quire.internal.topology.AccessToken
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: quire.internal.tokenregistry.FetchResponse.tokens:type_name -> quire.internal.topology.AccessToken
+	5, // 1: quire.internal.tokenregistry.TokenList.tokens:type_name -> quire.internal.topology.AccessToken
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_init() }
@@ -265,7 +314,7 @@ func file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_ini
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDesc), len(file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

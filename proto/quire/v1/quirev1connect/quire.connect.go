@@ -586,7 +586,8 @@ type ClusterServiceClient interface {
 	BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error)
 	// ExportOutcomes returns a page of the decisions of chosen transaction ids, of all principals.
 	ExportOutcomes(context.Context, *v1.ExportOutcomesRequest) (*v1.ExportOutcomesResponse, error)
-	// ImportOutcomes adopts such a page of another cluster, whose objects this one has copied.
+	// ImportOutcomes adopts such a page of another cluster, whose objects this one has copied. Only
+	// root and the caller of BeginHistory can import, from that call until the last page.
 	ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error)
 }
 
@@ -790,7 +791,8 @@ type ClusterServiceHandler interface {
 	BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error)
 	// ExportOutcomes returns a page of the decisions of chosen transaction ids, of all principals.
 	ExportOutcomes(context.Context, *v1.ExportOutcomesRequest) (*v1.ExportOutcomesResponse, error)
-	// ImportOutcomes adopts such a page of another cluster, whose objects this one has copied.
+	// ImportOutcomes adopts such a page of another cluster, whose objects this one has copied. Only
+	// root and the caller of BeginHistory can import, from that call until the last page.
 	ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error)
 }
 
