@@ -24,6 +24,12 @@ const (
 	maxReadCost         = 64
 	getsPerSlot         = 16
 
+	// A transaction takes one turn slot at its home. See journal/hot-replicas.md.
+	turnSlotsPerProcessor = 64
+	maxTurnDelay          = 1600 * time.Millisecond
+	// turnSlotExpiry keeps the rate that expiry alone admits below what a processor can commit.
+	turnSlotExpiry = 200 * time.Millisecond
+
 	// A commit costs an operation for each read and write, and for each bytesPerOperation.
 	commitOperationCount = 1 << 17
 	bytesPerOperation    = 4 << 10
@@ -57,9 +63,11 @@ type queues struct {
 	// Reads that take a fresh snapshot wait in requests while too many reads and commits are in progress.
 	// An optimistic transaction conflicts more the longer it runs, so the excess must wait before its snapshot.
 	requests *admission.Queue
-	// Once admitted, those of other nodes' shards count toward remoteReads instead, unless they take a
-	// turn. They mostly wait for the network: 15,000 a second at 15 ms would fill the first queue.
+	// Once admitted, those of other nodes' shards count toward remoteReads instead.
+	// They mostly wait for the network: 15,000 a second at 15 ms would fill the first queue.
 	remoteReads *admission.Queue
+	// turnSlots bounds the transactions that have a turn at this node, so that their commits are not kept waiting by new ones.
+	turnSlots *admission.Queue
 	// largePages keeps the listings that exceed smallPageBytes to half of the processors.
 	largePages *admission.Queue
 	commits    *admission.Queue
@@ -69,10 +77,11 @@ func newQueues(registerer prometheus.Registerer) queues {
 	created := queues{
 		requests:    &admission.Queue{Name: "request slots", Capacity: requestSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
 		remoteReads: &admission.Queue{Name: "remote read slots", Capacity: remoteReadSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
+		turnSlots:   &admission.Queue{Name: "turn slots", Capacity: int64(turnSlotsPerProcessor * runtime.GOMAXPROCS(0)), MaxDelay: maxTurnDelay, HasExpiry: true, MinExpiry: turnSlotExpiry},
 		largePages:  &admission.Queue{Name: "large page slots", Capacity: admission.ComputeSlotCapacity(int64(max(2, runtime.GOMAXPROCS(0)/2))), MaxDelay: maxLargePageDelay, HasExpiry: true},
 		commits:     &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},
 	}
-	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.largePages, created.commits)
+	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.turnSlots, created.largePages, created.commits)
 	return created
 }
 
@@ -95,9 +104,6 @@ func classifyRead(ctx context.Context, request *quirev1.ReadRequest) (admission.
 
 // admitRead delays only a read that begins a transaction.
 func (g *Gateway) admitRead(ctx context.Context, request *quirev1.ReadRequest) (admission.Ticket, error) {
-	if err := reserveReadMemory(ctx, request); err != nil {
-		return admission.Ticket{}, err
-	}
 	flow, cost := classifyRead(ctx, request)
 	if request.Snapshot != 0 || request.TurnTicket != 0 {
 		return g.requests.AdmitAtOnce(flow, cost), nil

@@ -52,7 +52,7 @@ func New(config Config) *Gateway {
 		sealer: newDescriptorSealer(config.TokenSecret),
 	}
 	readAtHomeMethod.Handle(config.Server, func(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
-		return g.readAtHome(ctx, request, true, nil)
+		return g.readAtHome(ctx, request, true)
 	})
 	takeTurnMethod.Handle(config.Server, g.takeTurnAtHome)
 	beginWritesMethod.Handle(config.Server, g.handleBeginWrites)

@@ -33,17 +33,19 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 	if err := validateRead(request); err != nil {
 		return nil, err
 	}
-	issued, err := g.admitRead(ctx, request)
-	if err != nil {
+	if err := reserveReadMemory(ctx, request); err != nil {
 		return nil, err
 	}
 	if canTakeTurn(ctx, request) {
-		releaseSlot := func() {
-			g.requests.Release(issued)
-			issued = admission.Ticket{}
-		}
-		defer releaseSlot()
-		return g.readInTurn(ctx, request, releaseSlot)
+		return g.readInTurn(ctx, request)
+	}
+	return g.readWithoutTurn(ctx, request)
+}
+
+func (g *Gateway) readWithoutTurn(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	issued, err := g.admitRead(ctx, request)
+	if err != nil {
+		return nil, err
 	}
 	queue := g.requests
 	if request.Snapshot == 0 && !g.isLocalRead(request) {

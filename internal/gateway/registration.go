@@ -23,10 +23,12 @@ const (
 	// maxRegisteredKeyCount is the number of bits in BeginWriteRequest.CheckedMask.
 	maxRegisteredKeyCount = 64
 	// A holder's record is ahead once its turn has lasted holderWaitFactor batches. A commit waits for that,
-	// up to maxHolderWait. A home that takes homeTimeout longer is ignored. See journal/home-replica.md.
+	// up to maxHolderWait. A home that takes homeTimeout longer is ignored, after a further busyHomeTimeout
+	// if it answers other calls. See journal/home-replica.md.
 	holderWaitFactor = 3
 	maxHolderWait    = 100 * time.Millisecond
 	homeTimeout      = 300 * time.Millisecond
+	busyHomeTimeout  = 700 * time.Millisecond
 )
 
 var (
@@ -69,9 +71,10 @@ func (r *registration) joinCall(calls []*homeCall) []*homeCall {
 
 func (c *homeCall) sendRequest(peers *topology.Peers, timeout time.Duration) {
 	defer close(c.done)
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	home := peers.GetPeer(c.home)
+	ctx, cancel := home.WithSilenceTimeout(context.Background(), timeout, timeout+busyHomeTimeout)
 	defer cancel()
-	if response, _ := beginWritesMethod.Call(ctx, peers.GetPeer(c.home), &c.request); len(response.GetResults()) == len(c.request.Writes) {
+	if response, _ := beginWritesMethod.Call(ctx, home, &c.request); len(response.GetResults()) == len(c.request.Writes) {
 		c.results = response.Results
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -11,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -63,35 +65,48 @@ func getPollWait(request *quirev1.ReadRequest) time.Duration {
 	return min(max(time.Duration(request.TurnWaitMs)*time.Millisecond, turnPollInterval), turn.MaxPollWait)
 }
 
-// readInTurn serves a read in a turn on the folder of its first listing. beforeWait is called before
-// the read waits for the turn or for another node.
-func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest, beforeWait func()) (*quirev1.ReadResponse, error) {
+// readInTurn serves a read in a turn on the folder of its first listing.
+func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 	state := g.config.View.GetState()
 	home := g.findHome(state, request.Lists[0].Prefix)
 	if home == g.config.NodeID {
 		// A commit gateway also gets the commit, and then reads the sources from its replica.
-		return g.readAtHome(ctx, request, !state.Map.FindNode(home).GetIsCommitGateway(), beforeWait)
+		return g.readAtHome(ctx, request, !state.Map.FindNode(home).GetIsCommitGateway())
 	}
-	beforeWait()
-	callContext, cancel := context.WithTimeout(ctx, getPollWait(request)+forwardTimeout)
+	peer, timeout := g.config.Peers.GetPeer(home), getPollWait(request)+forwardTimeout
+	callContext, cancel := peer.WithSilenceTimeout(ctx, timeout, timeout+maxTurnDelay)
 	defer cancel()
-	response, err := readAtHomeMethod.Call(callContext, g.config.Peers.GetPeer(home), request)
-	if err != nil {
-		return g.serveRead(ctx, request, 0)
+	response, err := readAtHomeMethod.Call(callContext, peer, request)
+	if errcode.Has(err, errcode.Overloaded) {
+		return nil, err
+	} else if err != nil {
+		return g.readWithoutTurn(ctx, request)
 	}
 	response.IsForwarded = true
 	return response, nil
 }
 
-// readAtHome takes the turn on this node. beforeWait may be nil.
-func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, shouldSeal bool, beforeWait func()) (response *quirev1.ReadResponse, err error) {
+// readAtHome takes the turn on this node.
+func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, shouldSeal bool) (response *quirev1.ReadResponse, err error) {
 	list, turns := request.Lists[0], g.config.Turns
 	if !g.config.Shards.IsLocalCurrent(list.Prefix) {
-		return g.serveRead(ctx, request, 0)
+		return g.readWithoutTurn(ctx, request)
 	}
 	ticket, position := turn.Ticket(request.TurnTicket), 1
 	if ticket == 0 {
-		turnRequest := turn.Request{Name: list.Prefix, Hold: time.Duration(request.TurnHoldMs) * time.Millisecond, IsExclusive: request.TurnRetry, IsRetry: request.TurnRetry}
+		slot, err := g.turnSlots.WaitForAdmission(ctx, admission.NewFlow(getPrincipalName(ctx), getFirstKey(request)), 1)
+		if err != nil {
+			return nil, err
+		}
+		releaseSlot := sync.OnceFunc(func() { g.turnSlots.Release(slot) })
+		defer func() {
+			if response.GetTurnTicket() == 0 || response.TurnPending {
+				releaseSlot()
+			}
+		}()
+		turnRequest := turn.Request{
+			Name: list.Prefix, Hold: time.Duration(request.TurnHoldMs) * time.Millisecond, IsExclusive: request.TurnRetry, IsRetry: request.TurnRetry, OnEnd: releaseSlot,
+		}
 		if request.TimeoutMs != 0 {
 			turnRequest.Deadline = time.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
 		}
@@ -104,9 +119,6 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 	if position > maxFirstReadPosition {
 		return &quirev1.ReadResponse{TurnTicket: uint64(ticket), TurnPending: true}, nil
 	}
-	if position > 0 && beforeWait != nil {
-		beforeWait()
-	}
 	state, snapshot, err := g.waitForTurn(ctx, list.Prefix, ticket, request.MinSnapshot, getPollWait(request))
 	switch {
 	case err != nil:
@@ -115,7 +127,7 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 	case state == turn.StateRefused:
 		return &quirev1.ReadResponse{TurnRefusal: fmt.Sprintf("the turn on %q came too late for the caller's deadline", list.Prefix)}, nil
 	case state == turn.StateEnded:
-		return g.serveRead(ctx, request, 0)
+		return g.readWithoutTurn(ctx, request)
 	default:
 		response, err = g.readAtSnapshot(ctx, request, snapshot, true, shouldSeal && list.Packed && request.MinSnapshot != 0)
 	}

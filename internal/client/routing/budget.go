@@ -44,3 +44,15 @@ func (b *retryBudget) takeRetry() bool {
 	b.debt.Add(successesPerRetry)
 	return true
 }
+
+// takeRetry charges both the budget of a node and that of the client, or neither.
+func (r *Router) takeRetry(nodeBudget *retryBudget) bool {
+	if !nodeBudget.takeRetry() {
+		return false
+	}
+	isTaken := r.budget.takeRetry()
+	if !isTaken {
+		nodeBudget.debt.Add(-successesPerRetry)
+	}
+	return isTaken
+}

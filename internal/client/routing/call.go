@@ -56,7 +56,8 @@ type Options struct {
 	IsDecision bool
 	// IsCostly ends the call once maxCostlyLossCount connections have failed under its request.
 	IsCostly bool
-	// IsForHome repeats the request at an overloaded gateway, because any other would forward it there.
+	// IsForHome repeats the request at an overloaded gateway, and does not hedge one that is answering
+	// other calls, because any other gateway would forward the request there.
 	IsForHome bool
 	// HasUnknownEffect is set by Call if a failed attempt may have taken effect.
 	HasUnknownEffect bool
@@ -183,7 +184,7 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 // waitForRetry returns false if the call has ended. budget is that of an overloaded gateway, or nil.
 func (c *call[Request, Response]) waitForRetry(backoff time.Duration, budget *retryBudget) bool {
 	for ; lifetime.Sleep(c.ctx, lifetime.AddJitter(backoff)) && !c.router.IsClosed(); backoff = min(4*backoff, maxBudgetBackoff) {
-		if budget == nil || budget.takeRetry() && c.router.budget.takeRetry() {
+		if budget == nil || c.router.takeRetry(budget) {
 			return true
 		}
 	}
@@ -357,7 +358,7 @@ func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	case !newest.isInFlight:
 		return false
 	case isBusy:
-		return elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && newest.gateway.budget.takeRetry() && c.router.budget.takeRetry()
+		return !c.options.IsForHome && elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.takeRetry(&newest.gateway.budget)
 	default:
 		return elapsed >= c.options.ServerWait+c.options.HedgeDelay || !newest.gateway.peer.IsHealthy() && elapsed >= c.options.HedgeDelay/4
 	}

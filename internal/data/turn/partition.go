@@ -18,6 +18,10 @@ const (
 	// do not conflict with each other, so it gives only exclusive turns until a holder writes.
 	sharedTurnCount  = 4
 	sharingSlotCount = 64
+	// maxInitialInterval bounds the start value of meanInterval, because a queue often forms behind one stalled turn.
+	maxInitialInterval = 50 * time.Millisecond
+	// maxPredictedInterval bounds the predicted time of each waiter. Slower turns mostly come from a transient overload.
+	maxPredictedInterval = 100 * time.Millisecond
 )
 
 // partition is the part of a Table that one mutex guards. Its methods require that mutex.
@@ -64,6 +68,7 @@ type turn struct {
 	hold                            time.Duration
 	isExclusive, isRetry, isRefused bool
 	callerDeadline                  time.Time
+	onEnd                           func()
 	// deadline is set by the grant, and snapshot when the holder learns of it.
 	deadline time.Time
 	snapshot keyspace.Version
@@ -123,11 +128,17 @@ func (p *partition) endTurn(own *turn, version keyspace.Version) {
 	if q.holder != own {
 		p.removeWaiters(q, func(waiter *turn) bool { return waiter == own })
 	} else {
-		delete(p.turns, own.ticket)
+		p.removeTurn(own)
 		q.holder, q.version = nil, max(q.version, version)
 		p.releaseWrites(q)
 	}
 	p.advanceQueue(q)
+}
+
+func (p *partition) removeTurn(own *turn) {
+	if delete(p.turns, own.ticket); own.onEnd != nil {
+		own.onEnd()
+	}
 }
 
 func (p *partition) getSharingSlot(nameHash uint64) *sharingSlot {
@@ -174,7 +185,7 @@ func (p *partition) grantTurn(next *turn) {
 	q.holder, next.deadline = next, p.scheduleExpiry(next.hold)
 	now := next.deadline.Add(-next.hold)
 	if interval := now.Sub(q.grantTime); !q.grantTime.IsZero() {
-		q.meanInterval = cmp.Or(q.meanInterval, interval)
+		q.meanInterval = cmp.Or(q.meanInterval, min(interval, maxInitialInterval))
 		q.meanInterval += (interval - q.meanInterval) / 8
 	}
 	q.grantTime = now
@@ -185,7 +196,7 @@ func (p *partition) removeWaiters(q *queue, isRemoved func(*turn) bool) {
 		if !isRemoved(waiter) {
 			return false
 		}
-		delete(p.turns, waiter.ticket)
+		p.removeTurn(waiter)
 		close(waiter.waitEnded)
 		return true
 	})
@@ -201,7 +212,7 @@ func (p *partition) advanceQueue(q *queue) {
 		if !next.isRefused && (next.waitCallCount > 0 || time.Since(next.leftAt) <= next.hold) {
 			p.grantTurn(next)
 		} else {
-			delete(p.turns, next.ticket)
+			p.removeTurn(next)
 		}
 		close(next.waitEnded)
 	}

@@ -70,6 +70,8 @@ type Request struct {
 	IsExclusive bool
 	// IsRetry puts the turn ahead of first attempts, behind which it has queued already.
 	IsRetry bool
+	// OnEnd, unless it is nil, is called when a turn with a ticket has ended. It must not call the Table.
+	OnEnd func()
 }
 
 // RequestTurn queues a turn. The ticket is 0 if the folder is shared. position is 0 for a turn that is
@@ -78,7 +80,7 @@ func (t *Table) RequestTurn(request Request) (ticket Ticket, position int, err e
 	nameHash := computeStableHash(request.Name)
 	own := &turn{
 		ticket: newTicket(t.nodeID, request.Name), hold: min(request.Hold, MaxHold), callerDeadline: request.Deadline,
-		isExclusive: request.IsExclusive, isRetry: request.IsRetry,
+		isExclusive: request.IsExclusive, isRetry: request.IsRetry, onEnd: request.OnEnd,
 	}
 	p := t.lockPartition(nameHash)
 	defer p.mutex.Unlock()
@@ -98,8 +100,8 @@ func (t *Table) RequestTurn(request Request) (ticket Ticket, position int, err e
 	if request.IsRetry {
 		index = sort.Search(index, func(index int) bool { return !q.waiters[index].isRetry })
 	}
-	if wait := time.Duration(index+1) * q.meanInterval; index > 0 && own.missesDeadline(wait+q.meanInterval) {
-		return 0, 0, errcode.New(errcode.Overloaded, "%d transactions wait for a turn on %q, which takes about %v and exceeds the caller's deadline",
+	if wait := time.Duration(index+1) * min(q.meanInterval, maxPredictedInterval); index > 0 && own.missesDeadline(wait+q.meanInterval) {
+		return 0, 0, errcode.New(errcode.Overloaded, "%d transactions wait for a turn on %q, which takes at least %v and exceeds the caller's deadline",
 			index, request.Name, wait.Round(time.Millisecond))
 	}
 	own.waitEnded, own.leftAt = make(chan struct{}), time.Now()

@@ -270,3 +270,30 @@ func TestLosingAReplicaMovesOnlyItsFolders(t *testing.T) {
 		t.Errorf("the replicas have %v folders, expected about 1,000 each", folderCounts)
 	}
 }
+
+func TestOneLongTurnRefusesNoWaiter(t *testing.T) {
+	runWithTable(t, func(f *fixture) {
+		first := f.requestTurn(Request{})
+		time.Sleep(900 * time.Millisecond)
+		for range 20 {
+			f.requestTurn(Request{})
+		}
+		f.EndTurn(first, 0, false)
+		f.expectState(f.requestTurn(Request{Deadline: time.Now().Add(10 * time.Second)}), StateWaiting)
+	})
+}
+
+func TestShortQueueAtASlowHomeRefusesNoWaiter(t *testing.T) {
+	runWithTable(t, func(f *fixture) {
+		for range 40 {
+			f.requestTurn(Request{Hold: MaxHold})
+		}
+		p := f.lockPartition(computeStableHash(folder))
+		p.queues[folder].meanInterval = 300 * time.Millisecond
+		p.mutex.Unlock()
+		f.expectState(f.requestTurn(Request{Deadline: time.Now().Add(7 * time.Second)}), StateWaiting)
+		if _, _, err := f.RequestTurn(Request{Name: folder, Deadline: time.Now().Add(3 * time.Second)}); !errcode.Has(err, errcode.Overloaded) {
+			f.Errorf("a turn behind 40 waiters with a timeout of 3s returned %v, expected overloaded", err)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -24,6 +25,8 @@ type Queue struct {
 	// HasExpiry makes work stop counting after 50 to 100 ms, so that work which waits for one failed
 	// shard cannot keep out the rest. It suits processor time, and not memory.
 	HasExpiry bool
+	// MinExpiry, unless it is 0, replaces those 50 ms.
+	MinExpiry time.Duration
 
 	mutex    sync.Mutex
 	heldCost int64
@@ -132,6 +135,8 @@ func (q *Queue) HasWaiters(flow Flow) bool {
 
 func (q *Queue) isLarge(cost int64) bool { return cost >= q.Capacity/largeTicketDivisor }
 
+func (q *Queue) getExpiryPeriod() time.Duration { return cmp.Or(q.MinExpiry, expiryPeriod) }
+
 func (q *Queue) lockAndExpire() {
 	if !q.HasExpiry {
 		q.mutex.Lock()
@@ -139,7 +144,7 @@ func (q *Queue) lockAndExpire() {
 	}
 	now := time.Now()
 	q.mutex.Lock()
-	if now.Sub(q.periodStart) < expiryPeriod {
+	if now.Sub(q.periodStart) < q.getExpiryPeriod() {
 		return
 	}
 	q.period, q.periodStart = q.period+1, now

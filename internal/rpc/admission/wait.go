@@ -183,7 +183,7 @@ func (q *Queue) setExpiryTimer() {
 	if !q.HasExpiry || q.expiryTimer != nil || q.waiterCount == 0 {
 		return
 	}
-	q.expiryTimer = time.AfterFunc(expiryPeriod-time.Since(q.periodStart), func() {
+	q.expiryTimer = time.AfterFunc(q.getExpiryPeriod()-time.Since(q.periodStart), func() {
 		q.lockAndExpire()
 		defer q.mutex.Unlock()
 		q.expiryTimer = nil

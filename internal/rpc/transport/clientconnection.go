@@ -32,6 +32,8 @@ type clientConnection struct {
 	creationTime time.Time
 	// lastSendTime is when the last one-way request was queued, in nanoseconds since creationTime.
 	lastSendTime atomic.Int64
+	// lastReceiveTime has the same unit.
+	lastReceiveTime atomic.Int64
 
 	mutex           sync.Mutex
 	socket          net.Conn // nil while dialing

@@ -72,6 +72,7 @@ func (c *clientConnection) recordReceive() {
 func (c *clientConnection) recordReceiveLocked() {
 	c.liveness.hasReceived, c.liveness.isExpectingBytes, c.liveness.silentTickCount = true, false, 0
 	c.isSilent.Store(false)
+	c.lastReceiveTime.Store(int64(time.Since(c.creationTime)))
 }
 
 func (c *clientConnection) handleLivenessTimer() {
