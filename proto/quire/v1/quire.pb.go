@@ -3850,7 +3850,9 @@ type ConfigureClusterRequest struct {
 	// Makes the fault tolerance follow the node count again. Excludes fault_tolerance.
 	UseDefaultFaultTolerance bool `protobuf:"varint,2,opt,name=use_default_fault_tolerance,json=useDefaultFaultTolerance,proto3" json:"use_default_fault_tolerance,omitempty"`
 	// Unset fields stay as they are.
-	Settings      *ClusterSettings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *ClusterSettings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	// See DrainNodeRequest.
+	MapEpoch      uint64 `protobuf:"varint,4,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3906,11 +3908,19 @@ func (x *ConfigureClusterRequest) GetSettings() *ClusterSettings {
 	return nil
 }
 
+func (x *ConfigureClusterRequest) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
+}
+
 type ConfigureClusterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster reports this fault tolerance once the copies for it are made.
 	TargetFaultTolerance uint32           `protobuf:"varint,1,opt,name=target_fault_tolerance,json=targetFaultTolerance,proto3" json:"target_fault_tolerance,omitempty"`
 	Settings             *ClusterSettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	MapEpoch             uint64           `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -3959,11 +3969,21 @@ func (x *ConfigureClusterResponse) GetSettings() *ClusterSettings {
 	return nil
 }
 
+func (x *ConfigureClusterResponse) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
+}
+
 type DrainNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Returns a draining or drained node to service.
-	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// The map_epoch that GetClusterStatus or an empty ConfigureCluster has just returned, or 0 for no condition. The request fails with
+	// precondition_failed if a drain, a removal or a configuration was accepted since, so a delayed copy undoes none of them.
+	MapEpoch      uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4012,6 +4032,13 @@ func (x *DrainNodeRequest) GetCancel() bool {
 	return false
 }
 
+func (x *DrainNodeRequest) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
+}
+
 type DrainNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4051,8 +4078,10 @@ func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
 type RemoveNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Removes the node even if it may have the only copy of some data.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Removes the node even if it may have the only copy of some data, or if the fault tolerance falls.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// See DrainNodeRequest.
+	MapEpoch      uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4099,6 +4128,13 @@ func (x *RemoveNodeRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *RemoveNodeRequest) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
 }
 
 type RemoveNodeResponse struct {
@@ -4959,22 +4995,26 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0fpaused_fraction\x18\x14 \x01(\x02R\x0epausedFraction\x12'\n" +
 	"\x0fcpu_utilization\x18\x15 \x01(\x02R\x0ecpuUtilization\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x16 \x01(\x04R\rdiskFreeBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\x17 \x01(\x04R\x0ediskTotalBytes\"\xd1\x01\n" +
+	"\x10disk_total_bytes\x18\x17 \x01(\x04R\x0ediskTotalBytes\"\xee\x01\n" +
 	"\x17ConfigureClusterRequest\x12,\n" +
 	"\x0ffault_tolerance\x18\x01 \x01(\rH\x00R\x0efaultTolerance\x88\x01\x01\x12=\n" +
 	"\x1buse_default_fault_tolerance\x18\x02 \x01(\bR\x18useDefaultFaultTolerance\x125\n" +
-	"\bsettings\x18\x03 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettingsB\x12\n" +
-	"\x10_fault_tolerance\"\x87\x01\n" +
+	"\bsettings\x18\x03 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12\x1b\n" +
+	"\tmap_epoch\x18\x04 \x01(\x04R\bmapEpochB\x12\n" +
+	"\x10_fault_tolerance\"\xa4\x01\n" +
 	"\x18ConfigureClusterResponse\x124\n" +
 	"\x16target_fault_tolerance\x18\x01 \x01(\rR\x14targetFaultTolerance\x125\n" +
-	"\bsettings\x18\x02 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\"C\n" +
+	"\bsettings\x18\x02 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12\x1b\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"`\n" +
 	"\x10DrainNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x13\n" +
-	"\x11DrainNodeResponse\"B\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1b\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"\x13\n" +
+	"\x11DrainNodeResponse\"_\n" +
 	"\x11RemoveNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1b\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"\x14\n" +
 	"\x12RemoveNodeResponse\"B\n" +
 	"\x15RecoverClusterRequest\x12)\n" +
 	"\x10abandoned_voters\x18\x01 \x03(\x04R\x0fabandonedVoters\"\xd0\x01\n" +

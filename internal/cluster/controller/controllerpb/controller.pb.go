@@ -115,7 +115,9 @@ func (x *AdmitResponse) GetMap() *topologypb.ClusterMap {
 type DescribeVoterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, forces the voter's recovery first, provided that it reaches a log at or above this term and index.
-	Retained      *topologypb.CommitPosition `protobuf:"bytes,1,opt,name=retained,proto3" json:"retained,omitempty"`
+	Retained *topologypb.CommitPosition `protobuf:"bytes,1,opt,name=retained,proto3" json:"retained,omitempty"`
+	// With retained: the voters without a disk that the voter excludes from its quorums.
+	LostVoters    []uint64 `protobuf:"varint,2,rep,packed,name=lost_voters,json=lostVoters,proto3" json:"lost_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (*DescribeVoterRequest) Descriptor() ([]byte, []int) {
 func (x *DescribeVoterRequest) GetRetained() *topologypb.CommitPosition {
 	if x != nil {
 		return x.Retained
+	}
+	return nil
+}
+
+func (x *DescribeVoterRequest) GetLostVoters() []uint64 {
+	if x != nil {
+		return x.LostVoters
 	}
 	return nil
 }
@@ -488,9 +497,11 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\fAdmitRequest\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"F\n" +
 	"\rAdmitResponse\x125\n" +
-	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"[\n" +
+	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"|\n" +
 	"\x14DescribeVoterRequest\x12C\n" +
-	"\bretained\x18\x01 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\"\xcf\x02\n" +
+	"\bretained\x18\x01 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12\x1f\n" +
+	"\vlost_voters\x18\x02 \x03(\x04R\n" +
+	"lostVoters\"\xcf\x02\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +

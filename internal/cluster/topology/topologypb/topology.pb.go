@@ -98,6 +98,10 @@ type ClusterMap struct {
 	NextIndexPartitionId uint64 `protobuf:"varint,12,opt,name=next_index_partition_id,json=nextIndexPartitionId,proto3" json:"next_index_partition_id,omitempty"`
 	// The fault tolerance that the operator asked for. If absent, it follows the node count.
 	StatedFaultTolerance *uint32 `protobuf:"varint,13,opt,name=stated_fault_tolerance,json=statedFaultTolerance,proto3,oneof" json:"stated_fault_tolerance,omitempty"`
+	// The epoch of the latest map that an operator's drain, removal or configuration request produced.
+	LastCommandEpoch uint64 `protobuf:"varint,14,opt,name=last_command_epoch,json=lastCommandEpoch,proto3" json:"last_command_epoch,omitempty"`
+	// The number of hosts whose destruction the placement of the voters and of all data survives.
+	HostTolerance uint32 `protobuf:"varint,15,opt,name=host_tolerance,json=hostTolerance,proto3" json:"host_tolerance,omitempty"`
 	// Each rises by one with an operator's command. A node deletes the index generations from before
 	// the last drop, and replaces those from before the last rebuild.
 	IndexDropCount    uint64 `protobuf:"varint,20,opt,name=index_drop_count,json=indexDropCount,proto3" json:"index_drop_count,omitempty"`
@@ -235,6 +239,20 @@ func (x *ClusterMap) GetNextIndexPartitionId() uint64 {
 func (x *ClusterMap) GetStatedFaultTolerance() uint32 {
 	if x != nil && x.StatedFaultTolerance != nil {
 		return *x.StatedFaultTolerance
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetLastCommandEpoch() uint64 {
+	if x != nil {
+		return x.LastCommandEpoch
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetHostTolerance() uint32 {
+	if x != nil {
+		return x.HostTolerance
 	}
 	return 0
 }
@@ -1570,6 +1588,8 @@ type NodeReport struct {
 	ResidentBytes  uint64  `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	DiskFreeBytes  uint64  `protobuf:"varint,12,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64  `protobuf:"varint,13,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
+	// An operation on the disk is overdue.
+	IsDiskStalled bool `protobuf:"varint,17,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	// Most heartbeats omit this, and a voter then keeps the previous value.
 	Shards *ShardReports `protobuf:"bytes,14,opt,name=shards,proto3" json:"shards,omitempty"`
 	// The index partitions that the node builds.
@@ -1733,6 +1753,13 @@ func (x *NodeReport) GetDiskTotalBytes() uint64 {
 		return x.DiskTotalBytes
 	}
 	return 0
+}
+
+func (x *NodeReport) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
+	}
+	return false
 }
 
 func (x *NodeReport) GetShards() *ShardReports {
@@ -2153,7 +2180,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xae\t\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x83\n" +
+	"\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2172,7 +2200,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	" \x01(\x04R\vnextShardId\x12+\n" +
 	"\x12next_blob_group_id\x18\v \x01(\x04R\x0fnextBlobGroupId\x125\n" +
 	"\x17next_index_partition_id\x18\f \x01(\x04R\x14nextIndexPartitionId\x129\n" +
-	"\x16stated_fault_tolerance\x18\r \x01(\rH\x00R\x14statedFaultTolerance\x88\x01\x01\x12(\n" +
+	"\x16stated_fault_tolerance\x18\r \x01(\rH\x00R\x14statedFaultTolerance\x88\x01\x01\x12,\n" +
+	"\x12last_command_epoch\x18\x0e \x01(\x04R\x10lastCommandEpoch\x12%\n" +
+	"\x0ehost_tolerance\x18\x0f \x01(\rR\rhostTolerance\x12(\n" +
 	"\x10index_drop_count\x18\x14 \x01(\x04R\x0eindexDropCount\x12.\n" +
 	"\x13index_rebuild_count\x18\x15 \x01(\x04R\x11indexRebuildCount\x12I\n" +
 	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokens\x12I\n" +
@@ -2300,7 +2330,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x96\b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xbe\b\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2323,7 +2353,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	" \x01(\x04R\blogBytes\x12%\n" +
 	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\f \x01(\x04R\rdiskFreeBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12=\n" +
+	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12&\n" +
+	"\x0fis_disk_stalled\x18\x11 \x01(\bR\risDiskStalled\x12=\n" +
 	"\x06shards\x18\x0e \x01(\v2%.quire.internal.topology.ShardReportsR\x06shards\x12X\n" +
 	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\x12>\n" +
 	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\"\xfa\x01\n" +

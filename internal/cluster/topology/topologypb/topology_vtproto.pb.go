@@ -61,6 +61,8 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.NextShardId = m.NextShardId
 	r.NextBlobGroupId = m.NextBlobGroupId
 	r.NextIndexPartitionId = m.NextIndexPartitionId
+	r.LastCommandEpoch = m.LastCommandEpoch
+	r.HostTolerance = m.HostTolerance
 	r.IndexDropCount = m.IndexDropCount
 	r.IndexRebuildCount = m.IndexRebuildCount
 	r.OutcomeImport = m.OutcomeImport.CloneVT()
@@ -509,6 +511,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.ResidentBytes = m.ResidentBytes
 	r.DiskFreeBytes = m.DiskFreeBytes
 	r.DiskTotalBytes = m.DiskTotalBytes
+	r.IsDiskStalled = m.IsDiskStalled
 	r.Shards = m.Shards.CloneVT()
 	r.Signals = m.Signals.CloneVT()
 	if rhs := m.HeldRanges; rhs != nil {
@@ -876,6 +879,16 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.HostTolerance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostTolerance))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.LastCommandEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommandEpoch))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.StatedFaultTolerance != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StatedFaultTolerance))
@@ -2216,6 +2229,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.IsDiskStalled {
+		i--
+		if m.IsDiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.VoterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoterVersion))
 		i--
@@ -2747,6 +2772,12 @@ func (m *ClusterMap) SizeVT() (n int) {
 	}
 	if m.StatedFaultTolerance != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StatedFaultTolerance))
+	}
+	if m.LastCommandEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCommandEpoch))
+	}
+	if m.HostTolerance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostTolerance))
 	}
 	if m.IndexDropCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexDropCount))
@@ -3319,6 +3350,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.VoterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoterVersion))
+	}
+	if m.IsDiskStalled {
+		n += 3
 	}
 	if len(m.IndexPartitions) > 0 {
 		for _, e := range m.IndexPartitions {
@@ -3965,6 +3999,44 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StatedFaultTolerance = &v
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommandEpoch", wireType)
+			}
+			m.LastCommandEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommandEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostTolerance", wireType)
+			}
+			m.HostTolerance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostTolerance |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexDropCount", wireType)
@@ -7876,6 +7948,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexPartitions", wireType)
@@ -9294,6 +9386,44 @@ func (m *ClusterMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StatedFaultTolerance = &v
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommandEpoch", wireType)
+			}
+			m.LastCommandEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommandEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostTolerance", wireType)
+			}
+			m.HostTolerance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostTolerance |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexDropCount", wireType)
@@ -13261,6 +13391,26 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexPartitions", wireType)
