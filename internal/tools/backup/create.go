@@ -31,7 +31,10 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 		return Summary{}, err
 	}
 	var transferredBytes atomic.Int64
-	version := files.readCheckpoint().version
+	var version quire.Version
+	if unfinished := files.readCheckpoint(); unfinished.clusterID == client.GetClusterID() {
+		version = unfinished.version
+	}
 	for snapshotCount := 1; ; snapshotCount++ {
 		snapshot, err := openSnapshot(ctx, client, version, options.Warn)
 		if err != nil && snapshotCount == 1 {
@@ -80,9 +83,9 @@ func (s store) lockForWriting(canReplace bool) (io.Closer, error) {
 		return nil, err
 	}
 	// The subdirectories are created after the checkpoint, so other files next to these are tolerated.
-	if !slices.Contains(names, packsName) || !slices.Contains(names, bodiesName) {
+	if !s.hasPackDirectory() || !slices.Contains(names, bodiesName) {
 		for _, name := range names {
-			if !slices.Contains([]string{lockName, checkpointName, packsName, "lost+found"}, strings.TrimSuffix(name, temporarySuffix)) {
+			if !slices.Contains([]string{lockName, checkpointName, packsName, legacyPacksName, "lost+found"}, strings.TrimSuffix(name, temporarySuffix)) {
 				return nil, fmt.Errorf("%w: %s contains %q", ErrNotBackup, s.directory, name)
 			}
 		}
@@ -102,6 +105,12 @@ func (s store) lockForWriting(canReplace bool) (io.Closer, error) {
 
 // writeBackup saves the snapshot, publishes its manifest, and removes the files that no retained version names.
 func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
+	if err := w.retainDamagedManifest(); err != nil {
+		return err
+	}
+	if err := w.migrateLayout(); err != nil {
+		return err
+	}
 	if err := w.writeCheckpoint(checkpoint{w.snapshot.Version(), w.clusterID}); err != nil {
 		return err
 	}
@@ -121,6 +130,9 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
 		if err := durable.SyncDirectory(w.fs, w.getPath(name)); err != nil {
 			return err
 		}
+	}
+	if err := w.recordSource(); err != nil {
+		return err
 	}
 	if err := w.publishManifest(); err != nil {
 		return err

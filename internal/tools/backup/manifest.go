@@ -96,7 +96,7 @@ func (s store) readManifest(warn func(string)) (*manifest, error) {
 	path := s.getPath(manifestName)
 	m, err := s.readManifestFile(manifestName)
 	switch {
-	case errors.Is(err, fs.ErrNotExist) && (s.hasFile(s.getPath(checkpointName)) || s.hasFile(s.getPath(packsName))):
+	case errors.Is(err, fs.ErrNotExist) && (s.hasFile(s.getPath(checkpointName)) || s.hasPackDirectory()):
 		return nil, fmt.Errorf("%w: %s is missing", ErrIncomplete, path)
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%w: %s does not exist", ErrNotBackup, path)
@@ -117,12 +117,17 @@ type checkpoint struct {
 
 // readCheckpoint returns the zero value if there is none. A lost checkpoint only makes the backup continue
 // at a newer version.
-func (s store) readCheckpoint() checkpoint {
-	payload, _, _ := durable.ReadFileSince(s.fs, s.getPath(checkpointName), oldestManifestFormat, manifestFormat)
+func (s store) readCheckpoint() checkpoint { return s.readPosition(checkpointName) }
+
+func (s store) writeCheckpoint(c checkpoint) error { return s.writePosition(checkpointName, c) }
+
+// readPosition returns the version and the cluster id in the named file, or the zero value if it is unreadable.
+func (s store) readPosition(name string) checkpoint {
+	payload, _, _ := durable.ReadFileSince(s.fs, s.getPath(name), oldestManifestFormat, manifestFormat)
 	reader := codec.NewReader(payload)
 	return checkpoint{version: reader.ReadUvarint(), clusterID: string(reader.GetRemaining())}
 }
 
-func (s store) writeCheckpoint(c checkpoint) error {
-	return durable.WriteFile(s.fs, s.getPath(checkpointName), manifestFormat, append(binary.AppendUvarint(nil, c.version), c.clusterID...))
+func (s store) writePosition(name string, c checkpoint) error {
+	return durable.WriteFile(s.fs, s.getPath(name), manifestFormat, append(binary.AppendUvarint(nil, c.version), c.clusterID...))
 }

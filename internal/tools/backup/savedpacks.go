@@ -22,7 +22,7 @@ type savedPackCursor struct {
 
 // loadSavedPacks skips the packs whose table is damaged.
 func (s store) loadSavedPacks(ctx context.Context) (*savedPackCursor, error) {
-	names, err := s.fs.List(s.getPath(packsName))
+	names, err := s.listPackFiles()
 	if err != nil {
 		return nil, err
 	}

@@ -6,20 +6,27 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/palisade-docs/quire"
 )
 
-// checkSource returns ErrOtherCluster unless the directory has no backup, or one of an earlier state of
-// client's cluster.
+// minVersionJump is the least that a restore or a forced recovery adds to the version.
+const minVersionJump = 1 << 40
+
+// isSameHistory reports whether a cluster can have reached later from earlier without a jump.
+func isSameHistory(earlier, later quire.Version) bool {
+	return earlier <= later && later-earlier < minVersionJump
+}
+
+// checkSource returns ErrOtherCluster unless the directory has no backup, or may have one of an earlier
+// state of client's cluster.
 func (s store) checkSource(ctx context.Context, client *quire.Client) error {
-	saved, err := s.readManifestFile(manifestName)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
-		saved = &manifest{}
-	} else if err != nil {
+	saved, err := s.readNewestIntactManifest()
+	if err != nil {
 		return err
 	}
-	clusterID := cmp.Or(saved.clusterID, s.readCheckpoint().clusterID)
+	clusterID := cmp.Or(saved.clusterID, s.readPosition(sourceName).clusterID, s.readCheckpoint().clusterID)
 	if clusterID != "" && clusterID != client.GetClusterID() {
 		return fmt.Errorf("%w: %s is of cluster %s, and the endpoint is in cluster %s", ErrOtherCluster, s.directory, clusterID, client.GetClusterID())
 	}
@@ -31,39 +38,100 @@ func (s store) checkSource(ctx context.Context, client *quire.Client) error {
 	switch {
 	case snapshot.Version() < saved.version:
 		return fmt.Errorf("%w: %s has version %d, and the cluster is only at version %d", ErrOtherCluster, s.directory, saved.version, snapshot.Version())
-	case clusterID == "":
-		return s.checkCommonObject(ctx, snapshot)
+	case snapshot.Version() == saved.version && saved.clusterID == "":
+		return s.checkAllObjects(ctx, snapshot, saved)
+	case clusterID != "" || !s.hasPackDirectory():
+		return nil
+	case !isSameHistory(saved.version, snapshot.Version()):
+		return fmt.Errorf("%w: %s names no cluster id, and the cluster has been restored or recovered", ErrOtherCluster, s.directory)
+	}
+	return s.checkCommonObject(ctx, snapshot)
+}
+
+// readNewestIntactManifest returns an empty manifest if there is none.
+func (s store) readNewestIntactManifest() (*manifest, error) {
+	versions, err := s.listEarlierVersions(0)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{manifestName}
+	for _, version := range slices.Backward(versions) {
+		names = append(names, formatEarlierManifestName(version))
+	}
+	for _, name := range names {
+		if m, err := s.readManifestFile(name); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
+			return m, err
+		}
+	}
+	return &manifest{}, nil
+}
+
+// recordSource names the cluster in a file of its own, which identifies the versions whose manifests get damaged.
+func (w *writer) recordSource() error {
+	if w.readPosition(sourceName).clusterID == w.clusterID {
+		return nil
+	}
+	return w.writePosition(sourceName, checkpoint{w.snapshot.Version(), w.clusterID})
+}
+
+// isOwnVersion reports whether the earlier version is certainly a past state of the snapshot's cluster and history.
+func (w *writer) isOwnVersion(version quire.Version) (bool, error) {
+	if !isSameHistory(version, w.manifest.version) {
+		return false, nil
+	}
+	m, err := w.readManifestFile(formatEarlierManifestName(version))
+	if errors.Is(err, ErrDamaged) {
+		source := w.readPosition(sourceName)
+		return source.clusterID == w.clusterID && source.version <= version, nil
+	}
+	return err == nil && m.clusterID == w.clusterID, err
+}
+
+// checkAllObjects refuses a snapshot that lacks an object of saved, whose manifest it would replace.
+func (s store) checkAllObjects(ctx context.Context, snapshot quire.Reader, saved *manifest) error {
+	for _, name := range saved.packs {
+		commonCount, objectCount, err := s.countCommonObjects(ctx, snapshot, name)
+		if err != nil {
+			return err
+		} else if commonCount < objectCount {
+			return fmt.Errorf("%w: %s and the cluster have different objects at version %d", ErrOtherCluster, s.directory, saved.version)
+		}
 	}
 	return nil
 }
 
-// checkCommonObject identifies the source of a backup whose cluster id is unknown: that cluster has one of
-// its objects, with the same write time.
+// checkCommonObject refuses a cluster that has none of the backup's objects with the same write time.
 func (s store) checkCommonObject(ctx context.Context, reader quire.Reader) error {
 	saved, err := s.loadSavedPacks(ctx)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(saved.upcoming) == 0 {
-		return nil
-	} else if err != nil {
+	if err != nil || len(saved.upcoming) == 0 {
 		return err
 	}
 	for _, pack := range saved.upcoming {
-		objects, err := s.readTable(pack.name)
-		if err != nil {
+		if commonCount, _, err := s.countCommonObjects(ctx, reader, pack.name); err != nil || commonCount > 0 {
 			return err
-		}
-		keys := make([]string, len(objects))
-		for index := range objects {
-			keys[index] = objects[index].Key
-		}
-		results, err := reader.Read(ctx, quire.Reads{Stats: keys})
-		if err != nil {
-			return err
-		}
-		for index, stored := range results.Stats {
-			if stored != nil && isSameObject(stored, &objects[index]) {
-				return nil
-			}
 		}
 	}
 	return fmt.Errorf("%w: %s names no cluster id, and the cluster has none of its objects", ErrOtherCluster, s.directory)
+}
+
+// countCommonObjects returns how many of a pack's objects reader has unchanged.
+func (s store) countCommonObjects(ctx context.Context, reader quire.Reader, name digest) (commonCount, objectCount int, err error) {
+	objects, err := s.readTable(name)
+	if err != nil {
+		return 0, 0, err
+	}
+	keys := make([]string, len(objects))
+	for index := range objects {
+		keys[index] = objects[index].Key
+	}
+	results, err := reader.Read(ctx, quire.Reads{Stats: keys})
+	if err != nil {
+		return 0, 0, err
+	}
+	for index, stored := range results.Stats {
+		if stored != nil && isSameObject(stored, &objects[index]) {
+			commonCount++
+		}
+	}
+	return commonCount, len(objects), nil
 }

@@ -19,7 +19,8 @@ const (
 	manifestName    = "manifest"
 	checkpointName  = "checkpoint"
 	lockName        = "lock"
-	packsName       = "packs"
+	sourceName      = "source"
+	packsName       = "packs-v2"
 	bodiesName      = "bodies"
 	temporarySuffix = ".tmp"
 
@@ -78,7 +79,7 @@ func (s store) readPack(name digest) (table, map[digest][]byte, error) {
 }
 
 func (s store) readPackFile(name digest, withBodies bool) (table, map[digest][]byte, error) {
-	path := s.getFilePath(packsName, name)
+	path := s.findPackPath(name)
 	file, remainingBytes, err := s.openFile(path)
 	if err != nil {
 		return nil, nil, err

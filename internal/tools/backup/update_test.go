@@ -25,6 +25,7 @@ func removeClusterID(t *testing.T, files store) {
 	m, err := files.readManifest(nil)
 	requireNoError(t, err)
 	m.clusterID = ""
+	requireNoError(t, files.fs.RemoveAll(files.getPath("source")))
 	requireNoError(t, durable.WriteFile(files.fs, files.getPath(manifestName), oldestManifestFormat, m.encodeManifest()))
 }
 
@@ -87,6 +88,11 @@ func TestUpdatesRetainEarlierVersionsUntilKeepCountIsSet(t *testing.T) {
 
 		options.KeepCount = 2
 		summary, err := Create(t.Context(), source, options)
+		requireNoError(t, err)
+		// The first version names no cluster, so only the deletion of its manifest removes it.
+		requireVersions(t, fs, original.Version, expectedVersions[3], summary.Version)
+		requireNoError(t, fs.Remove(fs.PathJoin(testDirectory, formatEarlierManifestName(original.Version))))
+		_, err = Create(t.Context(), source, options)
 		requireNoError(t, err)
 		requireVersions(t, fs, expectedVersions[3], summary.Version)
 		_, err = Verify(t.Context(), restoreOptions)

@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire"
+)
+
+// createSmallBackup saves the keys "common" and "large".
+func createSmallBackup(t *testing.T) (*quire.Client, store, quire.Version) {
+	source, files := startEmptyCluster(t, 1), store{vfs.NewMem(), testDirectory}
+	_, err := source.Transact(t.Context(), func(tx *quire.Tx) error {
+		tx.Put("common", []byte("body"))
+		tx.Put("large", generateBody(1, maxPackedBodyBytes+1))
+		return nil
+	})
+	requireNoError(t, err)
+	summary, err := Create(t.Context(), source, newOptions(files.fs))
+	requireNoError(t, err)
+	return source, files, summary.Version
+}
+
+// updateWithoutLargeBody deletes the key "large", and then updates the backup.
+func updateWithoutLargeBody(t *testing.T, client *quire.Client, files store, keepCount uint) (Summary, error) {
+	_, err := client.Delete(t.Context(), "large")
+	requireNoError(t, err)
+	options := newUpdateOptions(files.fs)
+	options.KeepCount = keepCount
+	return Create(t.Context(), client, options)
+}
+
+// Releases through 0.3.0 update a directory with a manifest only if it has "packs".
+func TestUpdateLeavesALayoutThatEarlierReleasesRefuse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, version := createSmallBackup(t)
+		expectedVersions := []quire.Version{version}
+		for _, hasBothDirectories := range []bool{false, true} {
+			requireNoError(t, files.fs.Rename(files.getPath(packsName), files.getPath("packs")))
+			if hasBothDirectories {
+				requireNoError(t, files.fs.MkdirAll(files.getPath(packsName), 0o700))
+			}
+			requireVersions(t, files.fs, expectedVersions...)
+			summary, err := updateWithoutLargeBody(t, source, files, 0)
+			requireNoError(t, err)
+			expectedVersions = append(expectedVersions, summary.Version)
+			requireVersions(t, files.fs, expectedVersions...)
+			if names, err := files.fs.List(testDirectory); err != nil || slices.Contains(names, "packs") {
+				t.Fatalf("the directory has %q with error %v, expected no \"packs\"", names, err)
+			}
+		}
+	})
+}
+
+func TestRestoredClusterCannotUpdateTheBackupOfItsSource(t *testing.T) {
+	for _, isManifestDamaged := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			_, files, _ := createSmallBackup(t)
+			restored := startEmptyCluster(t, 1)
+			_, err := Restore(t.Context(), restored, newOptions(files.fs))
+			requireNoError(t, err)
+			if removeClusterID(t, files); isManifestDamaged {
+				writeFile(t, files.fs, files.getPath(manifestName), nil)
+			}
+			_, err = updateWithoutLargeBody(t, restored, files, 1)
+			requireError(t, err, ErrOtherCluster)
+		})
+	}
+}
+
+func TestUpdateRetainsAVersionOfUnknownOrigin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, version := createSmallBackup(t)
+		removeClusterID(t, files)
+		common, err := source.Get(t.Context(), "common")
+		requireNoError(t, err)
+		other := startEmptyCluster(t, 1)
+		_, err = other.Put(t.Context(), common.Key, common.Body, buildPutOptions(&common.ObjectInfo)...)
+		requireNoError(t, err)
+		// Both clusters are at the same version, so the new manifest would replace the saved one.
+		_, err = Create(t.Context(), other, newUpdateOptions(files.fs))
+		requireError(t, err, ErrOtherCluster)
+		for range 2 {
+			summary, err := updateWithoutLargeBody(t, other, files, 1)
+			requireNoError(t, err)
+			requireVersions(t, files.fs, version, summary.Version)
+		}
+	})
+}
+
+func TestUpdateRetainsAVersionOfAnEarlierHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, version := createSmallBackup(t)
+		_, err := source.DeletePrefix(t.Context(), "", quire.AllowWholeStore())
+		requireNoError(t, err)
+		_, err = source.BeginHistory(t.Context(), version)
+		requireNoError(t, err)
+		summary, err := updateWithoutLargeBody(t, source, files, 1)
+		requireNoError(t, err)
+		requireVersions(t, files.fs, version, summary.Version)
+	})
+}
+
+func TestUpdateRetainsTheFilesOfADamagedOrLostManifest(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			source, files, version := createSmallBackup(t)
+			path := files.getPath(manifestName)
+			intactManifest := readFile(t, files.fs, path)
+			if writeFile(t, files.fs, path, intactManifest[1:]); isLost {
+				requireNoError(t, files.fs.Remove(path))
+			}
+			summary, err := updateWithoutLargeBody(t, source, files, 0)
+			requireNoError(t, err)
+			writeFile(t, files.fs, files.getPath(formatEarlierManifestName(version)), intactManifest)
+			requireVersions(t, files.fs, version, summary.Version)
+		})
+	}
+}
