@@ -15,6 +15,10 @@ import (
 type decidedBatch struct {
 	certifier.Decision
 	entryBytes int
+	// memoryBytes is what the batch counts toward Server.cachedBytes, or 0 once it was evicted. Server.mutex guards it.
+	memoryBytes int
+	// reloadedBytes is the same for reloadCache.
+	reloadedBytes int
 	// cached is nil once the entry must be read from the log.
 	cached atomic.Pointer[parsedEntry]
 }
@@ -25,30 +29,32 @@ type parsedEntry struct {
 	// getSpans returns, for each committed record, ranges that cover its write keys. A voter
 	// computes them once and tests them against the ranges of every subscriber.
 	getSpans func() entrySpans
-	// getSummary returns the entry's part of a summary of package recency.
+	// getSummary returns the entry's part of a summary of package recency, or nil if its spans are coarse.
 	getSummary func() []byte
 }
 
-func newDecidedBatch(decision certifier.Decision, entry []byte) *decidedBatch {
-	batch := &decidedBatch{Decision: decision, entryBytes: len(entry)}
-	batch.cached.Store(batch.parseEntry(entry))
-	return batch
-}
-
-func (b *decidedBatch) parseEntry(entry []byte) *parsedEntry {
+// parseEntry calls chargeBytes with the size of each result that the parsedEntry computes and retains.
+func (b *decidedBatch) parseEntry(entry []byte, chargeBytes func(byteCount int)) *parsedEntry {
 	parsed, committed := &parsedEntry{}, b.Committed
 	parsed.getBatch = sync.OnceValues(func() (certifier.Batch, error) { return certifier.DecodeEntry(entry) })
 	parsed.getSpans = sync.OnceValue(func() entrySpans {
 		batch, _ := parsed.getBatch()
-		return computeSpans(batch, committed)
+		spans := computeSpans(batch, committed)
+		chargeBytes(spans.getMemoryBytes())
+		return spans
 	})
 	parsed.getSummary = sync.OnceValue(func() []byte {
 		spans := parsed.getSpans()
+		if spans.isCoarse {
+			return nil
+		}
 		keys := make([]string, len(spans.boundEnds)/2)
 		for index := range keys {
 			keys[index] = spans.getSpan(index).Start
 		}
-		return recency.SummarizeEntry(b.getLastVersion(), keys)
+		summary := recency.SummarizeEntry(b.getLastVersion(), keys)
+		chargeBytes(cap(summary))
+		return summary
 	})
 	return parsed
 }

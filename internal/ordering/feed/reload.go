@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"sync"
+
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 )
 
 const (
 	// maxParallelReloads leaves most of a voter's cores, and the lock of its log, to consensus.
 	maxParallelReloads = 2
-	maxReloadedBytes   = 128 << 20
+	// Reloaded entries and their spans take at most the lesser of these.
+	reloadedMemoryDivisor = 16
+	maxReloadedBytes      = 384 << 20
 )
 
 // reloadCache returns evicted entries to memory. After a partition hundreds of replicas ask for the
@@ -38,13 +42,15 @@ func (c *reloadCache) loadEntry(ctx context.Context, batch *decidedBatch, log En
 	if err != nil {
 		return nil, fmt.Errorf("read log entry %d for the feed: %w", batch.LogIndex, err)
 	}
-	parsed := batch.parseEntry(entry)
-	parsed.getSpans()
+	// A reloaded entry is never summarized, so its spans are all that it adds.
+	parsed := batch.parseEntry(entry, func(int) {})
+	memoryBytes := parsedEntryBytes + len(entry) + parsed.getSpans().getMemoryBytes()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if batch.cached.CompareAndSwap(nil, parsed) {
-		c.batches, c.byteCount = append(c.batches, batch), c.byteCount+batch.entryBytes
-		c.evictWhile(func(*decidedBatch) bool { return c.byteCount > maxReloadedBytes })
+		c.batches, c.byteCount, batch.reloadedBytes = append(c.batches, batch), c.byteCount+memoryBytes, memoryBytes
+		maxBytes := min(heapsize.GetMemoryLimit()/reloadedMemoryDivisor, maxReloadedBytes)
+		c.evictWhile(func(*decidedBatch) bool { return int64(c.byteCount) > maxBytes })
 	}
 	return parsed, nil
 }
@@ -59,6 +65,6 @@ func (c *reloadCache) evictThrough(floor uint64) {
 func (c *reloadCache) evictWhile(isEvicted func(*decidedBatch) bool) {
 	for len(c.batches) > 0 && isEvicted(c.batches[0]) {
 		c.batches[0].cached.Store(nil)
-		c.batches, c.byteCount = c.batches[1:], c.byteCount-c.batches[0].entryBytes
+		c.batches, c.byteCount = c.batches[1:], c.byteCount-c.batches[0].reloadedBytes
 	}
 }

@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// maxCachedEntryBytes bounds the log entries kept in memory. Older ones are read from the log.
-	maxCachedEntryBytes = 32 << 20
-	maxPageBytes        = 2048 * minCommitBytes
+	// maxCachedEntryBytes bounds the log entries kept in memory, with their spans and summaries. Older ones are read from the log.
+	maxCachedEntryBytes = 64 << 20
+	// parsedEntryBytes is a parsedEntry with its closures.
+	parsedEntryBytes = 512
+	maxPageBytes     = 2048 * minCommitBytes
 	// maxPageReloads bounds the work of one poll, which is lost if the poll is abandoned.
 	maxPageReloads          = 256
 	maxSummarizedBatches    = 256
@@ -65,24 +67,41 @@ func NewServer() *Server {
 func (s *Server) Reset(version keyspace.Version) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.batches, s.firstCached, s.cachedBytes = nil, 0, 0
+	for s.firstCached < len(s.batches) {
+		s.evictOldest()
+	}
+	s.batches, s.firstCached = nil, 0
 	s.floor = version
 	s.advanceTo(version)
 }
 
 // Publish appends the commits of one log entry.
 func (s *Server) Publish(decision certifier.Decision, entry []byte) {
-	batch := newDecidedBatch(decision, entry)
+	batch := &decidedBatch{Decision: decision, entryBytes: len(entry), memoryBytes: parsedEntryBytes + len(entry)}
+	batch.cached.Store(batch.parseEntry(entry, func(byteCount int) { s.chargeBytes(batch, byteCount) }))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(batch.Committed) > 0 {
 		s.batches = append(s.batches, batch)
-		s.cachedBytes += batch.entryBytes
-	}
-	for s.cachedBytes > maxCachedEntryBytes {
-		s.evictOldest()
+		s.addCachedBytes(batch.memoryBytes)
 	}
 	s.advanceTo(batch.getLastVersion())
+}
+
+// chargeBytes counts byteCount more for batch, unless it has been evicted.
+func (s *Server) chargeBytes(batch *decidedBatch, byteCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if batch.memoryBytes > 0 {
+		batch.memoryBytes += byteCount
+		s.addCachedBytes(byteCount)
+	}
+}
+
+func (s *Server) addCachedBytes(byteCount int) {
+	for s.cachedBytes += byteCount; s.cachedBytes > maxCachedEntryBytes; {
+		s.evictOldest()
+	}
 }
 
 // Trim drops the batches whose commits are all at or below floor.
@@ -105,7 +124,7 @@ func (s *Server) Trim(floor keyspace.Version) {
 func (s *Server) evictOldest() {
 	batch := s.batches[s.firstCached]
 	batch.cached.Store(nil)
-	s.cachedBytes -= batch.entryBytes
+	s.cachedBytes, batch.memoryBytes = s.cachedBytes-batch.memoryBytes, 0
 	s.firstCached++
 }
 
@@ -125,7 +144,7 @@ func findFirstAbove(batches []*decidedBatch, version keyspace.Version) int {
 // through]. summarizedAfter is after, or higher if the earlier commits are too many or too large.
 func (s *Server) SummarizeWrites(after, through keyspace.Version) (summary []byte, summarizedAfter keyspace.Version) {
 	s.mutex.Lock()
-	batches, version := s.batches, s.version
+	batches, version := s.batches[s.firstCached:], s.version
 	s.mutex.Unlock()
 	end := findFirstAbove(batches, through)
 	if through > version || end == 0 || batches[end-1].getLastVersion() != through {
@@ -136,7 +155,7 @@ func (s *Server) SummarizeWrites(after, through keyspace.Version) (summary []byt
 	parts, byteCount := buffer[:0], 0
 	for _, batch := range slices.Backward(batches[max(0, end-maxSummarizedBatches):end]) {
 		parsed := batch.cached.Load()
-		if summarizedAfter <= after || parsed == nil || batch.entryBytes > maxSummarizedEntryBytes || byteCount >= maxSummaryBytes {
+		if summarizedAfter <= after || parsed == nil || batch.entryBytes > maxSummarizedEntryBytes || byteCount >= maxSummaryBytes || parsed.getSummary() == nil {
 			break
 		}
 		parts, summarizedAfter = append(parts, parsed.getSummary()), batch.FirstVersion-1

@@ -8,8 +8,12 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 )
 
-// maxPooledBoundBytes keeps the buffer of a large entry out of spanBuilderPool.
-const maxPooledBoundBytes = 1 << 20
+const (
+	// maxPooledBoundBytes keeps the buffer of a large entry out of spanBuilderPool.
+	maxPooledBoundBytes = 1 << 20
+	// Once the bounds of an entry have maxExactBoundBytes, one span covers the remaining keys of each record.
+	maxExactBoundBytes = 2 << 20
+)
 
 // entrySpans has, for each committed record of an entry, one range for each run of write keys that share
 // a parent prefix. It is three allocations without inner pointers, since the feed retains thousands.
@@ -19,6 +23,12 @@ type entrySpans struct {
 	boundEnds []uint32
 	// The spans of the record at position are those from firstSpans[position] to firstSpans[position+1].
 	firstSpans []uint32
+	// isCoarse is set if a span covers keys with different parent prefixes.
+	isCoarse bool
+}
+
+func (s entrySpans) getMemoryBytes() int {
+	return len(s.bounds) + 4*(cap(s.boundEnds)+cap(s.firstSpans))
 }
 
 func (s entrySpans) getSpan(index int) keyspace.Range {
@@ -48,20 +58,21 @@ type spanBuilder struct {
 	// parentLength bytes are their parent prefix.
 	isOpen       bool
 	parentLength int
+	isCoarse     bool
 }
 
 var spanBuilderPool = sync.Pool{New: func() any { return new(spanBuilder) }}
 
 func computeSpans(batch certifier.Batch, committed []uint32) entrySpans {
 	builder := spanBuilderPool.Get().(*spanBuilder)
-	builder.bounds, builder.boundEnds = builder.bounds[:0], make([]uint32, 0, 4*len(committed))
+	*builder = spanBuilder{bounds: builder.bounds[:0], boundEnds: make([]uint32, 0, 4*len(committed))}
 	firstSpans := make([]uint32, 1, len(committed)+1)
 	for _, recordIndex := range committed {
 		batch.Records[recordIndex].VisitWriteKeys(builder.addKey)
 		builder.closeSpan()
 		firstSpans = append(firstSpans, uint32(len(builder.boundEnds)/2))
 	}
-	spans := entrySpans{bounds: string(builder.bounds), boundEnds: builder.boundEnds, firstSpans: firstSpans}
+	spans := entrySpans{bounds: string(builder.bounds), boundEnds: builder.boundEnds, firstSpans: firstSpans, isCoarse: builder.isCoarse}
 	if cap(builder.bounds) <= maxPooledBoundBytes {
 		spanBuilderPool.Put(builder)
 	}
@@ -74,6 +85,10 @@ func (b *spanBuilder) addKey(key []byte) bool {
 		name, hasParent := bytes.CutPrefix(key, b.bounds[parentEnd-b.parentLength:parentEnd])
 		if hasParent && bytes.IndexByte(name, keyspace.Delimiter) < 0 {
 			b.bounds = append(b.bounds[:parentEnd], name...)
+			return true
+		}
+		if lastKeyOffset := parentEnd - b.parentLength; lastKeyOffset >= maxExactBoundBytes {
+			b.bounds, b.parentLength, b.isCoarse = append(b.bounds[:lastKeyOffset], key...), 0, true
 			return true
 		}
 		b.closeSpan()
