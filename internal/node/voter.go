@@ -77,7 +77,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	}()
 	machine, err := n.openCertifier(certifier.Config{
 		FS: env.FS, Directory: n.getPath(voterDirectory, certifierDirectory), InitialMap: initialMap, Listener: feedServer,
-		Logger: env.Logger, Metrics: env.Metrics, OnFatal: env.OnFatal,
+		Logger: env.Logger, Metrics: env.Metrics, MemoryBytes: env.GetMemoryBytes(), OnFatal: env.OnFatal,
 	})
 	if err != nil {
 		return fmt.Errorf("open the certifier: %w", err)

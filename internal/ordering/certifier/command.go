@@ -28,6 +28,8 @@ func (s *state) applyCommand(payload []byte) error {
 		return s.setMap(kind.SetMap)
 	case *certifierpb.Command_SetFeedFloor:
 		s.Watermarks.FeedFloor = max(s.Watermarks.FeedFloor, min(kind.SetFeedFloor.GetVersion(), s.Watermarks.Version))
+	case *certifierpb.Command_RaiseConflictFloor:
+		s.KeyWindow.Floor = max(s.KeyWindow.Floor, min(kind.RaiseConflictFloor.GetVersion(), s.Watermarks.Version))
 	case *certifierpb.Command_SetPin:
 		return s.setPin(kind.SetPin)
 	case *certifierpb.Command_RemovePin:

@@ -34,6 +34,8 @@ type Config struct {
 	Listener   Listener
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
+	// MemoryBytes is the memory of which the budget of the conflict history is a fraction. The default is that of the process.
+	MemoryBytes int64
 	// OnFatal is called at most once, when a checkpoint fails or a read outside Apply finds damage.
 	// It must not call Close.
 	OnFatal func(error)
@@ -53,6 +55,8 @@ type Machine struct {
 	sharedHistory  atomic.Pointer[writeHistory]
 	deferredSignal lifetime.Signal
 	tasks          *lifetime.Group
+	// requiredFloor is the result of findRequiredFloor after the last entry.
+	requiredFloor atomic.Uint64
 
 	// These fields belong to the caller of Apply.
 	state    state
@@ -104,7 +108,7 @@ func (m *Machine) Close() error {
 
 // resetState moves the machine to the checkpoint index, whose state is message.
 func (m *Machine) resetState(checkpoint *certifierpb.Checkpoint, message *certifierpb.State) {
-	m.state, m.history = newState(message, checkpoint.Pins), newWriteHistory(message.Watermarks.Version)
+	m.state, m.history = newState(message, checkpoint.Pins), newWriteHistory(message.Watermarks.Version, m.config.getHistoryBudgetBytes())
 	m.sharedHistory.Store(m.history)
 	m.verdicts = verdictLog{replay: checkpoint.Verdicts}
 	m.schedule = newCheckpointSchedule(m.captureCandidate(), message.Watermarks.LogTimeMs)
@@ -140,6 +144,7 @@ func (m *Machine) Apply(index uint64, entry []byte) (any, error) {
 	m.history.mutex.Lock()
 	result, err := m.applyEntry(index, entry)
 	historyBytes := m.history.getMemoryBytes()
+	m.requiredFloor.Store(m.history.findRequiredFloor())
 	m.history.mutex.Unlock()
 	if err != nil {
 		err = fmt.Errorf("certify entry %d: %w", index, err)

@@ -40,8 +40,9 @@ func readPrecheck(reader *codec.Reader) precheck {
 // PrecheckBatch checks the reads of the large records in body, from EncodeBatch, beside the serial stage.
 // It then calls propose with a body that includes the results. No other bulk record passes until propose
 // returns, so only smaller commits can come between the check and the decision. If it does not call
-// propose, it returns an *errcode.Error.
+// propose with that body, it returns an *errcode.Error. It may first call propose with a command.
 func (m *Machine) PrecheckBatch(ctx context.Context, body []byte, propose func(body []byte) error) error {
+	m.enforceHistoryBudget(propose)
 	var batch Batch
 	if len(body) > 0 && body[0] == bodyKindBatch {
 		batch, _ = decodeBatch(body[1:]) // Apply reports a malformed batch.

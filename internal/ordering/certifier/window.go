@@ -25,7 +25,7 @@ func recordCommit(window *certifierpb.Window, width, clock, version uint64) {
 func advanceWindow(window *certifierpb.Window, width, clock uint64) uint64 {
 	count := 0
 	for ; count < len(window.Samples) && clock-window.Samples[count].LastClock > width; count++ {
-		window.Floor = window.Samples[count].Version
+		window.Floor = max(window.Floor, window.Samples[count].Version)
 	}
 	window.Samples = slices.Delete(window.Samples, 0, count)
 	return window.Floor

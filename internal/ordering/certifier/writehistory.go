@@ -14,6 +14,8 @@ const (
 	// maxDeferredCount bounds the commits that a check searches one by one. Above it, Apply inserts the
 	// oldest itself. Only a replay gets there, since the leader admits bulk records one at a time.
 	maxDeferredCount = 32
+	// maxDeferredBytes likewise bounds their records.
+	maxDeferredBytes = 4 * keyspace.MaxRecordBytes
 	// insertStepKeyCount deferred keys are inserted without releasing the lock.
 	insertStepKeyCount = 16
 	// backgroundSliceDuration is how long background work holds the lock before it lets Apply in.
@@ -30,6 +32,8 @@ type writeHistory struct {
 
 	// version is the newest commit.
 	version keyspace.Version
+	// budgetBytes changes no answer. Above it, a leader proposes a higher conflict floor.
+	budgetBytes int
 	// A conflict.History takes writes in version order, so the deferred commits have their own.
 	inline, bulk *conflict.History
 	// deferred holds the commits whose keys are not all in bulk yet, in version order.
@@ -45,8 +49,9 @@ type deferredCommit struct {
 	insertCursor, searchCursor *keyCursor
 }
 
-func newWriteHistory(version keyspace.Version) *writeHistory {
-	return &writeHistory{version: version, inline: conflict.NewHistory(), bulk: conflict.NewHistory()}
+func newWriteHistory(version keyspace.Version, budgetBytes int) *writeHistory {
+	generationBytes := budgetBytes / generationsPerBudget
+	return &writeHistory{version: version, budgetBytes: budgetBytes, inline: conflict.NewHistory(generationBytes), bulk: conflict.NewHistory(generationBytes)}
 }
 
 // addRecord records the writes of a commit at version.
@@ -64,9 +69,16 @@ func (h *writeHistory) addRecord(record *decodedRecord, version keyspace.Version
 		return
 	}
 	h.deferred = append(h.deferred, &deferredCommit{version: version, insertCursor: cursor, searchCursor: record.large.newCursor(sectionWriteKeys)})
-	for len(h.deferred) > maxDeferredCount {
+	for len(h.deferred) > maxDeferredCount || h.getDeferredBytes() > maxDeferredBytes {
 		h.insertDeferredKeys()
 	}
+}
+
+func (h *writeHistory) getDeferredBytes() (byteCount int) {
+	for _, commit := range h.deferred {
+		byteCount += len(commit.insertCursor.record.encoded)
+	}
+	return byteCount
 }
 
 // insertKeys adds up to insertStepKeyCount keys that follow cursor to target.

@@ -33,6 +33,7 @@ type Command struct {
 	//	*Command_SetPin
 	//	*Command_RemovePin
 	//	*Command_HoldLease
+	//	*Command_RaiseConflictFloor
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -129,6 +130,15 @@ func (x *Command) GetHoldLease() *HoldLease {
 	return nil
 }
 
+func (x *Command) GetRaiseConflictFloor() *RaiseConflictFloor {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RaiseConflictFloor); ok {
+			return x.RaiseConflictFloor
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -157,6 +167,10 @@ type Command_HoldLease struct {
 	HoldLease *HoldLease `protobuf:"bytes,6,opt,name=hold_lease,json=holdLease,proto3,oneof"`
 }
 
+type Command_RaiseConflictFloor struct {
+	RaiseConflictFloor *RaiseConflictFloor `protobuf:"bytes,12,opt,name=raise_conflict_floor,json=raiseConflictFloor,proto3,oneof"`
+}
+
 func (*Command_Tick) isCommand_Kind() {}
 
 func (*Command_SetMap) isCommand_Kind() {}
@@ -168,6 +182,8 @@ func (*Command_SetPin) isCommand_Kind() {}
 func (*Command_RemovePin) isCommand_Kind() {}
 
 func (*Command_HoldLease) isCommand_Kind() {}
+
+func (*Command_RaiseConflictFloor) isCommand_Kind() {}
 
 // Tick only carries an increment of log time.
 type Tick struct {
@@ -305,6 +321,51 @@ func (x *SetFeedFloor) GetVersion() uint64 {
 	return 0
 }
 
+// RaiseConflictFloor shortens the conflict window, once the leader's conflict history exceeds its memory budget.
+type RaiseConflictFloor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseConflictFloor) Reset() {
+	*x = RaiseConflictFloor{}
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseConflictFloor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseConflictFloor) ProtoMessage() {}
+
+func (x *RaiseConflictFloor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseConflictFloor.ProtoReflect.Descriptor instead.
+func (*RaiseConflictFloor) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RaiseConflictFloor) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // SetPin creates a pin or replaces the one with the same id.
 type SetPin struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -321,7 +382,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[4]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +394,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[4]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +407,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{4}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetPin) GetId() string {
@@ -393,7 +454,7 @@ type RemovePin struct {
 
 func (x *RemovePin) Reset() {
 	*x = RemovePin{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[5]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +466,7 @@ func (x *RemovePin) String() string {
 func (*RemovePin) ProtoMessage() {}
 
 func (x *RemovePin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[5]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +479,7 @@ func (x *RemovePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovePin.ProtoReflect.Descriptor instead.
 func (*RemovePin) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{5}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RemovePin) GetId() string {
@@ -439,7 +500,7 @@ type HoldLease struct {
 
 func (x *HoldLease) Reset() {
 	*x = HoldLease{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[6]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +512,7 @@ func (x *HoldLease) String() string {
 func (*HoldLease) ProtoMessage() {}
 
 func (x *HoldLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[6]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +525,7 @@ func (x *HoldLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLease.ProtoReflect.Descriptor instead.
 func (*HoldLease) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{6}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HoldLease) GetEpoch() uint64 {
@@ -512,7 +573,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[7]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +585,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[7]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +598,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{7}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *State) GetWatermarks() *topologypb.Watermarks {
@@ -641,7 +702,7 @@ type LeaseHold struct {
 
 func (x *LeaseHold) Reset() {
 	*x = LeaseHold{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[8]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +714,7 @@ func (x *LeaseHold) String() string {
 func (*LeaseHold) ProtoMessage() {}
 
 func (x *LeaseHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[8]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +727,7 @@ func (x *LeaseHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHold.ProtoReflect.Descriptor instead.
 func (*LeaseHold) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{8}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseHold) GetEpoch() uint64 {
@@ -696,7 +757,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[9]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +769,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[9]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +782,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{9}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Window) GetFloor() uint64 {
@@ -751,7 +812,7 @@ type WindowSample struct {
 
 func (x *WindowSample) Reset() {
 	*x = WindowSample{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[10]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +824,7 @@ func (x *WindowSample) String() string {
 func (*WindowSample) ProtoMessage() {}
 
 func (x *WindowSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[10]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +837,7 @@ func (x *WindowSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSample.ProtoReflect.Descriptor instead.
 func (*WindowSample) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{10}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WindowSample) GetFirstClock() uint64 {
@@ -811,7 +872,7 @@ type BundleFloorCandidate struct {
 
 func (x *BundleFloorCandidate) Reset() {
 	*x = BundleFloorCandidate{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[11]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +884,7 @@ func (x *BundleFloorCandidate) String() string {
 func (*BundleFloorCandidate) ProtoMessage() {}
 
 func (x *BundleFloorCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[11]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +897,7 @@ func (x *BundleFloorCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleFloorCandidate.ProtoReflect.Descriptor instead.
 func (*BundleFloorCandidate) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{11}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BundleFloorCandidate) GetVersion() uint64 {
@@ -877,7 +938,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[12]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +950,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[12]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +963,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{12}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetState() []byte {
@@ -987,7 +1048,7 @@ type OutcomeRun struct {
 
 func (x *OutcomeRun) Reset() {
 	*x = OutcomeRun{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[13]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1060,7 @@ func (x *OutcomeRun) String() string {
 func (*OutcomeRun) ProtoMessage() {}
 
 func (x *OutcomeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[13]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1073,7 @@ func (x *OutcomeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRun.ProtoReflect.Descriptor instead.
 func (*OutcomeRun) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{13}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutcomeRun) GetFileNumber() uint64 {
@@ -1096,7 +1157,7 @@ var File_internal_ordering_certifier_certifierpb_certifier_proto protoreflect.Fi
 
 const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" +
 	"\n" +
-	"7internal/ordering/certifier/certifierpb/certifier.proto\x12\x18quire.internal.certifier\x1a3internal/cluster/topology/topologypb/topology.proto\"\x9d\x03\n" +
+	"7internal/ordering/certifier/certifierpb/certifier.proto\x12\x18quire.internal.certifier\x1a3internal/cluster/topology/topologypb/topology.proto\"\xff\x03\n" +
 	"\aCommand\x124\n" +
 	"\x04tick\x18\x01 \x01(\v2\x1e.quire.internal.certifier.TickH\x00R\x04tick\x12;\n" +
 	"\aset_map\x18\x02 \x01(\v2 .quire.internal.certifier.SetMapH\x00R\x06setMap\x12N\n" +
@@ -1105,13 +1166,16 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\n" +
 	"remove_pin\x18\x05 \x01(\v2#.quire.internal.certifier.RemovePinH\x00R\tremovePin\x12D\n" +
 	"\n" +
-	"hold_lease\x18\x06 \x01(\v2#.quire.internal.certifier.HoldLeaseH\x00R\tholdLeaseB\x06\n" +
+	"hold_lease\x18\x06 \x01(\v2#.quire.internal.certifier.HoldLeaseH\x00R\tholdLease\x12`\n" +
+	"\x14raise_conflict_floor\x18\f \x01(\v2,.quire.internal.certifier.RaiseConflictFloorH\x00R\x12raiseConflictFloorB\x06\n" +
 	"\x04kind\"\x06\n" +
 	"\x04Tick\"x\n" +
 	"\x06SetMap\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x127\n" +
 	"\x05edits\x18\x02 \x01(\v2!.quire.internal.topology.MapEditsR\x05edits\"(\n" +
 	"\fSetFeedFloor\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\".\n" +
+	"\x12RaiseConflictFloor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\x98\x01\n" +
 	"\x06SetPin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
@@ -1200,57 +1264,59 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP() 
 	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescData
 }
 
-var file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_ordering_certifier_certifierpb_certifier_proto_goTypes = []any{
 	(*Command)(nil),               // 0: quire.internal.certifier.Command
 	(*Tick)(nil),                  // 1: quire.internal.certifier.Tick
 	(*SetMap)(nil),                // 2: quire.internal.certifier.SetMap
 	(*SetFeedFloor)(nil),          // 3: quire.internal.certifier.SetFeedFloor
-	(*SetPin)(nil),                // 4: quire.internal.certifier.SetPin
-	(*RemovePin)(nil),             // 5: quire.internal.certifier.RemovePin
-	(*HoldLease)(nil),             // 6: quire.internal.certifier.HoldLease
-	(*State)(nil),                 // 7: quire.internal.certifier.State
-	(*LeaseHold)(nil),             // 8: quire.internal.certifier.LeaseHold
-	(*Window)(nil),                // 9: quire.internal.certifier.Window
-	(*WindowSample)(nil),          // 10: quire.internal.certifier.WindowSample
-	(*BundleFloorCandidate)(nil),  // 11: quire.internal.certifier.BundleFloorCandidate
-	(*Checkpoint)(nil),            // 12: quire.internal.certifier.Checkpoint
-	(*OutcomeRun)(nil),            // 13: quire.internal.certifier.OutcomeRun
-	(*topologypb.ClusterMap)(nil), // 14: quire.internal.topology.ClusterMap
-	(*topologypb.MapEdits)(nil),   // 15: quire.internal.topology.MapEdits
-	(*topologypb.KeyRange)(nil),   // 16: quire.internal.topology.KeyRange
-	(*topologypb.Watermarks)(nil), // 17: quire.internal.topology.Watermarks
-	(*topologypb.Pin)(nil),        // 18: quire.internal.topology.Pin
+	(*RaiseConflictFloor)(nil),    // 4: quire.internal.certifier.RaiseConflictFloor
+	(*SetPin)(nil),                // 5: quire.internal.certifier.SetPin
+	(*RemovePin)(nil),             // 6: quire.internal.certifier.RemovePin
+	(*HoldLease)(nil),             // 7: quire.internal.certifier.HoldLease
+	(*State)(nil),                 // 8: quire.internal.certifier.State
+	(*LeaseHold)(nil),             // 9: quire.internal.certifier.LeaseHold
+	(*Window)(nil),                // 10: quire.internal.certifier.Window
+	(*WindowSample)(nil),          // 11: quire.internal.certifier.WindowSample
+	(*BundleFloorCandidate)(nil),  // 12: quire.internal.certifier.BundleFloorCandidate
+	(*Checkpoint)(nil),            // 13: quire.internal.certifier.Checkpoint
+	(*OutcomeRun)(nil),            // 14: quire.internal.certifier.OutcomeRun
+	(*topologypb.ClusterMap)(nil), // 15: quire.internal.topology.ClusterMap
+	(*topologypb.MapEdits)(nil),   // 16: quire.internal.topology.MapEdits
+	(*topologypb.KeyRange)(nil),   // 17: quire.internal.topology.KeyRange
+	(*topologypb.Watermarks)(nil), // 18: quire.internal.topology.Watermarks
+	(*topologypb.Pin)(nil),        // 19: quire.internal.topology.Pin
 }
 var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int32{
 	1,  // 0: quire.internal.certifier.Command.tick:type_name -> quire.internal.certifier.Tick
 	2,  // 1: quire.internal.certifier.Command.set_map:type_name -> quire.internal.certifier.SetMap
 	3,  // 2: quire.internal.certifier.Command.set_feed_floor:type_name -> quire.internal.certifier.SetFeedFloor
-	4,  // 3: quire.internal.certifier.Command.set_pin:type_name -> quire.internal.certifier.SetPin
-	5,  // 4: quire.internal.certifier.Command.remove_pin:type_name -> quire.internal.certifier.RemovePin
-	6,  // 5: quire.internal.certifier.Command.hold_lease:type_name -> quire.internal.certifier.HoldLease
-	14, // 6: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
-	15, // 7: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
-	16, // 8: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
-	17, // 9: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
-	14, // 10: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
-	8,  // 11: quire.internal.certifier.State.lease_holds:type_name -> quire.internal.certifier.LeaseHold
-	9,  // 12: quire.internal.certifier.State.key_window:type_name -> quire.internal.certifier.Window
-	9,  // 13: quire.internal.certifier.State.conflict_window:type_name -> quire.internal.certifier.Window
-	9,  // 14: quire.internal.certifier.State.read_window:type_name -> quire.internal.certifier.Window
-	9,  // 15: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
-	9,  // 16: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
-	11, // 17: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
-	18, // 18: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
-	18, // 19: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
-	10, // 20: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
-	13, // 21: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
-	18, // 22: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	5,  // 3: quire.internal.certifier.Command.set_pin:type_name -> quire.internal.certifier.SetPin
+	6,  // 4: quire.internal.certifier.Command.remove_pin:type_name -> quire.internal.certifier.RemovePin
+	7,  // 5: quire.internal.certifier.Command.hold_lease:type_name -> quire.internal.certifier.HoldLease
+	4,  // 6: quire.internal.certifier.Command.raise_conflict_floor:type_name -> quire.internal.certifier.RaiseConflictFloor
+	15, // 7: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
+	16, // 8: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
+	17, // 9: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
+	18, // 10: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
+	15, // 11: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
+	9,  // 12: quire.internal.certifier.State.lease_holds:type_name -> quire.internal.certifier.LeaseHold
+	10, // 13: quire.internal.certifier.State.key_window:type_name -> quire.internal.certifier.Window
+	10, // 14: quire.internal.certifier.State.conflict_window:type_name -> quire.internal.certifier.Window
+	10, // 15: quire.internal.certifier.State.read_window:type_name -> quire.internal.certifier.Window
+	10, // 16: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
+	10, // 17: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
+	12, // 18: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
+	19, // 19: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
+	19, // 20: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
+	11, // 21: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
+	14, // 22: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
+	19, // 23: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_certifier_certifierpb_certifier_proto_init() }
@@ -1265,6 +1331,7 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_init() {
 		(*Command_SetPin)(nil),
 		(*Command_RemovePin)(nil),
 		(*Command_HoldLease)(nil),
+		(*Command_RaiseConflictFloor)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1272,7 +1339,7 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc), len(file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

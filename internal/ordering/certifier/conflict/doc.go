@@ -6,6 +6,7 @@
 //     on hash values nor on how the history is divided into generations.
 //   - Bulk memory holds no pointers, grows by pages and is freed by whole generations. No step
 //     walks, copies or rehashes the whole history.
+//   - A key takes a bounded number of bytes besides those that it shares with no other key.
 //   - A write enters the ordered tree at most once, and a check moves a bounded number of writes
 //     there for each folder that it names.
 //

@@ -6,11 +6,19 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
+const (
+	// The folders and chunks of a generation take at most folderBytesPerKey for each of its keys, beyond
+	// limits.baseFolderBytes. They repeat shared prefixes, so one key can take 16 KiB there.
+	folderBytesPerKey = 128
+	// bytesPerFolder is a slot of a folderTable that is half full.
+	bytesPerFolder = 64
+)
+
 // generation holds writes in (baseVersion, lastVersion], with versions relative to baseVersion.
 //
 // Each write is in the versions of its folder and that folder's ancestors, and it is either in a
 // chunk of its folder or in the tree. The subtreeVersion of each folder is in the tree, unless the
-// folder is in its parent's stale list.
+// folder is in its parent's stale list. The writes in overflow are in none of these structures.
 type generation struct {
 	baseVersion, lastVersion keyspace.Version
 	keyCount                 int
@@ -18,6 +26,8 @@ type generation struct {
 	folders                  folderTable
 	chunks                   arena
 	tree                     tree
+	// overflow has the writes that arrived while the folders and chunks exceeded their budget.
+	overflow tree
 }
 
 // getRelativeSnapshot requires snapshot < g.lastVersion.
@@ -26,7 +36,11 @@ func (g *generation) getRelativeSnapshot(snapshot keyspace.Version) uint32 {
 }
 
 func (g *generation) getMemoryBytes() int {
-	return g.folders.getMemoryBytes() + g.chunks.getSize() + g.tree.getMemoryBytes()
+	return g.folders.getMemoryBytes() + g.chunks.getSize() + g.tree.getMemoryBytes() + g.overflow.getMemoryBytes()
+}
+
+func (g *generation) exceedsFolderBudget() bool {
+	return g.folders.folderCount*bytesPerFolder+g.folders.paths.getSize()+g.chunks.getSize() > g.limits.baseFolderBytes+g.keyCount*folderBytesPerKey
 }
 
 // addGroup records the writes of keys, which are all in folder.
@@ -34,6 +48,12 @@ func (g *generation) addGroup(folder hashedPath, keys [][]byte, absoluteVersion 
 	g.lastVersion = absoluteVersion
 	g.keyCount += len(keys)
 	version := uint32(absoluteVersion - g.baseVersion)
+	if g.exceedsFolderBudget() {
+		for _, key := range keys {
+			g.overflow.insertKey(g.overflow.getRoot(), key, version)
+		}
+		return
+	}
 	id, path := g.folders.insertFolder(folder), folder.path
 	f := g.folders.getFolder(id)
 	f.directVersion = version
@@ -123,6 +143,7 @@ func (g *generation) indexStaleChildren(f *folder, path []byte) {
 // countCleanKeys returns how many leading keys, which are all in folder, were not written
 // after snapshot.
 func (g *generation) countCleanKeys(folder hashedPath, keys [][]byte, snapshot uint32) int {
+	keys = keys[:g.overflow.countCleanKeys(keys, snapshot)]
 	f, path := g.folders.findNewerFolder(folder, snapshot), folder.path
 	if f == nil || f.directVersion <= snapshot {
 		return len(keys)

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -20,6 +21,10 @@ type limits struct {
 	// generationKeyCount ends a generation. A check visits each generation that ends after its
 	// snapshot, and the oldest generation is partly garbage.
 	generationKeyCount int
+	// generationBytes also ends a generation, so that Trim can free a part of the memory.
+	generationBytes int
+	// baseFolderBytes is the budget for the folders and chunks of a generation without keys.
+	baseFolderBytes int
 	// pendingCount bounds what one check moves to the tree for one folder. Further writes to that
 	// folder go to the tree at once.
 	pendingCount int
@@ -36,9 +41,12 @@ type History struct {
 	prefetcher  prefetcher
 }
 
-// NewHistory returns an empty History.
-func NewHistory() *History {
-	return &History{limits: limits{generationKeyCount: 4 << 20, pendingCount: 1024, scanCount: 256}}
+// NewHistory returns an empty History whose generations have about generationBytes at most.
+func NewHistory(generationBytes int) *History {
+	return &History{limits: limits{
+		generationKeyCount: 4 << 20, generationBytes: min(generationBytes, maxGenerationBytes), baseFolderBytes: 1 << 20,
+		pendingCount: 1024, scanCount: 256,
+	}}
 }
 
 // Add records that keys were written at version, which is at or above every earlier version. Keys have
@@ -57,12 +65,15 @@ func (h *History) getActiveGeneration(version keyspace.Version) *generation {
 		switch active := h.generations[len(h.generations)-1]; {
 		case active.folders.isFull():
 			slotCount = 8 * active.folders.getSlotCount()
-		case active.keyCount >= h.limits.generationKeyCount || active.getMemoryBytes() >= maxGenerationBytes ||
+		case active.keyCount >= h.limits.generationKeyCount || active.getMemoryBytes() >= h.limits.generationBytes ||
 			h.floor > active.baseVersion || version-active.baseVersion > math.MaxUint32:
 			slotCount = max(slotCount, 1<<bits.Len(uint(2*active.folders.folderCount)))
 		default:
 			return active
 		}
+	}
+	for slotCount > foldersPerPage && slotCount*bytesPerFolder > h.limits.generationBytes {
+		slotCount /= 2
 	}
 	next := &generation{baseVersion: version - 1, limits: &h.limits, folders: newFolderTable(min(slotCount, maxFolderSlotCount))}
 	h.generations = append(h.generations, next)
@@ -93,8 +104,10 @@ func (h *History) IsRangeWritten(start, end []byte, snapshot keyspace.Version) b
 	path, isWholeFolder := findEnclosingFolder(start, end)
 	folder := hashPath(path)
 	for _, g := range slices.Backward(generations) {
-		if isWholeFolder && g.folders.findNewerFolder(folder, g.getRelativeSnapshot(snapshot)) != nil ||
-			!isWholeFolder && g.isRangeWritten(folder, start, end, g.getRelativeSnapshot(snapshot)) {
+		relativeSnapshot := g.getRelativeSnapshot(snapshot)
+		if isWholeFolder && g.folders.findNewerFolder(folder, relativeSnapshot) != nil ||
+			!isWholeFolder && g.isRangeWritten(folder, start, end, relativeSnapshot) ||
+			g.overflow.isRangeWritten(start, end, relativeSnapshot) {
 			return true
 		}
 	}
@@ -135,6 +148,22 @@ func (h *History) GetMemoryBytes() int {
 		total += g.getMemoryBytes()
 	}
 	return total
+}
+
+// FindFloorWithin returns the lowest floor at which Trim leaves at most maxBytes in histories, or 0 if
+// they have no more than that.
+func FindFloorWithin(maxBytes int, histories ...*History) keyspace.Version {
+	var generations []*generation
+	for _, h := range histories {
+		generations = append(generations, h.generations...)
+	}
+	slices.SortFunc(generations, func(a, b *generation) int { return cmp.Compare(b.lastVersion, a.lastVersion) })
+	for _, g := range generations {
+		if maxBytes -= g.getMemoryBytes(); maxBytes < 0 {
+			return g.lastVersion
+		}
+	}
+	return 0
 }
 
 func (h *History) getGenerationsAfter(snapshot keyspace.Version) []*generation {

@@ -68,11 +68,14 @@ func TestHistoryMatchesBruteForce(t *testing.T) {
 			Rand:     rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
 			alphabet: rapid.SampledFrom([]string{"a/", "./0", "\x00./0a\xff", ""}).Draw(t, "alphabet"),
 		}
-		history := NewHistory()
+		history := NewHistory(maxGenerationBytes)
 		history.limits = limits{
 			generationKeyCount: rapid.SampledFrom([]int{10_000, 200, 20}).Draw(t, "generationKeyCount"),
-			pendingCount:       rapid.SampledFrom([]int{4096, 20, 3, 0}).Draw(t, "pendingCount"),
-			scanCount:          rapid.SampledFrom([]int{256, 4, 0}).Draw(t, "scanCount"),
+			generationBytes:    rapid.SampledFrom([]int{maxGenerationBytes, 256 << 10}).Draw(t, "generationBytes"),
+			// Two arena pages are 128 KiB, so 120 KiB alternates between the folders and the overflow tree.
+			baseFolderBytes: rapid.SampledFrom([]int{1 << 20, 120 << 10, -1 << 20}).Draw(t, "baseFolderBytes"),
+			pendingCount:    rapid.SampledFrom([]int{4096, 20, 3, 0}).Draw(t, "pendingCount"),
+			scanCount:       rapid.SampledFrom([]int{256, 4, 0}).Draw(t, "scanCount"),
 		}
 		lastWrites := map[string]uint64{}
 		version, floor := uint64(1), uint64(1)
@@ -120,7 +123,7 @@ func TestLargeCommit(t *testing.T) {
 		keys = append(keys, fmt.Appendf(nil, "flat/%06d%s", 2*index, strings.Repeat("x", index%2*1000)), fmt.Appendf(nil, "nested/%06d/file", 2*index))
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	history := NewHistory()
+	history := NewHistory(maxGenerationBytes)
 	history.Add(newKeyList(keys), 2)
 	for index, key := range keys {
 		successor := append(slices.Clone(key), 0)
@@ -135,7 +138,7 @@ func TestLargeCommit(t *testing.T) {
 
 func TestMemoryFollowsTheFloor(t *testing.T) {
 	const windowVersions = 5000
-	history := NewHistory()
+	history := NewHistory(maxGenerationBytes)
 	generator := keyGenerator{Rand: rand.New(rand.NewPCG(1, 0))}
 	var version uint64
 	var windowBytes int
@@ -151,5 +154,23 @@ func TestMemoryFollowsTheFloor(t *testing.T) {
 	history.Trim(version)
 	if actual := history.GetMemoryBytes(); actual != 0 {
 		t.Fatalf("idle history has %d bytes, expected 0", actual)
+	}
+}
+
+func TestSharedPrefixesTakeNoMemoryForEachKey(t *testing.T) {
+	const keyCount, maxBytesPerKey = 20_000, 400
+	longName := strings.Repeat("n", 960)
+	for name, format := range map[string]string{
+		"deep keys":               "%05d" + strings.Repeat("/a", 15),
+		"deep keys in long paths": longName + "/%05d" + strings.Repeat("/a", 15),
+		"folders in long paths":   longName + "/%05d/a",
+	} {
+		history := NewHistory(maxGenerationBytes)
+		for index := range keyCount {
+			history.Add(newKeyList([][]byte{fmt.Appendf(nil, format, index)}), uint64(2+index/100))
+		}
+		if actual := history.GetMemoryBytes() / keyCount; actual > maxBytesPerKey {
+			t.Errorf("%s take %d bytes each, expected at most %d", name, actual, maxBytesPerKey)
+		}
 	}
 }

@@ -153,6 +153,21 @@ func (t *tree) findNewerNode(n *node, path []byte, snapshot uint32) *node {
 	return n
 }
 
+// countCleanKeys returns how many leading keys were not written after snapshot.
+func (t *tree) countCleanKeys(keys [][]byte, snapshot uint32) int {
+	for index := 0; t.nodeCount > 0 && index < len(keys); index++ {
+		if n := t.findNewerNode(t.getRoot(), keys[index], snapshot); n != nil && n.keyVersion > snapshot {
+			return index
+		}
+	}
+	return len(keys)
+}
+
+// isRangeWritten reports whether a key in the non-empty range [start, end) was written after snapshot.
+func (t *tree) isRangeWritten(start, end []byte, snapshot uint32) bool {
+	return t.nodeCount > 0 && t.isSubtreeWritten(t.getRoot(), start, end, snapshot)
+}
+
 // isSubtreeWritten reports whether a key under n in [start, end) was written after snapshot. The
 // bounds are relative to the string of n's parent, and an empty one is no bound.
 func (t *tree) isSubtreeWritten(n *node, start, end []byte, snapshot uint32) bool {
