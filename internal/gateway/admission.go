@@ -42,12 +42,8 @@ const (
 const (
 	// Up to maxUnreservedBytes are allocated without a reservation.
 	maxUnreservedBytes = 64 << 10
-	// commitOperationBytes is the parsed, planned and encoded form of a write. A read takes a quarter.
-	commitOperationBytes = 768
 	// ChunkCopyCount covers a new body, and its frames for three holders.
-	ChunkCopyCount = 4
-	// bundleCopyCount covers the copies that this node makes of a bundle as a gateway, a holder, a replica and an index builder.
-	bundleCopyCount  = 9
+	ChunkCopyCount   = 4
 	maxEntryBytes    = keyspace.MaxKeyBytes + keyspace.MaxMetadataBytes + maxInlineBodyBytes
 	listedEntryBytes = 256
 	// pageCopyCount covers the buffers that a page outgrows, which a busy collector frees late.
@@ -160,44 +156,6 @@ func getFirstWrittenKey(request *quirev1.CommitRequest) string {
 	}
 	first := request.Writes[0]
 	return cmp.Or(first.GetPut().GetKey(), first.GetDelete().GetKey(), first.GetMove().GetTo(), first.GetCopy().GetTo())
-}
-
-// estimateCommitBytes omits the descriptors that moves, copies and recursive writes add to the bundle.
-func estimateCommitBytes(request *quirev1.CommitRequest, requestBytes int) int {
-	bundleBytes, transferCount, pageBytes := requestBytes, 0, 0
-	for _, write := range request.Writes {
-		bundleBytes -= len(write.GetPut().GetBody())
-		if write.GetMove() != nil || write.GetCopy() != nil {
-			transferCount++
-		}
-	}
-	// The sources of transfers, and the pages of scans, are loaded before they can be counted.
-	if sourceBytes := min(transferCount, maxReadOperations) * maxEntryBytes; sourceBytes > maxUncountedResultBytes {
-		pageBytes = sourceBytes
-	} else if !isSmallCommit(request, requestBytes) {
-		pageBytes = 2 * smallPageBytes
-	}
-	return (ChunkCopyCount-1)*(requestBytes-bundleBytes) + pageBytes +
-		bundleCopyCount*bundleBytes + (len(request.Writes)+len(request.Reads)/4)*commitOperationBytes
-}
-
-// expansionMeter reserves what estimateCommitBytes omits, while a commit is planned.
-type expansionMeter struct {
-	ctx                  context.Context
-	reservedOperandBytes int
-}
-
-// reserveOperands takes the total size of the keys and descriptors that the plan has loaded or derived.
-func (m *expansionMeter) reserveOperands(operandBytes int) error {
-	addedBytes := operandBytes - m.reservedOperandBytes
-	if addedBytes <= maxUnreservedBytes {
-		return nil
-	}
-	m.reservedOperandBytes = operandBytes
-	if err := admission.ReserveMemory(m.ctx, "", int64(bundleCopyCount*addedBytes)); err != nil {
-		return cmp.Or(checkPrepareDeadline(m.ctx), err)
-	}
-	return nil
 }
 
 // commitTickets is the admission of a commit.

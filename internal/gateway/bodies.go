@@ -85,6 +85,11 @@ func encodeBodies(attempt *commitAttempt, written []keyState) error {
 		if encodedBytes += len(body.encoded); encodedBytes > keyspace.MaxBundleBytes {
 			return newBundleLimitError(encodedBytes)
 		}
+		if body.origin != nil {
+			if err := attempt.planner.chargeBytes(cap(body.encoded)); err != nil {
+				return err
+			}
+		}
 		for _, chunk := range body.descriptor.Chunks {
 			if !record.HasUploads || chunk.ID.LeaseEpoch < record.OldestLeaseEpoch {
 				record.HasUploads, record.OldestLeaseEpoch = true, chunk.ID.LeaseEpoch

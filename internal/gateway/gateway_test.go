@@ -26,14 +26,18 @@ type fixture struct {
 }
 
 func runWithCluster(t *testing.T, test func(f *fixture)) {
+	runWithOptions(t, testcluster.Options{NodeCount: 3, Init: quire.InitOptions{
+		ConflictWindow: 5 * time.Second, ReadWindow: 10 * time.Second, OutcomeRetention: 40 * time.Second, UploadLease: 10 * time.Second,
+	}}, test)
+}
+
+func runWithOptions(t *testing.T, options testcluster.Options, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, Init: quire.InitOptions{
-			ConflictWindow: 5 * time.Second, ReadWindow: 10 * time.Second, OutcomeRetention: 40 * time.Second, UploadLease: 10 * time.Second,
-		}})
+		cluster := testcluster.Start(t, options)
 		pool := transport.NewPool(transport.PoolConfig{Dial: cluster.Network.NewDialer(testcluster.ClientAddress), Path: transport.ClientPath})
 		t.Cleanup(pool.Close)
 		f := &fixture{T: t, client: cluster.Connect()}
-		for index := range 3 {
+		for index := range options.NodeCount {
 			f.peers = append(f.peers, pool.GetPeer(transport.Target{Address: cluster.GetAddress(index)}))
 		}
 		test(f)

@@ -12,9 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard"
 )
 
-// maxOperandBytes leaves room for a full bundle whose sources are loaded and then given new attributes.
-const maxOperandBytes = 2 * keyspace.MaxBundleBytes
-
 // value is the state of a key inside a transaction. The zero value is an absent key.
 type value struct {
 	descriptor []byte
@@ -22,6 +19,14 @@ type value struct {
 }
 
 func (v value) exists() bool { return len(v.descriptor) > 0 || v.body != nil }
+
+// getDescriptor returns the encoded descriptor, once placeBodies has run.
+func (v value) getDescriptor() []byte {
+	if v.body != nil {
+		return v.body.encoded
+	}
+	return v.descriptor
+}
 
 // keyState is a key that the transaction has read from the snapshot or written.
 type keyState struct {
@@ -43,7 +48,7 @@ type planner struct {
 	writeCount int
 	// operandBytes counts the keys and descriptors that the plan has loaded or derived.
 	operandBytes int
-	expansion    expansionMeter
+	memory       memoryMeter
 	// uncheckedKeys are destinations that the plan takes to be absent without having read them. The
 	// record may be proposed only if they are.
 	uncheckedKeys []string
@@ -55,14 +60,14 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	clientReadKeys := sortDistinct(slices.Clone(reads.keys))
 	*p = planner{
 		shards: g.shards, snapshot: record.Snapshot, reads: reads,
-		states: make([]keyState, 0, 2*len(writes)), expansion: expansionMeter{ctx: ctx},
+		states: make([]keyState, 0, 2*len(writes)), memory: memoryMeter{ctx: ctx},
 	}
 	timer := startStage(g.metrics.resolveSeconds)
 	if err := p.applyWrites(ctx, writes); err != nil {
 		// An earlier write may have failed.
 		return nil, cmp.Or(checkAbsence(ctx, g.shards, p.snapshot, p.uncheckedKeys), err)
 	}
-	if err := reads.expandListings(ctx, p.shards, p.snapshot); err != nil {
+	if err := reads.expandListings(ctx, p.shards, p.snapshot, p.chargeBytes); err != nil {
 		return nil, err
 	}
 	timer.stop()
@@ -83,25 +88,17 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if err := g.placeBodies(ctx, attempt, written, clientReadKeys); err != nil {
 		return nil, err
 	}
+	if err := p.chargeMutations(written, estimateStatedMutationBytes(writes)); err != nil {
+		return nil, err
+	}
 	if err := setChangeTimes(written); err != nil {
 		return nil, err
 	}
 	mutations := make([]object.Mutation, len(written))
 	for index, state := range written {
-		mutations[index] = object.Mutation{Key: state.key, Descriptor: state.descriptor}
-		if state.body != nil {
-			mutations[index].Descriptor = state.body.encoded
-		}
+		mutations[index] = object.Mutation{Key: state.key, Descriptor: state.getDescriptor()}
 	}
 	return mutations, nil
-}
-
-// chargeBytes counts an expansion of the request as it happens.
-func (p *planner) chargeBytes(byteCount int) error {
-	if p.operandBytes += byteCount; p.operandBytes > maxOperandBytes {
-		return errcode.New(errcode.TooLarge, "the keys and descriptors of the transaction's sources take more than %d bytes", maxOperandBytes)
-	}
-	return p.expansion.reserveOperands(p.operandBytes)
 }
 
 func sortDistinct(keys []string) []string {
@@ -121,7 +118,7 @@ func (p *planner) applyWrites(ctx context.Context, writes []write) error {
 			err = p.applyRecursiveWrite(ctx, w)
 		case w.kind >= writeMove:
 			source := keyState{key: w.key, value: p.readKey(w.key)}
-			err = p.transferKeys(w, []keyState{source})
+			err = p.transferKeys(w, []keyState{source}, []string{w.destination})
 		default:
 			p.writeKey(w.key, value{body: w.body})
 		}
@@ -184,7 +181,7 @@ func (p *planner) loadKeys(ctx context.Context, keys []string) error {
 			return err
 		}
 		for index, entry := range entries {
-			if err := p.chargeBytes(len(entry.Descriptor)); err != nil {
+			if err := p.chargeOperand(len(entry.Descriptor)); err != nil {
 				return err
 			}
 			if state := p.findState(group[index]); !state.isWritten {
@@ -264,16 +261,16 @@ func (p *planner) scanPrefix(ctx context.Context, prefix string, isDelete bool) 
 			if index, isKnown := p.findIndex(entry.Key); !isKnown || !p.states[index].isWritten {
 				found = append(found, keyState{key: entry.Key, value: value{descriptor: entry.Descriptor}})
 			}
-			if err := p.chargeBytes(len(entry.Key) + len(entry.Descriptor)); err != nil {
+			if err := p.chargeOperand(len(entry.Key) + len(entry.Descriptor)); err != nil {
 				return err
 			}
 		}
 		if len(found) > keyspace.MaxWriteCount {
 			return newWriteLimitError()
 		}
-		return nil
+		return p.chargeBytes(len(page.Entries) * plannedKeyBytes)
 	})
-	return found, cmp.Or(err, p.chargeBytes(0))
+	return found, cmp.Or(err, p.chargeOperand(0))
 }
 
 func (p *planner) applyRecursiveWrite(ctx context.Context, w write) error {
@@ -292,8 +289,7 @@ func (p *planner) applyRecursiveWrite(ctx context.Context, w write) error {
 	}
 	destinations := make([]string, len(sources))
 	for index, source := range sources {
-		destinations[index] = w.getDestination(source.key)
-		if err := keyspace.ValidateKey(destinations[index]); err != nil {
+		if destinations[index], err = p.internKey(w.getDestination(source.key)); err != nil {
 			return err
 		}
 	}
@@ -302,14 +298,25 @@ func (p *planner) applyRecursiveWrite(ctx context.Context, w write) error {
 			return err
 		}
 	}
-	return p.transferKeys(w, sources)
+	return p.transferKeys(w, sources, destinations)
+}
+
+// internKey validates a derived key. It returns the plan's copy of it, or else reserves memory for key.
+func (p *planner) internKey(key string) (string, error) {
+	if index, isKnown := p.findIndex(key); isKnown {
+		return p.states[index].key, nil
+	}
+	if err := keyspace.ValidateKey(key); err != nil {
+		return "", err
+	}
+	return key, p.chargeBytes(len(key) + plannedKeyBytes)
 }
 
 func (w *write) getDestination(source string) string { return w.destination + source[len(w.key):] }
 
 // transferKeys removes the sources of a move before it writes any destination, so that a prefix
 // can move into or out of itself.
-func (p *planner) transferKeys(w write, sources []keyState) error {
+func (p *planner) transferKeys(w write, sources []keyState, destinations []string) error {
 	for _, source := range sources {
 		if !source.exists() {
 			return errcode.New(errcode.NotFound, "source key %q does not exist at version %d", source.key, p.snapshot)
@@ -318,15 +325,15 @@ func (p *planner) transferKeys(w write, sources []keyState) error {
 			p.writeKey(source.key, value{})
 		}
 	}
-	for _, source := range sources {
-		destination := w.getDestination(source.key)
+	for index, source := range sources {
+		destination := destinations[index]
 		if !w.isOverwrite && p.readKey(destination).exists() {
 			return newOccupiedError(destination, p.snapshot)
 		}
 		if w.attributes != nil {
 			var err error
 			if source.value, err = replaceAttributes(source.value, w.attributes); err == nil {
-				err = p.chargeBytes(len(source.descriptor))
+				err = p.chargeOperand(len(source.descriptor))
 			}
 			if err != nil {
 				return err

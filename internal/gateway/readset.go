@@ -3,11 +3,18 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// The memory of a child prefix of a listing: its witness, the bounds of its gap, and their encoding.
+const (
+	witnessCopyCount     = 4
+	witnessOverheadBytes = 384
 )
 
 // readSet collects what a transaction depends on. It may hold duplicates.
@@ -55,17 +62,24 @@ func (r *readSet) addDependency(message *quirev1.ReadDependency) error {
 }
 
 // expandListings repeats each listing at the snapshot to learn its gaps and witnesses.
-func (r *readSet) expandListings(ctx context.Context, shards shardReader, snapshot keyspace.Version) error {
+func (r *readSet) expandListings(ctx context.Context, shards shardReader, snapshot keyspace.Version, chargeBytes func(int) error) error {
 	firstWitnessIndex := len(r.keys)
-	for _, prefix := range r.listedPrefixes {
+	for _, prefix := range sortDistinct(r.listedPrefixes) {
 		var witnesses []string
 		options := shard.ListOptions{Range: keyspace.NewPrefixRange(prefix), Prefix: prefix, IsDelimited: true}
 		err := visitPages(ctx, shards, snapshot, options, func(page shard.Page) error {
-			witnesses = append(witnesses, page.Witnesses...)
+			for _, witness := range page.Witnesses {
+				// A witness from another node shares its memory with the descriptors of the page.
+				witnesses = append(witnesses, strings.Clone(witness))
+			}
 			if readCount := len(r.keys) - firstWitnessIndex + len(witnesses); readCount > keyspace.MaxReadCount {
 				return newReadLimitError(readCount)
 			}
-			return nil
+			byteCount := 0
+			for _, witness := range page.Witnesses {
+				byteCount += witnessCopyCount*len(witness) + witnessOverheadBytes
+			}
+			return chargeBytes(byteCount)
 		})
 		if err != nil {
 			return err

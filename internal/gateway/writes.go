@@ -35,6 +35,8 @@ type write struct {
 	attributes *quirev1.Attributes
 	// source is the descriptor of key at the snapshot, once sealedSource has been verified.
 	sealedSource, source []byte
+	// messageBytes is the size of the write in the request, without its body.
+	messageBytes int
 }
 
 func (w *write) isSingleTransfer() bool { return w.kind >= writeMove && !w.isRecursive }
@@ -66,6 +68,7 @@ func (g *Gateway) parseWrites(ctx context.Context, messages []*quirev1.Write) ([
 			cause := errcode.From(err)
 			return nil, errcode.New(cause.Code, "writes[%d]: %s", index, cause.Message)
 		}
+		writes[index].messageBytes = message.SizeVT() - len(message.GetPut().GetBody())
 		if writes[index].isRecursive {
 			recursiveCount++
 		}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// A commit reserves memory in three steps: for its request, for what the plan loads and derives, and
+// for the mutations that result. The last step measures them, so it covers any expansion of the request.
+const (
+	// commitOperationBytes is the parsed, planned and encoded form of a write. A read takes a quarter.
+	commitOperationBytes = 768
+	// plannedKeyBytes is what the planner keeps for a key, and mutationBytes what the later stages do, without its text.
+	plannedKeyBytes = 256
+	mutationBytes   = 256
+	// bundleCopyCount covers the copies that this node makes of a bundle as a gateway, a holder, a replica and an index builder.
+	bundleCopyCount = 8
+	// keyCopyCount covers the copies of the prefix that a key shares with the previous one, which a bundle omits.
+	keyCopyCount = 4
+	// maxOperandBytes leaves room for a full bundle whose sources are loaded and then given new attributes.
+	maxOperandBytes = 2 * keyspace.MaxBundleBytes
+)
+
+// estimateCommitBytes is the first step.
+func estimateCommitBytes(request *quirev1.CommitRequest, requestBytes int) int {
+	bodyBytes, transferCount, pageBytes := 0, 0, 0
+	for _, write := range request.Writes {
+		bodyBytes += len(write.GetPut().GetBody())
+		if write.GetMove() != nil || write.GetCopy() != nil {
+			transferCount++
+		}
+	}
+	// The sources of transfers, and the pages of scans, are loaded before they can be counted.
+	if sourceBytes := min(transferCount, maxReadOperations) * maxEntryBytes; sourceBytes > maxUncountedResultBytes {
+		pageBytes = sourceBytes
+	} else if !isSmallCommit(request, requestBytes) {
+		pageBytes = 2 * smallPageBytes
+	}
+	return (ChunkCopyCount-1)*bodyBytes + pageBytes +
+		(bundleCopyCount+1)*(requestBytes-bodyBytes) + (len(request.Writes)+len(request.Reads)/4)*commitOperationBytes
+}
+
+// estimateStatedMutationBytes returns the part of estimateCommitBytes that covers the mutations of writes.
+func estimateStatedMutationBytes(writes []write) int {
+	statedBytes := 0
+	for _, w := range writes {
+		statedBytes += w.messageBytes
+	}
+	return bundleCopyCount*statedBytes + len(writes)*commitOperationBytes
+}
+
+// chargeBytes reserves byteCount for the plan.
+func (p *planner) chargeBytes(byteCount int) error {
+	if err := p.memory.chargeBytes(byteCount); err != nil {
+		return cmp.Or(checkPrepareDeadline(p.memory.ctx), err)
+	}
+	return nil
+}
+
+// chargeOperand is chargeBytes for a key or descriptor of a source.
+func (p *planner) chargeOperand(byteCount int) error {
+	if p.operandBytes += byteCount; p.operandBytes > maxOperandBytes {
+		return errcode.New(errcode.TooLarge, "the keys and descriptors of the transaction's sources take more than %d bytes", maxOperandBytes)
+	}
+	return p.chargeBytes(byteCount)
+}
+
+// chargeMutations is the last step. written is sorted, and its keys may still share descriptors.
+// reservedBytes is the part of the first step that covers mutations.
+func (p *planner) chargeMutations(written []keyState, reservedBytes int) error {
+	bundleBytes, sharedBytes, previous := 0, 0, ""
+	for _, state := range written {
+		sharedLength := keyspace.GetCommonPrefixLength(previous, state.key)
+		bundleBytes += len(state.key) - sharedLength + len(state.getDescriptor())
+		sharedBytes, previous = sharedBytes+sharedLength, state.key
+	}
+	if bundleBytes > keyspace.MaxBundleBytes {
+		return newBundleLimitError(bundleBytes)
+	}
+	return p.chargeBytes(bundleCopyCount*bundleBytes + keyCopyCount*sharedBytes + mutationBytes*len(written) - reservedBytes)
+}
