@@ -132,3 +132,29 @@ func TestUnreadableByteBeyondTheLastRecordIsNoDamage(t *testing.T) {
 		t.Fatalf("replayed %q, expected the one record", replayed)
 	}
 }
+
+// Reads fail while a log with a torn tail is opened, from the header or from the first record onward.
+func TestTransientReadErrorInOpenLosesNoRecord(t *testing.T) {
+	for _, startOffset := range []int64{0, segmentHeaderBytes} {
+		for _, isReopened := range []bool{false, true} {
+			device, memory := &faultfs.Device{}, vfs.NewMem()
+			options := Options{FS: device.Mount(memory), OnDamage: func(uint64, error) {}}
+			writeThreeRecords(t, options.FS)
+			replaceFile(t, memory, firstSegmentPath, append(readFile(t, memory, firstSegmentPath), make([]byte, 2*sectorBytes)...))
+			device.FailReads(func(_ string, offset int64) bool { return offset >= startOffset })
+			log, replayed := mustOpenLog(t, options)
+			device.FailReads(nil)
+			if isReopened {
+				_, replayed = mustOpenLog(t, Options{FS: options.FS})
+			} else {
+				requireNoError(t, log.ScanSegment(1, func(_ Position, payload []byte) error {
+					replayed = append(replayed, string(payload))
+					return nil
+				}))
+			}
+			if expected := []string{"first", "second", "third"}; !slices.Equal(replayed, expected) {
+				t.Errorf("startOffset %d, isReopened %v: replayed %q, expected %q", startOffset, isReopened, replayed, expected)
+			}
+		}
+	}
+}

@@ -4,12 +4,13 @@
 // Invariants:
 //   - After a crash, Open replays a prefix of the appended records that includes every synced one,
 //     and everything that it replays is durable.
-//   - A segment is synced, with its final length in its header, before its successor exists. Only
-//     the last segment can therefore have a torn tail.
-//   - Each record carries the length of its segment that was durable when it was appended. An invalid
-//     record below such a length, or below the length in the header, is damage and is reported. Any
-//     other invalid record starts a torn tail, which is dropped. A record whose read returns EIO is
-//     always damage.
+//   - A segment is synced, with its final length in its header, before its successor exists. The
+//     exception is a segment whose recovery met EIO: no result of a failed read is stored, so the next
+//     Open or ScanSegment repeats that recovery.
+//   - Sync writes the durable length into the header before it returns, and each record carries the
+//     length that was durable when it was appended. An invalid record below either is damage and is
+//     reported. Any other invalid record starts a torn tail, which is dropped. A record whose read
+//     returns EIO is always damage.
 //   - Checksums are seeded with the segment number, a random salt and the record offset. Stale
 //     content of a recycled file never validates, even if a client chose that content.
 //   - Open starts a new segment, so a dropped tail is never overwritten in part and revived.

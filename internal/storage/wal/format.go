@@ -24,10 +24,10 @@ const (
 type segmentState uint32
 
 const (
-	// stateActive has no final length.
+	// stateActive was written after the length was durable. More records may follow.
 	stateActive segmentState = iota
 	// stateRotated was written in the same sync as the last records: the length is durable only if a
-	// later segment exists.
+	// later segment exists. Only releases through 0.3.0 write it.
 	stateRotated
 	// stateClosed was written after the last records were durable.
 	stateClosed

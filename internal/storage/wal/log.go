@@ -75,6 +75,9 @@ type Options struct {
 	// ShouldPace, if set, is called for each append. While it returns true, the append reaches the
 	// device in small writes, one at a time, so that the syncs of other files wait for little of it.
 	ShouldPace func() bool
+	// IsSoleCopy, if set, is called for each sync. If it returns true, Sync also syncs the header with the
+	// new durable length. Otherwise a power loss may erase the proof that the last records were synced.
+	IsSoleCopy func() bool
 }
 
 // Log is a segmented append-only log. It is safe for concurrent use.
@@ -87,6 +90,9 @@ type Log struct {
 	writeBuffer     []byte
 	writebackOffset uint32
 	isActiveSealed  bool
+
+	// recoveryLock is a semaphore that excludes the removal of a file from a repeated recovery.
+	recoveryLock chan struct{}
 
 	mutex sync.Mutex
 	// segments are in ascending order, and the last is active.
@@ -254,7 +260,7 @@ func (l *Log) Err() error {
 }
 
 // Sync makes every earlier Append durable. Concurrent calls share one fdatasync, and appends proceed
-// meanwhile. Errors are sticky.
+// meanwhile. Errors are sticky, except a lack of space for the write of the header.
 func (l *Log) Sync() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -266,18 +272,45 @@ func (l *Log) Sync() error {
 		// Rotation and Close wait for this sync, so the active segment cannot change under it.
 		l.isSyncing = true
 		active, length, writeCount := l.active, l.active.length, l.writeCount
+		hasNewRecords := length > l.syncedLength
 		l.mutex.Unlock()
-		err := active.file.SyncData()
+		err := l.syncFile(active)
+		if err == nil && hasNewRecords {
+			err = l.writeSyncedLength(active, length)
+		}
 		l.mutex.Lock()
 		l.isSyncing = false
 		l.syncFinished.Broadcast()
 		if err != nil {
-			l.failure = fmt.Errorf("sync segment %d in %s: %w", active.header.number, l.options.Directory, err)
-			break
+			return err
 		}
 		l.syncedLength, l.syncCount = length, writeCount
 	}
 	return l.failure
+}
+
+func (l *Log) syncFile(target *segment) error {
+	if err := target.file.SyncData(); err != nil {
+		return l.fail(fmt.Errorf("sync segment %d in %s: %w", target.header.number, l.options.Directory, err))
+	}
+	return nil
+}
+
+func (l *Log) writeHeader(target *segment, state segmentState, length uint32) error {
+	header := target.header
+	header.state, header.length = state, length
+	if _, err := target.file.WriteAt(header.encode(), 0); err != nil {
+		return l.handleWriteError(fmt.Errorf("write the header of segment %d in %s: %w", header.number, l.options.Directory, err))
+	}
+	return nil
+}
+
+// writeSyncedLength stores the proof that the records of active below length are no torn tail.
+func (l *Log) writeSyncedLength(active *segment, length uint32) error {
+	if err := l.writeHeader(active, stateActive, length); err != nil || l.options.IsSoleCopy == nil || !l.options.IsSoleCopy() {
+		return err
+	}
+	return l.syncFile(active)
 }
 
 // Rotate syncs the active segment and starts a new one, which receives all later appends.
@@ -291,22 +324,20 @@ func (l *Log) Rotate() (newSegment uint64, err error) {
 }
 
 func (l *Log) rotate() error {
-	if err := l.sealActive(stateRotated); err != nil {
+	if err := l.sealActive(); err != nil {
 		return err
 	}
 	return l.startSegment(l.active.header.number + 1)
 }
 
-// sealActive writes the final length into the header of the active segment and syncs it.
-func (l *Log) sealActive(state segmentState) error {
-	if err := l.Err(); err != nil {
+// sealActive syncs the records of the active segment, and then its header with the final length.
+func (l *Log) sealActive() error {
+	if err := l.Sync(); err != nil {
 		return err
 	}
 	l.isActiveSealed = true
-	header := l.active.header
-	header.state, header.length = state, l.active.length
-	if _, err := l.active.file.WriteAt(header.encode(), 0); err != nil {
-		return l.handleWriteError(fmt.Errorf("seal segment %d in %s: %w", header.number, l.options.Directory, err))
+	if err := l.writeHeader(l.active, stateClosed, l.active.length); err != nil {
+		return err
 	}
 	l.mutex.Lock()
 	l.writeCount++
@@ -332,10 +363,7 @@ func (l *Log) Close() error {
 	if l.isClosed {
 		return nil
 	}
-	err := l.Sync()
-	if err == nil {
-		err = l.sealActive(stateClosed)
-	}
+	err := l.sealActive()
 	l.mutex.Lock()
 	for l.isSyncing {
 		l.syncFinished.Wait()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,7 +25,7 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 	if replay == nil {
 		replay = func(Position, []byte) error { return nil }
 	}
-	l := &Log{options: options, appendLock: make(chan struct{}, 1)}
+	l := &Log{options: options, appendLock: make(chan struct{}, 1), recoveryLock: make(chan struct{}, 1)}
 	l.syncFinished.L = &l.mutex
 	numbers, err := l.listFiles()
 	if err != nil {
@@ -113,7 +114,7 @@ func readSegmentHeader(file vfs.File, number uint64) (segmentHeader, error) {
 	return decodeSegmentHeader(encoded[:byteCount], number)
 }
 
-// loadSegment reads the header of a segment. It closes the last segment if a crash left it open.
+// loadSegment reads the header of a segment. It closes the segment if a crash left it open.
 func loadSegment(file vfs.File, number uint64, isLast bool) (*segment, error) {
 	info, err := file.Stat()
 	if err != nil {
@@ -121,42 +122,78 @@ func loadSegment(file vfs.File, number uint64, isLast bool) (*segment, error) {
 	}
 	fileLength := uint32(min(info.Size(), math.MaxInt32))
 	header, err := readSegmentHeader(file, number)
-	if err == nil && !isLast && header.state == stateActive {
-		err = fmt.Errorf("segment %d has a successor but no final length: %w", number, ErrCorrupt)
-	}
 	if errors.Is(err, ErrCorrupt) {
-		return &segment{header: segmentHeader{number: number}, headerErr: err, length: fileLength}, nil
+		return &segment{header: segmentHeader{number: number}, headerErr: err, length: fileLength, needsRecovery: errors.Is(err, syscall.EIO)}, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	if isLast {
-		if header, err = closeSegment(file, header, fileLength); err != nil {
+	hasReadError := false
+	if isLast || header.state == stateActive {
+		if header.length, hasReadError, err = closeSegment(file, header, fileLength); err != nil {
 			return nil, fmt.Errorf("recover segment %d: %w", number, err)
 		}
 	}
-	return &segment{header: header, seed: header.getChecksumSeed(), length: header.length, isTruncated: fileLength < header.length}, nil
+	return &segment{
+		header: header, seed: header.getChecksumSeed(), length: header.length, isTruncated: fileLength < header.length, needsRecovery: hasReadError,
+	}, nil
 }
 
-// closeSegment makes the records of the last segment durable, and then its final length. It writes the
-// header even if that is closed already, because the sync of that header may have failed.
-func closeSegment(file vfs.File, header segmentHeader, fileLength uint32) (_ segmentHeader, err error) {
+// repeatRecovery loads target again if its last load met EIO.
+func (l *Log) repeatRecovery(target *segment) error {
+	l.recoveryLock <- struct{}{}
+	defer func() { <-l.recoveryLock }()
+	l.mutex.Lock()
+	isNeeded := target.needsRecovery && !target.isRemoved && !l.isClosed
+	l.mutex.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	file, err := l.options.FS.OpenReadWrite(l.getPath(target.header.number, segmentSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	loaded, err := loadSegment(file, target.header.number, false)
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if target.needsRecovery = loaded.needsRecovery; loaded.headerErr != nil {
+		return loaded.headerErr
+	}
+	if target.headerErr != nil {
+		target.seed, target.headerErr = loaded.seed, nil
+	}
+	target.length, target.isTruncated = loaded.length, loaded.isTruncated
+	return nil
+}
+
+// closeSegment makes the records of a segment durable, and then its final length, unless a read returned
+// EIO. It writes the header even if that is closed already, because the sync of that header may have failed.
+func closeSegment(file vfs.File, header segmentHeader, fileLength uint32) (length uint32, hasReadError bool, err error) {
 	if header.state != stateClosed {
-		if header.length, err = syncTail(file, header, fileLength); err != nil {
-			return header, err
+		if header.length, hasReadError, err = syncTail(file, header, fileLength); err != nil || hasReadError {
+			return header.length, hasReadError, err
 		}
 		header.state = stateClosed
 	}
 	if _, err := file.WriteAt(header.encode(), 0); err != nil {
-		return header, err
+		return 0, false, err
 	}
-	return header, file.SyncData()
+	return header.length, false, file.SyncData()
 }
 
 // syncTail rewrites and syncs the records above the last proven sync, and returns the segment's length.
-func syncTail(file vfs.File, header segmentHeader, fileLength uint32) (uint32, error) {
+// With hasReadError, length includes unreadable bytes that may be no records.
+func syncTail(file vfs.File, header segmentHeader, fileLength uint32) (length uint32, hasReadError bool, err error) {
+	start := uint32(segmentHeaderBytes)
+	if header.state == stateActive {
+		start = max(start, header.length)
+	}
 	cached := &scanner{file: file, number: header.number, seed: header.getChecksumSeed(), end: fileLength}
-	length, syncedLength, err := cached.findLength(segmentHeaderBytes)
+	length, syncedLength, err := cached.findLength(start)
 	if err == nil {
 		err = durable.RewriteRange(file, int64(syncedLength), int64(length))
 	}
@@ -164,10 +201,10 @@ func syncTail(file vfs.File, header segmentHeader, fileLength uint32) (uint32, e
 		err = file.SyncData()
 	}
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	// A page that was evicted between the scan and the rewrite has its old content again.
 	rewritten := &scanner{file: file, number: header.number, seed: cached.seed, end: length}
 	length, _, err = rewritten.findLength(syncedLength)
-	return length, err
+	return length, cached.hasUnreadableRecord || rewritten.hasUnreadableRecord, err
 }

@@ -20,7 +20,7 @@ const (
 
 // Read returns the payload at position in a new buffer, after verifying its checksum.
 func (l *Log) Read(position Position) ([]byte, error) {
-	target, length, err := l.acquireSegment(position.Segment)
+	target, length, err := l.acquireSegment(position.Segment, false)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func newRecordError(segment uint64, offset uint32) error {
 // ScanSegment calls visit for each record that the segment has when the call begins, in order. The
 // payload is valid only during the call. It returns the first error of visit unchanged.
 func (l *Log) ScanSegment(segment uint64, visit func(Position, []byte) error) error {
-	target, length, err := l.acquireSegment(segment)
+	target, length, err := l.acquireSegment(segment, true)
 	if err != nil {
 		return err
 	}
@@ -75,6 +75,8 @@ type scanner struct {
 	windowOffset uint32
 	// unreadableEnd is the end of the sector whose EIO failed the last readBytes, or 0.
 	unreadableEnd uint32
+	// hasUnreadableRecord is set once findLength has met EIO in a record.
+	hasUnreadableRecord bool
 	// err is the first I/O error other than EIO. After it, every read comes back short.
 	err error
 }
@@ -190,7 +192,7 @@ func (s *scanner) findLength(start uint32) (length, syncedLength uint32, err err
 		// Unreadable bytes may have been synced, so they are damage and not a torn tail.
 		if unreadableEnd := s.unreadableEnd; unreadableEnd != 0 {
 			next, _, _ := s.findHeader(unreadableEnd)
-			syncedLength = max(syncedLength, unreadableEnd, next)
+			syncedLength, s.hasUnreadableRecord = max(syncedLength, unreadableEnd, next), true
 		}
 		for next, header, isFound := s.findHeader(offset + 1); isFound; next, header, isFound = s.findHeader(next + RecordOverheadBytes) {
 			syncedLength = max(syncedLength, header.syncedLength)

@@ -180,3 +180,26 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+// No record follows the last sync. A kill keeps the unsynced header, and a sole copy has synced it.
+func TestDamageToTheLastSyncedRecordIsReported(t *testing.T) {
+	for isSoleCopy, unsyncedPercent := range map[bool]int{false: 100, true: 0} {
+		fs := vfs.NewCrashableMem()
+		log, _ := mustOpenLog(t, Options{FS: fs, IsSoleCopy: func() bool { return isSoleCopy }})
+		position := mustAppend(t, log, "acknowledged")
+		requireNoError(t, log.Sync())
+		for offset := position.Offset; offset < position.Offset+RecordOverheadBytes+position.Length; offset++ {
+			flipped, zeroed := readFile(t, fs, firstSegmentPath), readFile(t, fs, firstSegmentPath)
+			flipped[offset] ^= 1
+			clear(zeroed[offset:])
+			for _, content := range [][]byte{flipped, zeroed, flipped[:offset]} {
+				image := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(1, 1))})
+				replaceFile(t, image, firstSegmentPath, content)
+				for range 2 {
+					_, _, err := openLog(Options{FS: image})
+					requireErrorIs(t, err, ErrCorrupt)
+				}
+			}
+		}
+	}
+}

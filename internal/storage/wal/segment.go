@@ -23,7 +23,7 @@ const (
 	maxOpenFiles = 32
 )
 
-// segment is one file of the log. Log.mutex guards the fields from length onward; the file is stable
+// segment is one file of the log. Log.mutex guards the fields from headerErr onward; the file is stable
 // while a reference is held.
 type segment struct {
 	// header is as first read or written; its state and length are not kept current.
@@ -32,6 +32,8 @@ type segment struct {
 	// headerErr is set if the header is damaged, which makes every record unreadable.
 	headerErr   error
 	isTruncated bool
+	// needsRecovery is set if EIO has determined headerErr or length.
+	needsRecovery bool
 
 	length         uint32
 	file           vfs.File
@@ -102,7 +104,8 @@ func (l *Log) findSegment(number uint64) (index int, exists bool) {
 }
 
 // acquireSegment returns a segment with an open file, and its length. The caller releases it.
-func (l *Log) acquireSegment(number uint64) (*segment, uint32, error) {
+// Without needsExactLength, the length may include unreadable bytes beyond the last record.
+func (l *Log) acquireSegment(number uint64, needsExactLength bool) (*segment, uint32, error) {
 	l.mutex.Lock()
 	index, exists := l.findSegment(number)
 	if l.isClosed {
@@ -115,10 +118,17 @@ func (l *Log) acquireSegment(number uint64) (*segment, uint32, error) {
 	}
 	target := l.segments[index]
 	target.referenceCount++
-	length, isOpen := target.length, target.file != nil
+	if target.needsRecovery && (needsExactLength || target.headerErr != nil) {
+		l.mutex.Unlock()
+		if err := l.repeatRecovery(target); err != nil {
+			return nil, 0, l.releaseSegment(target, durable.ClassifyReadError(err, ErrCorrupt))
+		}
+		l.mutex.Lock()
+	}
+	length, isOpen, headerErr := target.length, target.file != nil, target.headerErr
 	l.mutex.Unlock()
-	if target.headerErr != nil {
-		return nil, 0, l.releaseSegment(target, target.headerErr)
+	if headerErr != nil {
+		return nil, 0, l.releaseSegment(target, headerErr)
 	}
 	if isOpen {
 		return target, length, nil
@@ -223,6 +233,8 @@ func (l *Log) removeSegments(start, end uint64) error {
 
 // removeFile makes the removal durable before the file can be overwritten under another number.
 func (l *Log) removeFile(number uint64, isRecycled bool) error {
+	l.recoveryLock <- struct{}{}
+	defer func() { <-l.recoveryLock }()
 	path, sparePath := l.getPath(number, segmentSuffix), l.getPath(number, spareSuffix)
 	if isRecycled {
 		// A spare much smaller than a segment would displace one that has allocated blocks.

@@ -17,6 +17,8 @@ type Device struct {
 	inodes map[string]*inode
 	// shouldFailSync is nil unless a sync is to fail.
 	shouldFailSync func(path string) bool
+	// shouldFailRead is nil unless reads are to fail.
+	shouldFailRead func(path string, offset int64) bool
 }
 
 // inode is the state of one file, which follows its renames. Device.mutex guards the fields.
@@ -44,6 +46,13 @@ func (d *Device) FailNextSync(shouldFail func(path string) bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.shouldFailSync = shouldFail
+}
+
+// FailReads makes each read for which shouldFail is true return EIO, until it is called with nil.
+func (d *Device) FailReads(shouldFail func(path string, offset int64) bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.shouldFailRead = shouldFail
 }
 
 // SetUnreadable makes every read that includes the byte at offset return EIO, until the file is removed.

@@ -23,7 +23,8 @@ func (f *file) checkReadable(offset int64, length int) error {
 	f.device.mutex.Lock()
 	defer f.device.mutex.Unlock()
 	isIncluded := func(unreadable int64) bool { return offset <= unreadable && unreadable < offset+int64(length) }
-	if slices.ContainsFunc(f.inode.unreadableOffsets, isIncluded) {
+	shouldFail := f.device.shouldFailRead
+	if slices.ContainsFunc(f.inode.unreadableOffsets, isIncluded) || shouldFail != nil && shouldFail(f.inode.path, offset) {
 		return &fs.PathError{Op: "read", Path: f.inode.path, Err: syscall.EIO}
 	}
 	return nil
