@@ -141,6 +141,9 @@ func (p *planner) assessNodes(a *Assessment) {
 				"start it, or run `quire cluster remove --force %d` if its disk is gone", name, silence, handoffCounts[m], m.Id))
 		case !m.IsUp:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v; %s", name, silence, p.describeRepair(m, a.Assignments[m.Id])))
+		case m.Report.UnreadableItemCount+m.Report.UnindexedSegmentCount > 0:
+			problems = append(problems, fmt.Sprintf("%s has %d chunks or bundles and %d blob files that are damaged or unreadable, and finds no other copy; "+
+				"check its disk and its log, and start the nodes that are down", name, m.Report.UnreadableItemCount, m.Report.UnindexedSegmentCount))
 		case len(m.Report.IncompleteGroups) > 0:
 			problems = append(problems, fmt.Sprintf("%s is checking or copying the data of %d blob groups; keep it running until that ends", name, len(m.Report.IncompleteGroups)))
 		case len(m.Report.UnverifiedGroups) > 0:

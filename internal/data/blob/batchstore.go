@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -32,14 +33,20 @@ type batchBucket struct {
 
 // batchStore is the inventory of bundle batches: one recycled log for all groups, and an index in memory.
 type batchStore struct {
-	env      environment.Environment
-	log      *wal.Log
-	tracker  *appendTracker
-	onDamage func(groupID uint64, id itemID, err error)
+	env       environment.Environment
+	log       *wal.Log
+	tracker   *appendTracker
+	onDamage  func(groupID uint64, id itemID, err error)
+	unindexed unindexedSegments
+	openTime  time.Time
+	// startVersion is 0, or a version from after openTime. It belongs to resolveUnindexedSegments.
+	startVersion uint64
 
 	mutex   sync.Mutex
 	entries map[object.BatchRef]batchEntry
 	buckets map[bucketKey]*batchBucket
+	// damaged has the batches whose last read failed. They are in neither entries nor buckets.
+	damaged map[object.BatchRef]batchEntry
 	// newestSnapshots has the maximum for each segment with a batch.
 	newestSnapshots map[uint64]uint64
 	// deferred is the write that still accepts batches, or nil.
@@ -48,23 +55,30 @@ type batchStore struct {
 
 func openBatchStore(env environment.Environment, directory string, onDamage func(uint64, itemID, error), onSegmentDamage func(uint64, error)) (*batchStore, error) {
 	s := &batchStore{
-		env: env, onDamage: onDamage,
+		env: env, onDamage: onDamage, openTime: time.Now(), damaged: map[object.BatchRef]batchEntry{},
 		entries: map[object.BatchRef]batchEntry{}, buckets: map[bucketKey]*batchBucket{}, newestSnapshots: map[uint64]uint64{},
 	}
-	options := wal.Options{FS: env.FS, Directory: directory, SegmentBytes: batchSegmentBytes, Recycle: true, Salvage: true, OnDamage: onSegmentDamage}
+	options := wal.Options{
+		FS: env.FS, Directory: directory, SegmentBytes: batchSegmentBytes, Recycle: true, Salvage: true, IsSoleCopy: func() bool { return mayHoldSoleCopy(env) },
+		OnDamage: func(segment uint64, err error) {
+			s.unindexed.addSegment(segment, err)
+			onSegmentDamage(segment, err)
+		},
+	}
 	var err error
-	s.log, err = wal.Open(options, func(position wal.Position, record []byte) error {
-		groupID, item, err := decodeRecord(record)
-		if err == nil {
-			s.addEntry(groupID, getItemID(item), position)
-		}
-		return err
-	})
-	if err != nil {
+	if s.log, err = wal.Open(options, s.indexRecord); err != nil {
 		return nil, err
 	}
 	s.tracker = newAppendTracker(s.log)
 	return s, nil
+}
+
+func (s *batchStore) indexRecord(position wal.Position, record []byte) error {
+	groupID, item, err := decodeRecord(record)
+	if err == nil {
+		s.addEntry(groupID, getItemID(item), position)
+	}
+	return err
 }
 
 func (s *batchStore) getFloor() uint64 { return s.env.View.GetState().Watermarks.BundleFloor }
@@ -84,23 +98,8 @@ func (s *batchStore) addEntry(groupID uint64, id itemID, position wal.Position) 
 		bucket.ids = append(bucket.ids, id)
 	}
 	s.entries[ref] = batchEntry{position, id.epoch}
+	delete(s.damaged, ref)
 	s.newestSnapshots[position.Segment] = max(s.newestSnapshots[position.Segment], id.epoch)
-}
-
-// removeEntry removes a batch from the index if it is still at position.
-func (s *batchStore) removeEntry(groupID uint64, id itemID, position wal.Position) (isRemoved bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	ref := object.BatchRef{GroupID: groupID, BatchID: id.sequence}
-	if s.entries[ref].position != position {
-		return false
-	}
-	delete(s.entries, ref)
-	if bucket := s.buckets[bucketKey{groupID, id.getBucket()}]; bucket != nil {
-		bucket.removeItem(id)
-		bucket.ids = slices.DeleteFunc(bucket.ids, func(other itemID) bool { return other == id })
-	}
-	return true
 }
 
 func (s *batchStore) storeItems(groupID uint64, items []*blobpb.Item) error {
@@ -128,18 +127,25 @@ func (s *batchStore) storeItemsOfGroups(getGroupID func(index int) uint64, items
 
 // readItem ignores id.epoch, since a batch id is unique by itself.
 func (s *batchStore) readItem(groupID uint64, id itemID) (*blobpb.Item, error) {
+	ref, wasDamaged := object.BatchRef{GroupID: groupID, BatchID: id.sequence}, false
 	s.mutex.Lock()
-	entry, exists := s.entries[object.BatchRef{GroupID: groupID, BatchID: id.sequence}]
-	s.mutex.Unlock()
+	entry, exists := s.entries[ref]
 	if !exists {
+		entry, wasDamaged = s.damaged[ref]
+	}
+	s.mutex.Unlock()
+	if !exists && !wasDamaged {
 		return nil, nil
 	}
 	id.epoch = entry.newestSnapshot
 	item, err := readItemAt(s.log, entry.position, groupID, id)
+	if err == nil && wasDamaged {
+		s.addEntry(groupID, id, entry.position)
+	}
 	if !isDamage(err) {
 		return item, err
 	}
-	if s.removeEntry(groupID, id, entry.position) && id.epoch >= s.getFloor() {
+	if s.markDamaged(groupID, id, entry.position) && id.epoch >= s.getFloor() {
 		s.onDamage(groupID, id, err)
 	}
 	return nil, nil
@@ -203,6 +209,9 @@ func (s *batchStore) dropGroup(groupID uint64) error {
 func (s *batchStore) dropBuckets(isDropped func(bucketKey) bool) {
 	s.mutex.Lock()
 	keys := slices.Collect(maps.Keys(s.buckets))
+	maps.DeleteFunc(s.damaged, func(ref object.BatchRef, entry batchEntry) bool {
+		return isDropped(bucketKey{ref.GroupID, entry.newestSnapshot >> bucketShift})
+	})
 	s.mutex.Unlock()
 	for _, key := range keys {
 		if !isDropped(key) {
@@ -222,12 +231,12 @@ func (s *batchStore) dropBuckets(isDropped func(bucketKey) bool) {
 // reclaimBelow removes the segments in which every batch has a newest snapshot below floor.
 func (s *batchStore) reclaimBelow(floor uint64) error {
 	s.dropBuckets(func(key bucketKey) bool { return key.bucket < floor>>bucketShift })
-	segments := s.log.ListSegments()
+	segments, unindexed := s.log.ListSegments(), s.unindexed.listSegments()
 	indexedBelow := s.tracker.observeSegment(segments[len(segments)-1].Number)
 	for _, segment := range segments {
 		s.mutex.Lock()
 		newestSnapshot, hasBatches := s.newestSnapshots[segment.Number]
-		isGarbage := segment.Number < indexedBelow && (!hasBatches || newestSnapshot < floor)
+		isGarbage := segment.Number < indexedBelow && (!hasBatches || newestSnapshot < floor) && !slices.Contains(unindexed, segment.Number)
 		if isGarbage {
 			delete(s.newestSnapshots, segment.Number)
 		}

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 )
 
@@ -16,7 +18,7 @@ import (
 func BenchmarkStoreChunks(b *testing.B) {
 	for _, shape := range []struct{ chunkCount, chunkBytes int }{{400, 2048}, {1, MaxChunkBytes}} {
 		b.Run(fmt.Sprintf("%dx%d", shape.chunkCount, shape.chunkBytes), func(b *testing.B) {
-			env := environment.Environment{FS: vfs.Default, Logger: slog.Default(), OnFatal: func(err error) { b.Error(err) }}
+			env := environment.Environment{View: topology.NewView(topology.NewMap(&topologypb.ClusterMap{})), FS: vfs.Default, Logger: slog.Default(), OnFatal: func(err error) { b.Error(err) }}
 			store, err := openChunkStore(env, b.TempDir(), chunkListener{}, false)
 			requireNoError(b, err)
 			b.Cleanup(func() { requireNoError(b, store.close()) })

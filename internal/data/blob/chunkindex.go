@@ -39,16 +39,25 @@ type chunkEntry struct {
 	position wal.Position
 	// sweptAt is the lease floor of the sweep that left a tombstone.
 	sweptAt uint64
+	// isDamaged says that the last read of position failed. It is stored as a trailing byte.
+	isDamaged bool
 }
 
 func (e chunkEntry) isTombstone() bool { return e.position.Segment == 0 }
+
+// isPresent reports whether the chunk is part of the inventory.
+func (e chunkEntry) isPresent() bool { return !e.isTombstone() && !e.isDamaged }
 
 func (e chunkEntry) appendValue(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, e.position.Segment)
 	if e.isTombstone() {
 		return binary.AppendUvarint(buffer, e.sweptAt)
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(e.position.Offset)), uint64(e.position.Length))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(e.position.Offset)), uint64(e.position.Length))
+	if e.isDamaged {
+		buffer = append(buffer, 1)
+	}
+	return buffer
 }
 
 func appendChunkKey(buffer []byte, groupID uint64, id itemID) []byte {
@@ -65,6 +74,7 @@ func decodeChunkEntry(key, value []byte) (chunkEntry, error) {
 		entry.sweptAt = reader.ReadUvarint()
 	} else {
 		entry.position.Offset, entry.position.Length = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
+		entry.isDamaged = len(reader.GetRemaining()) > 0 && reader.ReadUint8() != 0
 	}
 	return entry, reader.Finish()
 }
@@ -225,6 +235,16 @@ func (x *chunkIndex) setEntries(entries []chunkEntry) error {
 			setEntry(batch, entry)
 		}
 		return nil
+	})
+}
+
+func (x *chunkIndex) addEntryIfAbsent(entry chunkEntry) error {
+	return x.commitBatch(func(batch *pebble.Batch) error {
+		current, err := x.findEntry(entry.groupID, entry.id)
+		if err == nil && current == (chunkEntry{}) {
+			setEntry(batch, entry)
+		}
+		return err
 	})
 }
 

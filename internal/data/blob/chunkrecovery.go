@@ -63,7 +63,7 @@ func recoverChunkStore(env environment.Environment, directory, indexDirectory st
 	}
 	s := &chunkStore{
 		env: env, directory: directory, index: index, onDamage: listener.onItemDamage,
-		compactionLock: make(chan struct{}, 1), buckets: map[uint64]map[uint64]*chunkBucket{},
+		compactionLock: make(chan struct{}, 1), buckets: map[uint64]map[uint64]*chunkBucket{}, damageCandidates: map[uint64]map[itemID]uint64{},
 	}
 	s.mayHaveGarbage.Store(true)
 	if err = s.replayPacks(listener.onSegmentDamage); err == nil {
@@ -93,7 +93,11 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 	}
 	options := wal.Options{
 		FS: s.env.FS, Directory: s.env.FS.PathJoin(s.directory, "packs"), SegmentBytes: packBytes,
-		ReplayFrom: checkpoint, Salvage: true, OnDamage: onDamage, ShouldPace: s.env.Background.IsServingCommits,
+		ReplayFrom: checkpoint, Salvage: true, ShouldPace: s.env.Background.IsServingCommits, IsSoleCopy: func() bool { return mayHoldSoleCopy(s.env) },
+		OnDamage: func(pack uint64, err error) {
+			s.unindexed.addSegment(pack, err)
+			onDamage(pack, err)
+		},
 	}
 	var entries []chunkEntry
 	s.packs, err = wal.Open(options, func(position wal.Position, record []byte) error {
@@ -114,7 +118,8 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 	}
 	s.tracker = newAppendTracker(s.packs)
 	s.checkpoint.Store(s.tracker.observeSegment(0))
-	return s.index.writeCheckpoint(s.checkpoint.Load())
+	_, err = s.writeCheckpoint(s.checkpoint.Load())
+	return err
 }
 
 // verifyIndex reads the whole index. That verifies its checksums, computes the digests, and finds
@@ -130,7 +135,9 @@ func (s *chunkStore) verifyIndex(onDamage func(uint64, error)) error {
 	var dangling []chunkEntry
 	err := s.index.scanAll(func(entry chunkEntry) bool {
 		bucket := s.getBucket(entry.groupID, entry.id)
-		if !entry.isTombstone() {
+		if entry.isDamaged {
+			s.addDamageCandidate(entry)
+		} else if entry.isPresent() {
 			bucket.addItem(entry.id)
 			if int64(entry.position.Offset)+wal.RecordOverheadBytes+int64(entry.position.Length) > packSizes[entry.position.Segment] {
 				dangling = append(dangling, entry)
@@ -142,7 +149,7 @@ func (s *chunkStore) verifyIndex(onDamage func(uint64, error)) error {
 		return err
 	}
 	for _, entry := range dangling {
-		if err := s.dropDamagedEntry(entry, fmt.Errorf("pack %d is missing or short: %w", entry.position.Segment, wal.ErrCorrupt)); err != nil {
+		if err := s.markDamaged(entry, fmt.Errorf("pack %d is missing or short: %w", entry.position.Segment, wal.ErrCorrupt)); err != nil {
 			return err
 		}
 	}
@@ -158,8 +165,8 @@ func (s *chunkStore) close() error {
 	if err == nil && s.index.checkError(nil) == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
 		defer cancel()
-		checkpoint := packs[len(packs)-1].Number + 1
-		if err = s.index.writeCheckpoint(checkpoint); err == nil {
+		var checkpoint uint64
+		if checkpoint, err = s.writeCheckpoint(packs[len(packs)-1].Number + 1); err == nil {
 			err = s.index.flush(ctx)
 		}
 		if err == nil {

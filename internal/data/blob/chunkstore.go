@@ -28,7 +28,8 @@ type chunkStore struct {
 	index     *chunkIndex
 	tracker   *appendTracker
 	onDamage  func(groupID uint64, id itemID, err error)
-	// checkpoint is the last value written to the index.
+	unindexed unindexedSegments
+	// checkpoint is the last argument of writeCheckpoint.
 	checkpoint atomic.Uint64
 	// mayHaveGarbage is set when an index row stops pointing to a pack record.
 	mayHaveGarbage atomic.Bool
@@ -42,6 +43,10 @@ type chunkStore struct {
 	mutex sync.Mutex
 	// buckets is keyed by group id, then by bucket.
 	buckets map[uint64]map[uint64]*chunkBucket
+	// damageCandidates is keyed by group id, and includes every row with isDamaged. Each value is
+	// damageCount at the time of that damage.
+	damageCandidates map[uint64]map[itemID]uint64
+	damageCount      uint64
 }
 
 // getBucket creates the bucket if needed. The caller holds s.mutex.
@@ -113,7 +118,7 @@ func (s *chunkStore) writeChunks(getGroupID func(index int) uint64, items []*blo
 	if s.checkpoint.Swap(indexedBelow) == indexedBelow {
 		return nil
 	}
-	if err := s.index.writeCheckpoint(indexedBelow); err != nil || indexedBelow%packsPerIndexFlush != 0 {
+	if _, err := s.writeCheckpoint(indexedBelow); err != nil || indexedBelow%packsPerIndexFlush != 0 {
 		return err
 	}
 	_, err = s.index.database.AsyncFlush()
@@ -121,32 +126,24 @@ func (s *chunkStore) writeChunks(getGroupID func(index int) uint64, items []*blo
 }
 
 func (s *chunkStore) readItem(groupID uint64, id itemID) (*blobpb.Item, error) {
-	// Another iteration needs a concurrent relocation or rewrite of this chunk.
-	for {
+	// A second read needs a concurrent relocation or rewrite of this chunk.
+	for failedPosition := (wal.Position{}); ; {
 		entry, err := s.index.findEntry(groupID, id)
-		if err != nil || entry.isTombstone() {
+		if err != nil || entry.isTombstone() || entry.position == failedPosition {
 			return nil, err
 		}
 		item, err := readItemAt(s.packs, entry.position, groupID, id)
+		if err == nil && entry.isDamaged {
+			_, err = s.setDamaged(entry, false)
+		}
 		if !isDamage(err) {
 			return item, err
 		}
-		if err := s.dropDamagedEntry(entry, err); err != nil {
+		if err := s.markDamaged(entry, err); err != nil {
 			return nil, err
 		}
+		failedPosition = entry.position
 	}
-}
-
-// dropDamagedEntry does nothing if the chunk has moved since entry was read.
-func (s *chunkStore) dropDamagedEntry(entry chunkEntry, damage error) error {
-	entries := []chunkEntry{entry}
-	droppedCount, err := s.index.replaceEntries(entries, func(int) (chunkEntry, bool) { return chunkEntry{}, false })
-	if err == nil && droppedCount > 0 {
-		s.invalidateDigests(entries)
-		s.mayHaveGarbage.Store(true)
-		s.onDamage(entry.groupID, entry.id, damage)
-	}
-	return err
 }
 
 func (s *chunkStore) getDigests(groupID uint64) ([]*blobpb.Digest, error) {
@@ -162,7 +159,7 @@ func (s *chunkStore) getDigests(groupID uint64) ([]*blobpb.Digest, error) {
 			current.digest = digest{}
 			start, end := getBucketBounds(number)
 			err := s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
-				if !entry.isTombstone() {
+				if entry.isPresent() {
 					current.addItem(entry.id)
 				}
 				return true
@@ -185,7 +182,7 @@ func (s *chunkStore) listItems(groupID uint64, start itemID) ([]itemID, error) {
 	var ids []itemID
 	_, end := getBucketBounds(start.getBucket())
 	err := s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
-		if !entry.isTombstone() {
+		if entry.isPresent() {
 			ids = append(ids, entry.id)
 		}
 		return len(ids) < listPageItems
@@ -200,7 +197,7 @@ func (s *chunkStore) findMissing(groupID uint64, ids []itemID) ([]itemID, error)
 	var missing []itemID
 	err := s.index.scanGroup(groupID, ids[0], ids[len(ids)-1].getSuccessor(), func(entry chunkEntry) bool {
 		for ; len(ids) > 0 && compareItemIDs(ids[0], entry.id) <= 0; ids = ids[1:] {
-			if ids[0] != entry.id {
+			if ids[0] != entry.id || entry.isDamaged {
 				missing = append(missing, ids[0])
 			}
 		}
@@ -220,6 +217,7 @@ func (s *chunkStore) dropGroup(groupID uint64) error {
 	s.mutex.Lock()
 	_, exists := s.buckets[groupID]
 	delete(s.buckets, groupID)
+	delete(s.damageCandidates, groupID)
 	s.mutex.Unlock()
 	if !exists {
 		return nil

@@ -27,9 +27,15 @@ type packUsage struct {
 	wal.SegmentInfo
 	liveBytes  int64
 	entryCount int
+	// isUnindexed says that the pack may have further chunks, so it is never removed.
+	isUnindexed bool
 }
 
 func (u packUsage) isSparse(livePercent int64) bool {
+	if u.isUnindexed {
+		// With its readable chunks elsewhere, an operator can remove the file.
+		return u.entryCount > 0 && livePercent != fullDiskMaxLivePercent
+	}
 	return u.IsDamaged || u.liveBytes*100 <= (u.Bytes-wal.SegmentOverheadBytes)*livePercent
 }
 
@@ -96,8 +102,10 @@ func (s *chunkStore) runCompactionRound(ctx context.Context, livePercent int64, 
 func (s *chunkStore) measurePacks(packs []wal.SegmentInfo) ([]packUsage, error) {
 	usages := make([]packUsage, len(packs))
 	usagesByNumber := make(map[uint64]*packUsage, len(packs))
+	unindexed := s.unindexed.listSegments()
 	for index, pack := range packs {
 		usages[index].SegmentInfo = pack
+		_, usages[index].isUnindexed = slices.BinarySearch(unindexed, pack.Number)
 		usagesByNumber[pack.Number] = &usages[index]
 	}
 	return usages, s.index.scanAll(func(entry chunkEntry) bool {
@@ -110,6 +118,7 @@ func (s *chunkStore) measurePacks(packs []wal.SegmentInfo) ([]packUsage, error) 
 }
 
 // removePacks handles the victims in order, so that the emptiest free the space for the others' copies.
+// It keeps a pack that has an unreadable chunk.
 func (s *chunkStore) removePacks(ctx context.Context, victims []packUsage) error {
 	if len(victims) == 0 {
 		return nil
@@ -130,6 +139,7 @@ func (s *chunkStore) removePacks(ctx context.Context, victims []packUsage) error
 	for _, victim := range victims {
 		entries := entriesByPack[victim.Number]
 		slices.SortFunc(entries, func(a, b chunkEntry) int { return cmp.Compare(a.position.Offset, b.position.Offset) })
+		isRetained := victim.isUnindexed
 		for len(entries) > 0 {
 			count, byteCount := 0, 0
 			for ; count < min(len(entries), indexBatchEntries) && byteCount < MaxChunkBytes; count++ {
@@ -138,14 +148,18 @@ func (s *chunkStore) removePacks(ctx context.Context, victims []packUsage) error
 			if err := s.env.Background.WaitForBytes(ctx, byteCount); err != nil {
 				return err
 			}
-			if err := s.relocateChunks(entries[:count]); err != nil {
+			isComplete, err := s.relocateChunks(entries[:count])
+			if err != nil {
 				return err
 			}
-			entries = entries[count:]
+			entries, isRetained = entries[count:], isRetained || !isComplete
 		}
 		// After a crash, no index row may point to the removed pack.
 		if err := s.index.flush(ctx); err != nil {
 			return err
+		}
+		if isRetained {
+			continue
 		}
 		if err := s.packs.RemoveSegment(victim.Number); err != nil {
 			return reportLogFailure(s.env, s.packs, err)
@@ -155,24 +169,25 @@ func (s *chunkStore) removePacks(ctx context.Context, victims []packUsage) error
 }
 
 // relocateChunks copies chunks to the active pack. A row that changes meanwhile keeps that change.
-func (s *chunkStore) relocateChunks(entries []chunkEntry) error {
+// isComplete is false if a chunk was unreadable.
+func (s *chunkStore) relocateChunks(entries []chunkEntry) (isComplete bool, err error) {
 	var sources []chunkEntry
 	var items []*blobpb.Item
 	for _, entry := range entries {
 		item, err := readItemAt(s.packs, entry.position, entry.groupID, entry.id)
 		if isDamage(err) {
-			err = s.dropDamagedEntry(entry, err)
+			err = s.markDamaged(entry, err)
 		} else if err == nil {
 			sources, items = append(sources, entry), append(items, item)
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
 	if len(items) == 0 {
-		return nil
+		return false, nil
 	}
-	return s.writeChunks(func(index int) uint64 { return sources[index].groupID }, items, func(copies []chunkEntry) error {
+	return len(items) == len(entries), s.writeChunks(func(index int) uint64 { return sources[index].groupID }, items, func(copies []chunkEntry) error {
 		_, err := s.index.replaceEntries(sources, func(index int) (chunkEntry, bool) { return copies[index], true })
 		return err
 	})

@@ -35,12 +35,12 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	defer cancel()
 	h.mutex.Lock()
 	state.cancelComparison = cancel
-	damageCount := state.damageCount
+	damageCount, wasVerified := state.damageCount, state.verificationID != 0
+	h.mutex.Unlock()
 	var sources comparisonSources
 	if slices.Contains(group.Members, h.env.NodeID) {
-		sources.addMember(state.verificationID != 0)
+		sources.addMember(wasVerified, h.hasUnreadableData(group.Id))
 	}
-	h.mutex.Unlock()
 
 	var errs []error
 	for _, index := range rand.Perm(len(group.Members)) {
@@ -52,19 +52,27 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 			sources.removedCount++
 		} else if !h.env.Peers.IsHealthy(member) {
 			unreachable = append(unreachable, member)
-		} else if isVerified, err := h.copyFromMember(ctx, group, member, state); err == nil {
-			sources.addMember(isVerified)
+		} else if isVerified, hasUnreadableData, err := h.copyFromMember(ctx, group, member, state); err == nil {
+			sources.addMember(isVerified, hasUnreadableData)
 		} else if h.env.Peers.IsHealthy(member) {
 			errs = append(errs, fmt.Errorf("copy from node %d: %w", member, err))
 		} else {
 			unreachable = append(unreachable, member)
 		}
 	}
+	unreadable, err := h.countUnreadable(group.Id)
+	if err != nil {
+		return unreachable, err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	state.unreadableItemCount = unreadable.itemCount
 	if sources.isSufficient(group) && len(errs) == 0 {
-		h.mutex.Lock()
 		state.isCompared, state.comparedEpoch, state.isCopying, state.repairedCount = true, group.Epoch, false, damageCount
-		state.setVerified(sources.isProof(group) && state.damageCount == damageCount)
-		h.mutex.Unlock()
+		state.setVerified(sources.isProof(group) && state.damageCount == damageCount && unreadable.itemCount == 0)
+	}
+	if state.verificationID == 0 && sources.unreadableCount+unreadable.itemCount > 0 {
+		errs = append(errs, fmt.Errorf("%d members have unreadable data, and this node has %d unreadable items", sources.unreadableCount, unreadable.itemCount))
 	}
 	return unreachable, errors.Join(errs...)
 }
@@ -83,21 +91,22 @@ type inventoryCopier struct {
 	source *transport.Peer
 }
 
-// copyFromMember reports whether the inventory of member was verified throughout the copy.
-func (h *Holder) copyFromMember(ctx context.Context, group *topologypb.BlobGroup, member topology.NodeID, state *groupState) (isVerified bool, err error) {
+// copyFromMember reports whether the inventory of member was verified throughout the copy, and whether it
+// omitted unreadable data.
+func (h *Holder) copyFromMember(ctx context.Context, group *topologypb.BlobGroup, member topology.NodeID, state *groupState) (isVerified, hasUnreadableData bool, err error) {
 	source, request := h.env.Peers.GetPeer(member), &blobpb.GetVerificationRequest{GroupId: group.Id}
 	before, err := callWithTimeout(ctx, getVerificationMethod.Call, source, request)
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	for _, kind := range itemKinds {
 		copier := inventoryCopier{holder: h, group: group, state: state, kind: kind, source: source}
 		if err := copier.copyInventory(ctx); err != nil {
-			return false, err
+			return false, false, err
 		}
 	}
 	after, err := callWithTimeout(ctx, getVerificationMethod.Call, source, request)
-	return before.VerificationId != 0 && before.VerificationId == after.GetVerificationId(), err
+	return before.VerificationId != 0 && before.VerificationId == after.GetVerificationId(), before.HasUnreadableData || after.GetHasUnreadableData(), err
 }
 
 func callWithTimeout[Request, Response any](ctx context.Context, call func(context.Context, *transport.Peer, *Request) (*Response, error), peer *transport.Peer, request *Request) (*Response, error) {

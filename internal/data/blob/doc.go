@@ -10,8 +10,8 @@
 //     node copies at least that many inventories at its own epoch before it reports the group.
 //   - That holds only for members that have lost nothing. A member is unverified from its start and from
 //     any damage, until it has compared with that many verified members, or with all members.
-//   - Every read verifies a checksum. A damaged copy is dropped and fetched again, and never sent.
-//     One holder's "missing" is never final.
+//   - Every read verifies a checksum. A damaged copy is fetched again and never sent. It is kept until
+//     then, because the error may be transient. One holder's "missing" is never final.
 //   - An item is deleted only by a sweep, by the bundle floor, or when its holder has left the group
 //     and write_quorum members have confirmed that they have it.
 //   - Compaction makes a copy and its index entry durable before it removes the original.

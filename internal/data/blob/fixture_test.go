@@ -198,7 +198,7 @@ func (f *fixture) requireChunks(id uint64, chunks []storedChunk) {
 func (f *fixture) countLocalChunks(id uint64, chunks []storedChunk) (count int) {
 	_ = f.holders[id].useChunks(func(store *chunkStore) error {
 		for _, chunk := range chunks {
-			if entry, err := store.index.findEntry(chunk.ref.GroupID, convertChunkID(chunk.ref.ID)); err == nil && !entry.isTombstone() {
+			if entry, err := store.index.findEntry(chunk.ref.GroupID, convertChunkID(chunk.ref.ID)); err == nil && entry.isPresent() {
 				count++
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -57,10 +58,29 @@ func (h *Holder) sendToMember(ctx context.Context, group *topologypb.BlobGroup, 
 }
 
 func (s inventorySender) sendInventory(ctx context.Context) error {
+	// An item may become damaged, or readable again, while the buckets are listed.
+	damageErr := s.sendDamagedItems(ctx)
 	local, remote, err := s.holder.exchangeDigests(ctx, s.group, s.kind, s.target)
 	buckets := findDifferingBuckets(remote, local)
 	for index := 0; index < len(buckets) && err == nil; index++ {
 		err = s.sendBucket(ctx, buckets[index])
+	}
+	if err = errors.Join(err, damageErr); err != nil {
+		return err
+	}
+	return s.sendDamagedItems(ctx)
+}
+
+func (s inventorySender) sendDamagedItems(ctx context.Context) error {
+	var ids []itemID
+	err := s.holder.useInventory(s.kind, func(store inventory) (err error) {
+		ids, err = store.listDamagedItems(s.group.Id)
+		return err
+	})
+	for page := range slices.Chunk(ids, listPageItems) {
+		if err == nil {
+			err = s.sendMissingItems(ctx, page)
+		}
 	}
 	return err
 }
@@ -83,17 +103,33 @@ func (s inventorySender) sendBucket(ctx context.Context, bucket uint64) error {
 	return nil
 }
 
-// sendMissingItems skips items that the local node has dropped since it listed them.
+// sendMissingItems skips items that have become garbage, and fails if the target lacks an unreadable one.
 func (s inventorySender) sendMissingItems(ctx context.Context, ids []itemID) error {
 	missing, err := s.callHandOff(ctx, ids, nil)
 	for len(missing) > 0 && err == nil {
 		var batch *blobpb.FetchResponse
 		if batch, err = s.holder.readItems(s.group.Id, s.kind, missing, targetFetchBytes); err == nil {
-			missing = missing[batch.ExaminedCount:]
 			_, err = s.callHandOff(ctx, nil, batch.Items)
+			if err == nil && len(batch.Items) < int(batch.ExaminedCount) {
+				err = s.checkUndamaged(missing[:batch.ExaminedCount])
+			}
+			missing = missing[batch.ExaminedCount:]
 		}
 	}
 	return err
+}
+
+// checkUndamaged returns an error if the local copy of one of ids is damaged.
+func (s inventorySender) checkUndamaged(ids []itemID) error {
+	return s.holder.useInventory(s.kind, func(store inventory) error {
+		damagedIDs, err := store.listDamagedItems(s.group.Id)
+		for _, id := range ids {
+			if _, isDamaged := slices.BinarySearchFunc(damagedIDs, id, compareItemIDs); isDamaged {
+				return fmt.Errorf("item %v is unreadable, and the member lacks it", id)
+			}
+		}
+		return err
+	})
 }
 
 // callHandOff stores items on the target, and returns those of offeredIDs that it lacks.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
@@ -30,7 +32,7 @@ type Holder struct {
 
 	chunkAdmission, batchAdmission *diskQueues
 
-	indexDamaged, scrubRequested, compactionRequested lifetime.Signal
+	indexDamaged, scrubRequested, compactionRequested, rereadRequested lifetime.Signal
 	// damagedItemCount limits logging when a whole pack is lost.
 	damagedItemCount atomic.Uint64
 
@@ -45,7 +47,8 @@ type Holder struct {
 func OpenHolder(env environment.Environment, directory string) (*Holder, error) {
 	h := &Holder{
 		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(),
-		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), compactionRequested: lifetime.NewSignal(), groups: map[uint64]*groupState{},
+		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), compactionRequested: lifetime.NewSignal(),
+		rereadRequested: lifetime.NewSignal(), groups: map[uint64]*groupState{},
 		chunkAdmission: newDiskQueues(env.GetMemoryBytes(), chunkWriteMemoryDivisor), batchAdmission: newDiskQueues(env.GetMemoryBytes(), batchWriteMemoryDivisor),
 	}
 	var err error
@@ -64,6 +67,7 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 	h.tasks.Start(h.detectSuspends)
 	h.tasks.Start(h.maintainChunks)
 	h.tasks.Start(h.scrubPeriodically)
+	h.tasks.Start(h.runRereads)
 	return h, nil
 }
 
@@ -79,6 +83,7 @@ func (h *Holder) openChunks(discardIndex bool) error {
 		onSegmentDamage: func(segment uint64, err error) {
 			h.env.Logger.Error("chunk pack is damaged; copying its chunks from other members", "pack", segment, "error", err)
 			h.scrubRequested.Send()
+			h.compactionRequested.Send()
 		},
 		onIndexDamage: func(err error) {
 			h.env.Logger.Error("chunk index is damaged", "error", err.Error())
@@ -88,6 +93,7 @@ func (h *Holder) openChunks(discardIndex bool) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.chunks = chunks
+	h.rereadRequested.Send()
 	return err
 }
 
@@ -169,10 +175,16 @@ func (h *Holder) maintainChunks(ctx context.Context) {
 func (h *Holder) handleItemDamage(groupID uint64, id itemID, err error) {
 	h.metrics.damagedItems.Inc()
 	if count := h.damagedItemCount.Add(1); count <= 100 || count%1000 == 0 {
-		h.env.Logger.Error("dropped a damaged copy; fetching it from other members",
+		h.env.Logger.Error("a copy is damaged or unreadable; keeping it until another member has replaced it",
 			"group", groupID, "epoch", id.epoch, "sequence", id.sequence, "damaged_count", count, "error", err)
 	}
 	h.requestComparison(groupID, true)
+	h.rereadRequested.Send()
+}
+
+// mayHoldSoleCopy reports whether a write may be acknowledged with no copy but this node's.
+func mayHoldSoleCopy(env environment.Environment) bool {
+	return slices.ContainsFunc(env.View.GetState().Map.BlobGroups, func(group *topologypb.BlobGroup) bool { return group.WriteQuorum == 1 })
 }
 
 // reportLogFailure stops the node if err has failed the log for good. It returns err.

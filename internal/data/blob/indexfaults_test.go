@@ -18,6 +18,8 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/testing/faultfs"
 )
@@ -34,7 +36,7 @@ type indexFaultRun struct {
 
 // useStore opens the store, runs operation and closes it. It returns the first error.
 func (r *indexFaultRun) useStore(operation func(*chunkStore) error) error {
-	env := environment.Environment{FS: r.fs, Logger: slog.New(slog.DiscardHandler), OnFatal: func(error) { r.isReported.Store(true) }}
+	env := environment.Environment{View: topology.NewView(topology.NewMap(&topologypb.ClusterMap{})), FS: r.fs, Logger: slog.New(slog.DiscardHandler), OnFatal: func(error) { r.isReported.Store(true) }}
 	store, err := openChunkStore(env, "/chunks", chunkListener{
 		onItemDamage:    func(_ uint64, id itemID, err error) { r.t.Errorf("chunk %v was dropped: %v", id, err) },
 		onSegmentDamage: func(_ uint64, err error) { r.t.Errorf("a pack was taken for damaged: %v", err) },

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"cmp"
+	"context"
 	"math/bits"
 	"slices"
 	"sync"
@@ -14,7 +15,7 @@ import (
 type inventory interface {
 	// storeItems returns once the items are durable and visible to the other methods.
 	storeItems(groupID uint64, items []*blobpb.Item) error
-	// readItem returns nil if the item is absent, or was damaged and has been dropped.
+	// readItem returns nil if the item is absent or damaged. A damaged item that it can read is present again.
 	readItem(groupID uint64, id itemID) (*blobpb.Item, error)
 	// getDigests returns the digest of each bucket that has items, in ascending order.
 	getDigests(groupID uint64) ([]*blobpb.Digest, error)
@@ -22,6 +23,12 @@ type inventory interface {
 	listItems(groupID uint64, start itemID) ([]itemID, error)
 	// findMissing returns those of the ascending ids that are neither present nor known to be garbage.
 	findMissing(groupID uint64, ids []itemID) ([]itemID, error)
+	// listDamagedItems returns, in ascending order, the items whose last read failed. The methods above omit them.
+	listDamagedItems(groupID uint64) ([]itemID, error)
+	getUnindexedSegments() *unindexedSegments
+	// resolveUnindexedSegments indexes what has become readable in those segments. With isReplaced, it
+	// then permits their removal.
+	resolveUnindexedSegments(ctx context.Context, isReplaced bool)
 	listGroups() []uint64
 	dropGroup(groupID uint64) error
 }

@@ -142,7 +142,7 @@ func readItemAt(log *wal.Log, position wal.Position, groupID uint64, id itemID) 
 	return item, nil
 }
 
-// isDamage reports whether a read error means that the copy is lost, as opposed to a transient
+// isDamage reports whether a read error means that the copy needs a replacement, as opposed to a
 // failure such as a lack of file descriptors.
 func isDamage(err error) bool {
 	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, wal.ErrSegmentRemoved) ||

@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -41,8 +42,10 @@ type groupState struct {
 	emptyEpoch uint64
 	// isCopying is set from the discovery of a missing item to the end of a successful comparison.
 	isCopying bool
-	// A dropped copy raises damageCount; a successful comparison raises repairedCount to match.
+	// A damaged copy raises damageCount; a successful comparison raises repairedCount to match.
 	damageCount, repairedCount uint64
+	// unreadableItemCount is the number of damaged items that the last comparison did not replace.
+	unreadableItemCount int
 	// verificationID is 0 while the node's inventory is unverified.
 	verificationID uint64
 	// handoffEpoch is the last epoch at which write_quorum members had every local item, or 0.
@@ -56,6 +59,10 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	report.CopiedGroups, report.EmptyGroups, report.IncompleteGroups, report.UnverifiedGroups, report.HandedOffGroups = nil, nil, nil, nil, nil
+	report.UnreadableItemCount, report.UnindexedSegmentCount = 0, uint64(h.countUnindexedSegments())
+	for _, state := range h.groups {
+		report.UnreadableItemCount += uint64(state.unreadableItemCount)
+	}
 	for _, group := range clusterMap.BlobGroups {
 		state := h.groups[group.Id]
 		isComplete := state != nil && state.isCompared && state.comparedEpoch == group.Epoch && !state.isCopying && state.damageCount == state.repairedCount
@@ -71,13 +78,13 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 		if (state == nil || state.verificationID == 0) && h.isAssigned(group) {
 			report.UnverifiedGroups = append(report.UnverifiedGroups, group.Id)
 		}
-		if (state == nil || state.handoffEpoch == group.Epoch) && slices.Contains(group.PendingHandoffs, h.env.NodeID) {
+		if (state == nil || state.handoffEpoch == group.Epoch) && report.UnindexedSegmentCount == 0 && slices.Contains(group.PendingHandoffs, h.env.NodeID) {
 			report.HandedOffGroups = append(report.HandedOffGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
 		}
 	}
 }
 
-// requestComparison schedules a comparison of the group. isDamaged says that a copy was dropped.
+// requestComparison schedules a comparison of the group. isDamaged says that a copy is unreadable.
 func (h *Holder) requestComparison(groupID uint64, isDamaged bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -206,6 +213,9 @@ func (h *Holder) checkSealedGroup(group *topologypb.BlobGroup, state *groupState
 		if err != nil || hasItems {
 			return err
 		}
+	}
+	if h.hasUnreadableData(group.Id) {
+		return fmt.Errorf("sealed blob group %d may have unreadable items", group.Id)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -29,7 +29,7 @@ type scrubCursor struct {
 	bucket  uint64
 }
 
-// Scrub reads every copy on this node, and drops and fetches again the damaged ones. It returns
+// Scrub reads every copy on this node, and fetches again the damaged ones. It returns
 // before those fetches end. A holder also scrubs by itself, daily and at a lower rate.
 func (h *Holder) Scrub(ctx context.Context) error {
 	return h.scrubFrom(ctx, scrubCursor{}, nil, func(scrubCursor) {})
@@ -117,15 +117,7 @@ func (h *Holder) scrubBucket(ctx context.Context, store inventory, groupID, buck
 			return err
 		}
 		for _, id := range ids {
-			item, err := store.readItem(groupID, id)
-			cost := max(len(item.GetData()), minScrubItemBytes)
-			if err == nil {
-				err = limiter.WaitForBytes(ctx, cost)
-			}
-			if err == nil {
-				err = h.env.Background.WaitForBytes(ctx, cost)
-			}
-			if err != nil {
+			if err := h.scrubItem(ctx, store, groupID, id, limiter); err != nil {
 				return err
 			}
 		}
@@ -135,6 +127,18 @@ func (h *Holder) scrubBucket(ctx context.Context, store inventory, groupID, buck
 		start = ids[len(ids)-1].getSuccessor()
 	}
 	return nil
+}
+
+func (h *Holder) scrubItem(ctx context.Context, store inventory, groupID uint64, id itemID, limiter *throttle.Limiter) error {
+	item, err := store.readItem(groupID, id)
+	cost := max(len(item.GetData()), minScrubItemBytes)
+	if err == nil {
+		err = limiter.WaitForBytes(ctx, cost)
+	}
+	if err == nil {
+		err = h.env.Background.WaitForBytes(ctx, cost)
+	}
+	return err
 }
 
 // limitToLifetime returns a context that also ends when the holder closes.

@@ -16,9 +16,14 @@ type comparisonSources struct {
 	comparedCount, verifiedCount int
 	// removedCount is the number of members that have left the cluster, whose data no comparison can cover.
 	removedCount int
+	// unreadableCount is the number of compared members whose inventories omit unreadable data.
+	unreadableCount int
 }
 
-func (s *comparisonSources) addMember(isVerified bool) {
+func (s *comparisonSources) addMember(isVerified, hasUnreadableData bool) {
+	if hasUnreadableData {
+		s.unreadableCount++
+	}
 	if s.comparedCount++; isVerified {
 		s.verifiedCount++
 	}
@@ -32,7 +37,8 @@ func (s comparisonSources) isSufficient(group *topologypb.BlobGroup) bool {
 
 // isProof reports whether no other member can have an acknowledged item that the sources lack.
 func (s comparisonSources) isProof(group *topologypb.BlobGroup) bool {
-	return s.verifiedCount > len(group.Members)-int(group.WriteQuorum) || s.comparedCount+s.removedCount == len(group.Members)
+	hasReadableCopies := s.unreadableCount == 0 || s.unreadableCount+s.removedCount < int(group.WriteQuorum)
+	return s.verifiedCount > len(group.Members)-int(group.WriteQuorum) || s.comparedCount+s.removedCount == len(group.Members) && hasReadableCopies
 }
 
 // setVerified keeps the verification id while the inventory stays verified. The caller holds Holder.mutex.
@@ -45,9 +51,9 @@ func (s *groupState) setVerified(isVerified bool) {
 }
 
 func (h *Holder) handleGetVerification(_ context.Context, request *blobpb.GetVerificationRequest) (*blobpb.GetVerificationResponse, error) {
+	response := &blobpb.GetVerificationResponse{HasUnreadableData: h.hasUnreadableData(request.GroupId)}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	response := &blobpb.GetVerificationResponse{}
 	if state := h.groups[request.GroupId]; state != nil {
 		response.VerificationId = state.verificationID
 	}

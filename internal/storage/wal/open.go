@@ -189,7 +189,7 @@ func closeSegment(file vfs.File, header segmentHeader, fileLength uint32) (lengt
 // With hasReadError, length includes unreadable bytes that may be no records.
 func syncTail(file vfs.File, header segmentHeader, fileLength uint32) (length uint32, hasReadError bool, err error) {
 	start := uint32(segmentHeaderBytes)
-	if header.state == stateActive {
+	if header.state != stateRotated {
 		start = max(start, header.length)
 	}
 	cached := &scanner{file: file, number: header.number, seed: header.getChecksumSeed(), end: fileLength}

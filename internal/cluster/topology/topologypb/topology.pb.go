@@ -1581,6 +1581,10 @@ type NodeReport struct {
 	UnverifiedGroups []uint64 `protobuf:"varint,30,rep,packed,name=unverified_groups,json=unverifiedGroups,proto3" json:"unverified_groups,omitempty"`
 	// Groups with a pending handoff of the node in which write_quorum members have all its items.
 	HandedOffGroups []*GroupEpoch `protobuf:"bytes,31,rep,name=handed_off_groups,json=handedOffGroups,proto3" json:"handed_off_groups,omitempty"`
+	// Chunks and batches that the node cannot read, and that no other member has supplied.
+	UnreadableItemCount uint64 `protobuf:"varint,70,opt,name=unreadable_item_count,json=unreadableItemCount,proto3" json:"unreadable_item_count,omitempty"`
+	// Packs and bundle log segments with unreadable records, of which no other copy is proven.
+	UnindexedSegmentCount uint64 `protobuf:"varint,71,opt,name=unindexed_segment_count,json=unindexedSegmentCount,proto3" json:"unindexed_segment_count,omitempty"`
 	// Counters since the process started.
 	CpuSeconds     float64 `protobuf:"fixed64,8,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	DiskWriteBytes uint64  `protobuf:"varint,9,opt,name=disk_write_bytes,json=diskWriteBytes,proto3" json:"disk_write_bytes,omitempty"`
@@ -1711,6 +1715,20 @@ func (x *NodeReport) GetHandedOffGroups() []*GroupEpoch {
 		return x.HandedOffGroups
 	}
 	return nil
+}
+
+func (x *NodeReport) GetUnreadableItemCount() uint64 {
+	if x != nil {
+		return x.UnreadableItemCount
+	}
+	return 0
+}
+
+func (x *NodeReport) GetUnindexedSegmentCount() uint64 {
+	if x != nil {
+		return x.UnindexedSegmentCount
+	}
+	return 0
 }
 
 func (x *NodeReport) GetCpuSeconds() float64 {
@@ -2330,7 +2348,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xbe\b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xaa\t\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2345,7 +2363,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x11incomplete_groups\x18\a \x03(\x04R\x10incompleteGroups\x12F\n" +
 	"\fempty_groups\x18\x0f \x03(\v2#.quire.internal.topology.GroupEpochR\vemptyGroups\x12+\n" +
 	"\x11unverified_groups\x18\x1e \x03(\x04R\x10unverifiedGroups\x12O\n" +
-	"\x11handed_off_groups\x18\x1f \x03(\v2#.quire.internal.topology.GroupEpochR\x0fhandedOffGroups\x12\x1f\n" +
+	"\x11handed_off_groups\x18\x1f \x03(\v2#.quire.internal.topology.GroupEpochR\x0fhandedOffGroups\x122\n" +
+	"\x15unreadable_item_count\x18F \x01(\x04R\x13unreadableItemCount\x126\n" +
+	"\x17unindexed_segment_count\x18G \x01(\x04R\x15unindexedSegmentCount\x12\x1f\n" +
 	"\vcpu_seconds\x18\b \x01(\x01R\n" +
 	"cpuSeconds\x12(\n" +
 	"\x10disk_write_bytes\x18\t \x01(\x04R\x0ediskWriteBytes\x12\x1b\n" +

@@ -505,6 +505,8 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.AppliedVersion = m.AppliedVersion
 	r.DurableVersion = m.DurableVersion
 	r.VoterVersion = m.VoterVersion
+	r.UnreadableItemCount = m.UnreadableItemCount
+	r.UnindexedSegmentCount = m.UnindexedSegmentCount
 	r.CpuSeconds = m.CpuSeconds
 	r.DiskWriteBytes = m.DiskWriteBytes
 	r.LogBytes = m.LogBytes
@@ -2159,6 +2161,20 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnindexedSegmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnindexedSegmentCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.UnreadableItemCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadableItemCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Incarnation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
@@ -3379,6 +3395,12 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 10
+	}
+	if m.UnreadableItemCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadableItemCount))
+	}
+	if m.UnindexedSegmentCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnindexedSegmentCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8158,6 +8180,44 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableItemCount", wireType)
+			}
+			m.UnreadableItemCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadableItemCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnindexedSegmentCount", wireType)
+			}
+			m.UnindexedSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnindexedSegmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13601,6 +13661,44 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableItemCount", wireType)
+			}
+			m.UnreadableItemCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadableItemCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnindexedSegmentCount", wireType)
+			}
+			m.UnindexedSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnindexedSegmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

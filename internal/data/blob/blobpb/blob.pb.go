@@ -913,8 +913,10 @@ type GetVerificationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the inventory is unverified. Two equal other values prove that it stayed verified between them.
 	VerificationId uint64 `protobuf:"fixed64,1,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The inventory omits items that the node has and cannot read.
+	HasUnreadableData bool `protobuf:"varint,2,opt,name=has_unreadable_data,json=hasUnreadableData,proto3" json:"has_unreadable_data,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetVerificationResponse) Reset() {
@@ -952,6 +954,13 @@ func (x *GetVerificationResponse) GetVerificationId() uint64 {
 		return x.VerificationId
 	}
 	return 0
+}
+
+func (x *GetVerificationResponse) GetHasUnreadableData() bool {
+	if x != nil {
+		return x.HasUnreadableData
+	}
+	return false
 }
 
 // HandOffRequest stores items, also in a sealed group, and then looks up offered_ids.
@@ -1290,9 +1299,10 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\fListResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
 	"\x16GetVerificationRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"B\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"r\n" +
 	"\x17GetVerificationResponse\x12'\n" +
-	"\x0fverification_id\x18\x01 \x01(\x06R\x0everificationId\"\xcd\x01\n" +
+	"\x0fverification_id\x18\x01 \x01(\x06R\x0everificationId\x12.\n" +
+	"\x13has_unreadable_data\x18\x02 \x01(\bR\x11hasUnreadableData\"\xcd\x01\n" +
 	"\x0eHandOffRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
 	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +

@@ -350,6 +350,7 @@ func (m *GetVerificationResponse) CloneVT() *GetVerificationResponse {
 	}
 	r := new(GetVerificationResponse)
 	r.VerificationId = m.VerificationId
+	r.HasUnreadableData = m.HasUnreadableData
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1235,6 +1236,16 @@ func (m *GetVerificationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnreadableData {
+		i--
+		if m.HasUnreadableData {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.VerificationId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VerificationId))
@@ -1764,6 +1775,9 @@ func (m *GetVerificationResponse) SizeVT() (n int) {
 	_ = l
 	if m.VerificationId != 0 {
 		n += 9
+	}
+	if m.HasUnreadableData {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3428,6 +3442,26 @@ func (m *GetVerificationResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VerificationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadableData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadableData = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5545,6 +5579,26 @@ func (m *GetVerificationResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VerificationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadableData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadableData = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,6 +42,8 @@ type Files struct {
 	metadataLock chan struct{}
 	metadata     *consensuspb.LogMetadata
 	headers      []byte
+	// isSoleCopy is set if the node may commit an entry by itself.
+	isSoleCopy atomic.Bool
 }
 
 // WriteBatch makes the writes of batch durable.
@@ -72,6 +75,13 @@ func (f *Files) appendWrites(writes []Write) error {
 	for _, write := range writes {
 		for _, entry := range write.Entries {
 			addRecord(newEntryRecord(entry, write.State))
+			if entry.GetType() == raftpb.EntryConfChange {
+				_, configuration, err := DecodeConfigurationChange(entry.Data)
+				if err != nil {
+					return err
+				}
+				f.observeConfiguration(configuration)
+			}
 		}
 	}
 	if last := writes[len(writes)-1]; len(last.Entries) == 0 {
@@ -88,8 +98,14 @@ func (f *Files) appendWrites(writes []Write) error {
 	return nil
 }
 
+// observeConfiguration takes the newest configuration. With two voters, its predecessor may still be in effect.
+func (f *Files) observeConfiguration(configuration *consensuspb.Configuration) {
+	f.isSoleCopy.Store(len(configuration.GetVoters()) <= 2)
+}
+
 // reset atomically replaces the stored log with an empty one at base.
 func (f *Files) reset(base *consensuspb.Base, state HardState) error {
+	f.observeConfiguration(base.Configuration)
 	segment, err := f.wal.Rotate()
 	if err != nil {
 		return err

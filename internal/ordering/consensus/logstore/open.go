@@ -77,6 +77,7 @@ func Open(options Options) (*Store, error) {
 	files.wal, err = wal.Open(wal.Options{
 		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, "log"), SegmentBytes: options.SegmentBytes,
 		Recycle: true, ReplayFrom: r.metadata.StartSegment, OnDamage: func(_ uint64, err error) { r.noteDamage(err) },
+		IsSoleCopy: files.isSoleCopy.Load,
 	}, func(position wal.Position, payload []byte) error {
 		if isNew {
 			r.noteDamage(fmt.Errorf("%s is missing", files.metadataPath))
@@ -89,6 +90,7 @@ func Open(options Options) (*Store, error) {
 	if err := r.finishOpen(options, files); err != nil {
 		return nil, errors.Join(err, files.Close())
 	}
+	files.observeConfiguration(r.log.GetConfiguration(r.log.lastIndex))
 	return &Store{Log: r.log, Files: files, Damage: r.damage, RepairPeers: files.metadata.RepairPeers}, nil
 }
 
