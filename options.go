@@ -32,6 +32,7 @@ type putOptions struct {
 	objectAttributes
 	expectedSHA256 []byte
 	writeTime      time.Time
+	dependsOnKey   bool
 }
 
 // WithContentType sets the content type. Without it, the server detects one from the body.
@@ -53,6 +54,13 @@ func WithWriteTime(writeTime time.Time) PutOption {
 // WithSHA256 refuses a body that has a different digest with ErrChecksumMismatch.
 func WithSHA256(digest [sha256.Size]byte) PutOption {
 	return func(options *putOptions) { options.expectedSHA256 = digest[:] }
+}
+
+// WithKeyDependency aborts the attempt if the key is written after its snapshot, so that a request that
+// arrives late replaces no newer object. Unlike Tx.DependOnKey, it does not make the body a manifest,
+// which is stored inline.
+func WithKeyDependency() PutOption {
+	return func(options *putOptions) { options.dependsOnKey = true }
 }
 
 // TransferOption modifies a move or a copy. DeletePrefix accepts AllowPartialName and AllowWholeStore.

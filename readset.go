@@ -31,6 +31,11 @@ func (r *readSet) addKey(key string) {
 	}
 }
 
+// addKeyRange records the range that holds only key.
+func (r *readSet) addKeyRange(key string) {
+	r.beginScan(listQuery{prefix: key, start: key}).lastKey = key
+}
+
 func (r *readSet) beginScan(query listQuery) *scanRecord {
 	if r == nil {
 		return nil

@@ -178,6 +178,9 @@ func (t *Tx) addWrite(next write) {
 	if !t.acceptOperation(next.validateWrite()) {
 		return
 	}
+	if next.put != nil && next.put.dependsOnKey {
+		t.reads.addKeyRange(next.key)
+	}
 	if t.writes == nil {
 		t.writes = make([]write, 0, initialWriteCapacity)
 	}

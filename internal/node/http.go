@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/tools/console"
 )
@@ -52,6 +53,7 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 			n.serveRequest(writer, request, mux)
 		}),
 	}
+	server.ConnContext = latewrite.WithConnection
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(serverTLS == nil)

@@ -52,6 +52,7 @@ type objectServer struct {
 	// memory counts the bytes of requests, and buffers those of bodies that wait for their callers.
 	memory, buffers   *admission.Queue
 	streamWindowBytes int64
+	writeLocks        keyLocks
 }
 
 func (o *objectServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -31,6 +31,8 @@ type requestBody struct {
 	// size is the declared size, or -1.
 	size, receivedBytes int64
 	isEnd               bool
+	// endTime is when the last byte arrived.
+	endTime time.Time
 
 	buffers        *admission.Queue
 	flow           admission.Flow
@@ -96,6 +98,7 @@ func (b *requestBody) readPart(ctx context.Context) (bufferedPart, error) {
 		return bufferedPart{}, errcode.New(errcode.InvalidArgument, "the body was cut short after %d bytes: %v", b.receivedBytes, err)
 	}
 	if b.isEnd {
+		b.endTime = time.Now()
 		_ = b.controller.SetReadDeadline(time.Time{})
 	}
 	if b.isFast = len(part.data) == chunkBytes && time.Since(startTime) < fastPartTime; len(part.data) < chunkBytes {

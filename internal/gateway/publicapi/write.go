@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -27,6 +29,7 @@ type objectWrite struct {
 	key      string
 	expected conditions
 	writes   []*quirev1.Write
+	guard    latewrite.Guard
 }
 
 func newObjectWrite(request *http.Request, key string, write *quirev1.Write) (*objectWrite, error) {
@@ -38,7 +41,8 @@ func newObjectWrite(request *http.Request, key string, write *quirev1.Write) (*o
 		return nil, err
 	}
 	writes := []*quirev1.Write{write}
-	return &objectWrite{key: key, expected: expected, writes: writes}, authorizeEarly(request.Context(), api.Commit.GetName(), &quirev1.CommitRequest{Writes: writes})
+	guard := latewrite.Guard{Connection: latewrite.GetConnection(request.Context()), StallThreshold: latewrite.DefaultStallThreshold, ReceiveTime: time.Now()}
+	return &objectWrite{key: key, expected: expected, writes: writes, guard: guard}, authorizeEarly(request.Context(), api.Commit.GetName(), &quirev1.CommitRequest{Writes: writes})
 }
 
 func (o *objectServer) deleteObject(writer http.ResponseWriter, request *http.Request, key string) error {
@@ -68,7 +72,7 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 	}
 	if !write.expected.isEmpty() && (body.size < 0 || body.size > maxEmbeddedBodyBytes) {
 		// A condition that is already false saves the transfer. The commit checks it again.
-		if _, err := o.checkConditions(ctx, write); err != nil {
+		if _, _, err := o.checkConditions(ctx, write); err != nil {
 			return err
 		}
 	}
@@ -78,6 +82,7 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
+	write.guard.ReceiveTime = body.endTime
 	outcome, err := o.commitWrite(ctx, writer.Header(), write)
 	if err == nil {
 		writer.Header().Set("Etag", formatETag(&quirev1.ObjectInfo{Sha256: digest, ContentType: put.ContentType, ContentTypeDeclared: put.ContentType != "", Metadata: put.Metadata}))
@@ -118,29 +123,41 @@ func (o *objectServer) receiveBody(ctx context.Context, body *requestBody, put *
 	return finished.GetSha256(), err
 }
 
-// checkConditions returns a fresh snapshot at which the conditions of write hold.
-func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) (snapshot uint64, err error) {
-	if write.expected.isEmpty() {
-		response, err := callWithRetry(ctx, o.read, &quirev1.ReadRequest{})
-		return response.GetSnapshot(), err
-	}
+// checkConditions returns a fresh snapshot at which the conditions of write hold, and the object at it or nil.
+func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) (snapshot uint64, current *quirev1.ObjectInfo, err error) {
 	response, err := callWithRetry(ctx, o.read, &quirev1.ReadRequest{Gets: []*quirev1.Get{{Key: write.key}}})
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	return response.Snapshot, write.expected.checkWrite(write.key, response.Gets[0].Object)
+	current = response.Gets[0].Object
+	return response.Snapshot, current, write.expected.checkWrite(write.key, current)
+}
+
+// buildDependency returns the dependency on the written key. That of an unconditional write is a range,
+// because the body of a key that was read is taken for a manifest and stored inline.
+func (w *objectWrite) buildDependency() *quirev1.ReadDependency {
+	if w.expected.isEmpty() {
+		return &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Range{Range: &quirev1.KeyRange{Start: []byte(w.key), End: []byte(w.key + "\x00")}}}
+	}
+	return &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Key{Key: w.key}}
 }
 
 // commitWrite commits write if its conditions hold at the commit, and evaluates them again after a
 // conflict. It names the last attempt in header, so that the caller can resolve an unknown outcome.
 func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (*quirev1.Outcome, error) {
-	var reads []*quirev1.ReadDependency
-	if !write.expected.isEmpty() {
-		reads = append(reads, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Key{Key: write.key}})
+	unlock, err := o.writeLocks.lockKey(ctx, write.key)
+	if err != nil {
+		return nil, err
 	}
+	defer unlock()
+	reads := []*quirev1.ReadDependency{write.buildDependency()}
 	for deadline := time.Now().Add(retryTimeout); ; {
-		snapshot, err := o.checkConditions(ctx, write)
+		snapshot, current, err := o.checkConditions(ctx, write)
 		if err != nil {
+			return nil, err
+		}
+		write.guard.ObserveTarget(time.UnixMilli(int64(cmp.Or(current.GetChangeTimeMs(), current.GetWriteTimeMs()))))
+		if err := write.guard.CheckAttempt(ctx); err != nil {
 			return nil, err
 		}
 		id := keyspace.FormatGeneratedID(snapshot, rand.Uint32(), rand.Uint64())

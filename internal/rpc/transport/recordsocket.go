@@ -60,6 +60,9 @@ func collectRecords(socket net.Conn) *recordSocket {
 	return records
 }
 
+// NetConn returns the wrapped connection, as the method of tls.Conn does.
+func (s *recordSocket) NetConn() net.Conn { return s.Conn }
+
 func (s *recordSocket) Write(record []byte) (int, error) {
 	s.mutex.Lock()
 	if !s.isCollecting {

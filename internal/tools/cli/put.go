@@ -89,7 +89,7 @@ func (f *putFlags) buildOptions() ([]quire.PutOption, error) {
 		}
 		metadata[name] = value
 	}
-	options := []quire.PutOption{quire.WithContentType(f.contentType), quire.WithMetadata(metadata)}
+	options := []quire.PutOption{quire.WithContentType(f.contentType), quire.WithMetadata(metadata), quire.WithKeyDependency()}
 	if f.sha256 != nil {
 		if len(f.sha256) != sha256.Size {
 			return nil, newUsageError("invalid value for --sha256: expected %d hexadecimal digits, found %d", 2*sha256.Size, 2*len(f.sha256))

@@ -31,6 +31,8 @@ under "acme/inbox/" in one transaction, and neither deletes "acme/inbox.manifest
 		result, err := client.Transact(ctx, func(tx *quire.Tx) error {
 			switch {
 			case !*isRecursive:
+				// A request that arrives after the command has failed must not delete a newer object.
+				tx.DependOnKey(args[0])
 				tx.Delete(args[0])
 			case *isAllConfirmed:
 				tx.DeletePrefix(filetree.NormalizePrefix(args[0]), quire.AllowWholeStore())

@@ -11,15 +11,19 @@ import (
 	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
 )
 
-// transferMethod is Move, MovePrefix, Copy or CopyPrefix of quire.Client.
-type transferMethod func(client *quire.Client, ctx context.Context, from, to string, options ...quire.TransferOption) (quire.Result, error)
+// maxDestinationDependencyCount keeps the record of a recursive transfer within its size limit. A repeated
+// command writes all destinations, so any one of them aborts the earlier request.
+const maxDestinationDependencyCount = 1000
+
+// transferMethod is Move, MovePrefix, Copy or CopyPrefix of quire.Tx.
+type transferMethod func(tx *quire.Tx, from, to string, options ...quire.TransferOption)
 
 func (inv *invocation) newMoveCommand() *cobra.Command {
-	return inv.newTransferCommand("mv", "Move", (*quire.Client).Move, (*quire.Client).MovePrefix)
+	return inv.newTransferCommand("mv", "Move", (*quire.Tx).Move, (*quire.Tx).MovePrefix)
 }
 
 func (inv *invocation) newCopyCommand() *cobra.Command {
-	return inv.newTransferCommand("cp", "Copy", (*quire.Client).Copy, (*quire.Client).CopyPrefix)
+	return inv.newTransferCommand("cp", "Copy", (*quire.Tx).Copy, (*quire.Tx).CopyPrefix)
 }
 
 func (inv *invocation) newTransferCommand(name, verb string, transferKey, transferPrefix transferMethod) *cobra.Command {
@@ -46,7 +50,13 @@ goes to the same relative path under TO, all in one transaction.`,
 		if *canOverwrite {
 			options = append(options, quire.Overwrite())
 		}
-		result, err := transfer(client, ctx, from, to, options...)
+		result, err := client.Transact(ctx, func(tx *quire.Tx) (err error) {
+			if *canOverwrite {
+				err = dependOnDestinations(ctx, client, tx, from, to, *isRecursive)
+			}
+			transfer(tx, from, to, options...)
+			return err
+		})
 		switch {
 		case errors.Is(err, quire.ErrAlreadyExists):
 			return addHint(err, "Add --overwrite to replace it.")
@@ -58,6 +68,22 @@ goes to the same relative path under TO, all in one transaction.`,
 		return inv.printCommit(result)
 	})
 	return command
+}
+
+// dependOnDestinations keeps a request that arrives after the command has failed from replacing newer objects.
+func dependOnDestinations(ctx context.Context, client *quire.Client, tx *quire.Tx, from, to string, isRecursive bool) error {
+	if !isRecursive {
+		tx.DependOnKey(to)
+		return nil
+	}
+	sources, err := client.List(ctx, from, quire.Recursive(), quire.WithLimit(maxDestinationDependencyCount))
+	if err != nil {
+		return err
+	}
+	for _, source := range sources.Entries {
+		tx.DependOnKey(to + source.Key[len(from):])
+	}
+	return nil
 }
 
 func checkTransferArguments(from, to string, isRecursive bool) error {

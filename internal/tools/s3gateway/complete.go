@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
@@ -122,6 +123,8 @@ func (c *completion) assembleObject() (digests, error) {
 		return digests{}, unwrapReadError(err)
 	}
 	defer upload.Release()
+	// The assembly is no stall, since its caller receives heartbeats.
+	c.guard.ReceiveTime = time.Now()
 	stored := attributes{contentType: c.upload.metadata[recordContentTypeName], metadata: maps.Clone(c.upload.metadata)}
 	maps.DeleteFunc(stored.metadata, func(name, _ string) bool { return strings.HasPrefix(name, recordNamePrefix) })
 	stored.metadata[uploadIDName] = c.computeIdentity()

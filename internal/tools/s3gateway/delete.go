@@ -69,22 +69,20 @@ func (r *request) deleteObjects() error {
 func (r *request) deleteBatch(objects []deletedObject) (failures []error, err error) {
 	failures = make([]error, len(objects))
 	return failures, r.commitDeletes(func(ctx context.Context, tx *quire.Tx) error {
-		var conditionalKeys []string
+		var keys []string
 		for index, object := range objects {
-			if failures[index] = r.validateDeletedObject(object); failures[index] == nil && object.hasCondition() {
-				conditionalKeys = append(conditionalKeys, r.getBucketPrefix()+object.Key)
+			if failures[index] = r.validateDeletedObject(object); failures[index] == nil {
+				keys = append(keys, r.getBucketPrefix()+object.Key)
 			}
 		}
-		var infos []*quire.ObjectInfo
-		if len(conditionalKeys) > 0 {
-			results, err := tx.Read(ctx, quire.Reads{Stats: conditionalKeys})
-			if err != nil {
-				return err
-			}
-			infos = results.Stats
+		results, err := tx.Read(ctx, quire.Reads{Stats: keys})
+		if err != nil {
+			return err
 		}
+		infos := results.Stats
 		for index, object := range objects {
-			if failures[index] == nil && object.hasCondition() {
+			if failures[index] == nil {
+				r.observeTarget(infos[0])
 				failures[index], infos = r.requireDeleteConditions(object, infos[0]), infos[1:]
 			}
 			if failures[index] == nil {
@@ -104,10 +102,6 @@ func (r *request) validateDeletedObject(object deletedObject) error {
 		return s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	return validateVersionID(object.Key, object.VersionID)
-}
-
-func (o deletedObject) hasCondition() bool {
-	return o.conditions != conditions{} || o.Size != "" || o.LastModifiedTime != ""
 }
 
 // requireDeleteConditions takes nil for an absent object.

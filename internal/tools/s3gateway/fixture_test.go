@@ -14,6 +14,7 @@ import (
 	"reflect"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -25,6 +26,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/testing/commitdelay"
 	"github.com/palisade-docs/quire/internal/tools/s3gateway"
 )
 
@@ -44,6 +46,8 @@ type fixture struct {
 	httpClient        *http.Client
 	address, url      string
 	stopGateway       func()
+	// commits, if an option sets it, is the listener of a node without a cluster key.
+	commits *commitdelay.Listener
 }
 
 type fixtureOption func(*fixture)
@@ -63,22 +67,28 @@ func startFixtureWithSettings(t *testing.T, settings quire.InitOptions, options 
 	t.Parallel()
 	f := &fixture{T: t, ctx: t.Context(), httpClient: &http.Client{Transport: &http.Transport{DisableCompression: true}}}
 	f.fileSystem = &fillableFS{FS: vfs.NewMem()}
-	key, err := auth.GenerateClusterKey()
-	f.requireNoError(err)
-	listener := f.listenOnLoopback()
-	started, err := node.Start(node.Config{DataDirectory: "/data", FS: f.fileSystem, Listener: listener, ClusterKey: key})
+	f.config.StallThreshold = time.Hour
+	for _, option := range options {
+		option(f)
+	}
+	nodeConfig := node.Config{DataDirectory: "/data", FS: f.fileSystem, Listener: f.listenOnLoopback()}
+	f.config.Cluster.Endpoints = []string{nodeConfig.Listener.Addr().String()}
+	if f.commits != nil {
+		f.commits.Listener, nodeConfig.Listener = nodeConfig.Listener, f.commits
+	} else {
+		key, err := auth.GenerateClusterKey()
+		f.requireNoError(err)
+		nodeConfig.ClusterKey, f.config.Cluster.Token, f.config.Cluster.CACertificate = key, key.GetRootToken(), key.GetCertificatePEM()
+	}
+	started, err := node.Start(nodeConfig)
 	f.requireNoError(err)
 	t.Cleanup(func() { _ = started.Close() })
-	f.config.Cluster = quire.Config{Endpoints: []string{listener.Addr().String()}, Token: key.GetRootToken(), CACertificate: key.GetCertificatePEM()}
 	f.config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	_, err = quire.InitCluster(f.ctx, f.config.Cluster, settings)
 	f.requireNoError(err)
 	f.native, err = quire.Connect(f.ctx, f.config.Cluster)
 	f.requireNoError(err)
 	t.Cleanup(func() { _ = f.native.Close() })
-	for _, option := range options {
-		option(f)
-	}
 	f.token = f.createToken(quire.TokenOptions{})
 	f.startGateway()
 	_, err = f.client.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: new(bucket)})
@@ -125,7 +135,7 @@ func (f *fixture) createToken(options quire.TokenOptions) quire.Token {
 // newClient reads no configuration file, environment variable or instance metadata.
 func (f *fixture) newClient(token quire.Token) *s3.Client {
 	return s3.New(s3.Options{
-		BaseEndpoint: &f.url, UsePathStyle: true, Region: "eu-central-1", HTTPClient: f.httpClient, Retryer: aws.NopRetryer{},
+		BaseEndpoint: new(f.url), UsePathStyle: true, Region: "eu-central-1", HTTPClient: f.httpClient, Retryer: aws.NopRetryer{},
 		Credentials:                credentials.NewStaticCredentialsProvider(token.AccessKeyID, token.Secret, ""),
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,

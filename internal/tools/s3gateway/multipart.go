@@ -108,8 +108,20 @@ func (u *multipartUpload) readRecord(ctx context.Context, reader quire.Reader) e
 	return err
 }
 
-func (u *multipartUpload) requireRecord(ctx context.Context, tx *quire.Tx) error {
-	return u.readRecord(ctx, tx)
+// newPartPreparation returns the first step of a transaction that writes a part. It depends on the
+// upload's record and on the part that it replaces.
+func (r *request) newPartPreparation(upload *multipartUpload, partNumber int) func(context.Context, *quire.Tx) error {
+	return func(ctx context.Context, tx *quire.Tx) error {
+		results, err := tx.Read(ctx, quire.Reads{Stats: []string{upload.recordKey, upload.getPartKey(partNumber)}})
+		if err != nil {
+			return err
+		}
+		if results.Stats[0] == nil {
+			return s3err.GetNoSuchUploadErr(upload.id)
+		}
+		r.observeTarget(results.Stats[1])
+		return nil
+	}
 }
 
 func (u *multipartUpload) deleteState(ctx context.Context, tx *quire.Tx) error {
@@ -205,7 +217,7 @@ func (r *request) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	return r.commitPayload(source, upload.getPartKey(partNumber), newPartAttributes(), upload.requireRecord)
+	return r.commitPayload(source, upload.getPartKey(partNumber), newPartAttributes(), r.newPartPreparation(upload, partNumber))
 }
 
 // copyPart streams a range of an object into a part.
@@ -248,7 +260,7 @@ func (r *request) copyPart() error {
 		if err := source.computeChecksum(upload.getAlgorithm()); err != nil {
 			return nil, err
 		}
-		written, err := r.storeBody(source, upload.getPartKey(partNumber), newPartAttributes(), upload.requireRecord)
+		written, err := r.storeBody(source, upload.getPartKey(partNumber), newPartAttributes(), r.newPartPreparation(upload, partNumber))
 		result := newWriteResult("CopyPartResult", written)
 		result.LastModified = formatXMLTime(time.Now())
 		return result, unwrapReadError(err)

@@ -12,6 +12,7 @@ import (
 	"hash"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/middlewares"
@@ -34,6 +35,8 @@ const (
 type payload struct {
 	source          io.Reader
 	size, readBytes int64
+	// readTime is when the latest read ended.
+	readTime time.Time
 	// md5Input is md5, or a writer that feeds it.
 	md5       hash.Hash
 	md5Input  io.Writer
@@ -132,6 +135,7 @@ func getHashType(algorithm types.ChecksumAlgorithm) utils.HashType {
 // Read returns io.EOF only after exactly p.size bytes.
 func (p *payload) Read(buffer []byte) (int, error) {
 	count, err := p.source.Read(buffer[:min(len(buffer), maxReadBytes)])
+	p.readTime = time.Now()
 	_, _ = p.md5Input.Write(buffer[:count])
 	if p.readBytes += int64(count); p.readBytes > p.size || errors.Is(err, io.EOF) && p.readBytes < p.size {
 		return 0, errIncompleteBody
@@ -173,15 +177,24 @@ func (p *payload) readContent() (*receivedBody, error) {
 	return body, err
 }
 
+// receiveContent is source.readContent. Its duration is the caller's own, and so is no stall.
+func (r *request) receiveContent(source *payload) (*receivedBody, error) {
+	startTime := time.Now()
+	body, err := source.readContent()
+	r.guard.ReceiveTime = r.guard.ReceiveTime.Add(time.Since(startTime))
+	return body, err
+}
+
 // receiveBody reads and verifies source. The caller has reserved its buffers, and releases the upload.
 func (r *request) receiveBody(source *payload) (*receivedBody, error) {
 	if source.size <= maxSmallBodyBytes {
-		return source.readContent()
+		return r.receiveContent(source)
 	}
 	upload, err := r.uploadPayload(source)
 	if err != nil {
 		return nil, err
 	}
+	r.guard.ReceiveTime = source.readTime
 	body := &receivedBody{upload: upload, sha256: upload.SHA256}
 	if body.digests, err = source.verifyDigests(upload.SHA256); err != nil {
 		upload.Release()
@@ -218,7 +231,7 @@ func (r *request) readDocument(source *payload, document any) error {
 	if err := r.resources.reserveBuffers(r.ctx, getDocumentBytes(source.size)); err != nil {
 		return err
 	}
-	body, err := source.readContent()
+	body, err := r.receiveContent(source)
 	if err == nil && (bytes.Count(body.content, []byte("<")) > maxDocumentTagCount || xml.Unmarshal(body.content, document) != nil) {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}

@@ -45,7 +45,7 @@ func (f *fixture) signPut(payloadHash string, header http.Header) *http.Request 
 	return request
 }
 
-// sendPut sends all of body but its last omittedBytes, closes its side, and returns the error code.
+// sendPut sends all of body but its last omittedBytes, closes its side if there are any, and returns the error code.
 func (f *fixture) sendPut(request *http.Request, body []byte, omittedBytes int) string {
 	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	var encoded bytes.Buffer
@@ -55,7 +55,9 @@ func (f *fixture) sendPut(request *http.Request, body []byte, omittedBytes int) 
 	defer connection.Close()
 	_, err = connection.Write(encoded.Bytes()[:encoded.Len()-omittedBytes])
 	f.requireNoError(err)
-	f.requireNoError(connection.(*net.TCPConn).CloseWrite())
+	if omittedBytes > 0 {
+		f.requireNoError(connection.(*net.TCPConn).CloseWrite())
+	}
 	response, err := http.ReadResponse(bufio.NewReader(connection), request)
 	if err != nil {
 		return "no response"

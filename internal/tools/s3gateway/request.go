@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/versity/versitygw/s3api/middlewares"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 )
 
 const (
@@ -40,6 +43,8 @@ type request struct {
 	tokenPrefix string
 	client      *quire.Client
 	resources   resources
+	// guard is nil for the expiry of uploads, which has no caller.
+	guard *latewrite.Guard
 }
 
 func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *request {
@@ -47,6 +52,7 @@ func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *reques
 		ctx: ctx, server: server, exchange: exchange, wire: newWireReader(exchange),
 		id: strconv.FormatUint(rand.Uint64(), 16), resources: resources{server: server},
 	}
+	r.guard = &latewrite.Guard{Connection: r.wire.connection, StallThreshold: server.stallThreshold, ReceiveTime: time.Now()}
 	// SDKs take the names of metadata from the headers, with their case.
 	exchange.Response().Header.DisableNormalizing()
 	exchange.Response().Header.SetNoDefaultContentType(true)
@@ -96,7 +102,8 @@ func (r *request) sendXML(document any) error {
 	return nil
 }
 
-// runTransaction commits function, which may run several times.
+// runTransaction commits function, which may run several times. function must read each key that it
+// replaces or deletes, so that a commit that arrives after a newer write aborts.
 func (r *request) runTransaction(function func(ctx context.Context, tx *quire.Tx) error) error {
 	_, err := r.commitTransaction(function)
 	return err
@@ -106,6 +113,21 @@ func (r *request) runTransaction(function func(ctx context.Context, tx *quire.Tx
 func (r *request) commitTransaction(function func(ctx context.Context, tx *quire.Tx) error) (quire.Version, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, transactionTimeout)
 	defer cancel()
-	result, err := r.client.Transact(ctx, func(tx *quire.Tx) error { return function(ctx, tx) })
+	result, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
+		if err := function(ctx, tx); err != nil || r.guard == nil {
+			return err
+		}
+		if err := r.guard.CheckAttempt(ctx); err != nil {
+			return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "%s", errcode.From(err).Message)
+		}
+		return nil
+	})
 	return result.Version, err
+}
+
+// observeTarget takes an object that the transaction replaces or deletes, or nil for an absent one.
+func (r *request) observeTarget(info *quire.ObjectInfo) {
+	if info != nil {
+		r.guard.ObserveTarget(info.ChangeTime)
+	}
 }

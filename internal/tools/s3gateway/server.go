@@ -17,6 +17,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 )
 
 const (
@@ -42,6 +43,8 @@ type Config struct {
 	HeartbeatInterval time.Duration
 	// UploadExpiry is the log time without a new part after which a multipart upload is aborted.
 	UploadExpiry time.Duration
+	// StallThreshold is the delay after which a write gives way to a concurrent one. The default is 1 s.
+	StallThreshold time.Duration
 	// Logger receives internal errors. The default discards them.
 	Logger *slog.Logger
 }
@@ -51,6 +54,7 @@ type Server struct {
 	logger            *slog.Logger
 	heartbeatInterval time.Duration
 	uploadExpiry      time.Duration
+	stallThreshold    time.Duration
 	callers           *callerCache
 	occupiedBuckets   bucketCache
 	queues
@@ -79,6 +83,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		logger:            logger,
 		heartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),
 		uploadExpiry:      cmp.Or(config.UploadExpiry, DefaultUploadExpiry),
+		stallThreshold:    cmp.Or(config.StallThreshold, latewrite.DefaultStallThreshold),
 		callers:           callers,
 		queues:            newQueues(bufferBytes),
 		unusedRoot:        middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()},

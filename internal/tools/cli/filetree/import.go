@@ -76,7 +76,7 @@ func (i importer) importSmallFiles(ctx context.Context, batch []entry, stored *q
 		result, err := i.client.Transact(ctx, func(tx *quire.Tx) error {
 			for _, e := range batch {
 				if body, isChanged := changedBodies[e.key]; isChanged {
-					tx.Put(e.key, body)
+					tx.Put(e.key, body, quire.WithKeyDependency())
 				}
 			}
 			return nil
@@ -135,7 +135,7 @@ func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.Re
 		return Summary{}, err
 	}
 	result, err := i.client.Transact(ctx, func(tx *quire.Tx) error {
-		tx.PutUpload(e.key, upload)
+		tx.PutUpload(e.key, upload, quire.WithKeyDependency())
 		return nil
 	})
 	if err != nil {

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/commitdelay"
+)
+
+func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	listener, config := &commitdelay.Listener{Listener: socket}, quire.Config{Endpoints: []string{socket.Addr().String()}}
+	started, err := node.Start(node.Config{DataDirectory: "/data", FS: vfs.NewMem(), Listener: listener})
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = started.Close() })
+	_, err = quire.InitCluster(t.Context(), config, quire.InitOptions{})
+	requireNoError(t, err)
+	client, err := quire.Connect(t.Context(), config)
+	requireNoError(t, err)
+	defer client.Close()
+	_, err = client.Put(t.Context(), "source/key", []byte("source"))
+	requireNoError(t, err)
+	smallDirectory, largeDirectory := t.TempDir(), t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(smallDirectory, "key"), []byte("small"), 0o666))
+	requireNoError(t, os.WriteFile(filepath.Join(largeDirectory, "key"), make([]byte, 1<<20+1), 0o666))
+
+	for _, args := range [][]string{
+		{"rm", "target/key"},
+		{"rm", "--recursive", "target"},
+		{"put", "target/key", "-"},
+		{"import", smallDirectory, "target"},
+		{"import", largeDirectory, "target"},
+		{"cp", "--overwrite", "source/key", "target/key"},
+		{"cp", "--overwrite", "--recursive", "source", "target"},
+		{"mv", "--overwrite", "source/key", "target/key"},
+	} {
+		ctx, interrupt := context.WithCancel(t.Context())
+		delay := listener.DelayNextCommit(t.Context())
+		go func() {
+			delay.WaitForCommit()
+			interrupt()
+		}()
+		if exitCode := Run(ctx, append(args, "--endpoint", config.Endpoints[0]), strings.NewReader("late"), io.Discard, io.Discard); exitCode == exitSuccess {
+			t.Fatalf("quire %q: exit code %d, expected a failure", args, exitCode)
+		}
+		_, err := client.Put(t.Context(), "target/key", []byte("new"))
+		requireNoError(t, err)
+		if outcome, err := delay.DeliverCommit(client); err != nil || outcome.Committed {
+			t.Errorf("quire %q: the late commit has outcome %v and error %v, expected an abort", args, outcome, err)
+		}
+	}
+}
