@@ -48,8 +48,10 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	if err := validateWriteCount(t.writes); err != nil {
 		return err
 	}
-	if err := t.uploadLargeBodies(ctx); err != nil {
-		return err
+	if uploadErr := t.uploadLargeBodies(ctx); uploadErr != nil {
+		if err := t.omitBodiesIfDecided(ctx, uploadErr); err != nil {
+			return err
+		}
 	}
 	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(), Writes: make([]*quirev1.Write, len(t.writes))}
 	isBlind := len(request.Reads) == 0

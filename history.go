@@ -30,15 +30,27 @@ func (c *Client) GetClusterID() string { return c.router.ClusterID }
 
 // BeginHistory prepares an empty cluster for a copy of another cluster's objects, as `quire restore` does.
 // foreignVersion is the version of that copy. The cluster continues at the returned version, and refuses
-// the other cluster's versions and its own earlier ones. It fails with ErrAlreadyExists if it has an object.
+// the other cluster's versions and its own earlier ones. It drops its outcomes, and accepts ImportOutcomes until
+// FinishOutcomeImport. It fails with ErrAlreadyExists if it has an object.
 func (c *Client) BeginHistory(ctx context.Context, foreignVersion Version) (Version, error) {
-	response, err := invokeChange(ctx, c, api.BeginHistory.Call, &quirev1.BeginHistoryRequest{Id: rand.Uint64() | 1, ForeignVersion: foreignVersion})
+	return c.beginHistory(ctx, &quirev1.BeginHistoryRequest{ForeignVersion: foreignVersion})
+}
+
+// BeginRestore is BeginHistory that keeps resends from committing again: chosen ids and idempotency keys without a
+// decision get ErrUnavailable until FinishOutcomeImport. Unless the copy hasOutcomes, that also ends after the outcome retention.
+func (c *Client) BeginRestore(ctx context.Context, foreignVersion Version, hasOutcomes bool) (Version, error) {
+	return c.beginHistory(ctx, &quirev1.BeginHistoryRequest{ForeignVersion: foreignVersion, AwaitsOutcomes: hasOutcomes, LacksOutcomes: !hasOutcomes})
+}
+
+func (c *Client) beginHistory(ctx context.Context, request *quirev1.BeginHistoryRequest) (Version, error) {
+	request.Id = rand.Uint64() | 1
+	response, err := invokeChange(ctx, c, api.BeginHistory.Call, request)
 	c.versions.recent.Store(nil)
 	return response.GetVersion(), err
 }
 
 // ExportOutcomes yields the decisions through version of all chosen transaction ids and idempotency keys, as
-// opaque pages of up to about 200 KiB. It needs a token that can read every key.
+// opaque pages of usually up to 200 KiB. It needs a token that can read every key.
 func (c *Client) ExportOutcomes(ctx context.Context, version Version) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for cursor := []byte(nil); ; {
@@ -57,8 +69,15 @@ func (c *Client) ExportOutcomes(ctx context.Context, version Version) iter.Seq2[
 
 // ImportOutcomes adopts a page of another cluster's ExportOutcomes, so that a resent transaction does not commit
 // again here. Call it after copying the objects: a committed id gets a new version, and an aborted one the
-// reason "resolved". It needs a token that can write every key, and is safe to repeat.
+// reason "resolved". It needs root or the token that called BeginHistory, and is safe to repeat.
 func (c *Client) ImportOutcomes(ctx context.Context, page []byte) error {
 	_, err := invokeChange(ctx, c, api.ImportOutcomes.Call, &quirev1.ImportOutcomesRequest{Page: page})
+	return err
+}
+
+// FinishOutcomeImport makes the cluster refuse further pages, and treat every id without a decision as new.
+// It needs a token that can write every key, and is safe to repeat.
+func (c *Client) FinishOutcomeImport(ctx context.Context) error {
+	_, err := invokeChange(ctx, c, api.ImportOutcomes.Call, &quirev1.ImportOutcomesRequest{IsLast: true})
 	return err
 }

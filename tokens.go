@@ -48,6 +48,9 @@ type TokenOptions struct {
 	// keys the new one shares. That token may be revoked, or of the cluster that this one was restored from.
 	// It stays valid until it is revoked.
 	Replaces string
+	// Separate states that the token replaces none. Once a token has used a chosen id or an idempotency key, another
+	// one that can write under the same prefix needs Replaces or Separate, and otherwise gets ErrAlreadyExists.
+	Separate bool
 }
 
 // Token is a revocable credential. Formatting or logging one omits its Secret.
@@ -85,9 +88,9 @@ func convertToken(message *quirev1.Token) Token {
 }
 
 // CreateToken returns a new token, which every node accepts at once. Like the other token calls, it
-// requires the root credential.
+// requires the root credential. After ErrOutcomeUnknown, ListTokens shows whether the token exists.
 func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, error) {
-	request := &quirev1.CreateTokenRequest{RequestId: rand.Text(), Prefix: options.Prefix, Description: options.Description, Replaces: options.Replaces}
+	request := &quirev1.CreateTokenRequest{RequestId: rand.Text(), Prefix: options.Prefix, Description: options.Description, Replaces: options.Replaces, Separate: options.Separate}
 	if !options.NoObjects {
 		request.Rights = append(request.Rights, string(RightRead))
 		if !options.ReadOnly {
@@ -100,8 +103,11 @@ func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, 
 		}
 		request.Rights = append(request.Rights, string(right))
 	}
-	response, err := sendRequest(ctx, c, &routing.Options{HedgeDelay: routing.BulkHedgeDelay, IsDecision: true}, api.CreateToken.Call, request)
-	if err != nil {
+	callOptions := routing.Options{HedgeDelay: routing.BulkHedgeDelay, IsDecision: true}
+	response, err := sendRequest(ctx, c, &callOptions, api.CreateToken.Call, request)
+	if err != nil && callOptions.HasUnknownEffect {
+		return Token{}, newUnknownEffectError("the token may have been created", err)
+	} else if err != nil {
 		return Token{}, err
 	}
 	return convertToken(response.Token), nil
@@ -136,6 +142,15 @@ func (c *Client) RevokeToken(ctx context.Context, accessKeyID string) error {
 	_, err := sendRequest(ctx, c, &options, api.RevokeToken.Call, &quirev1.RevokeTokenRequest{AccessKeyId: accessKeyID})
 	if options.HasUnknownEffect && errors.Is(err, ErrNotFound) {
 		return nil // an earlier attempt revoked it
+	} else if options.HasUnknownEffect && err != nil {
+		return newUnknownEffectError("the token may have been revoked, and the call is safe to repeat", err)
 	}
 	return err
+}
+
+// newUnknownEffectError gives cause the code CodeOutcomeUnknown. It still wraps the error of a context that ended.
+func newUnknownEffectError(effect string, cause error) error {
+	failure := convertError(cause)
+	failure.Code, failure.Message = CodeOutcomeUnknown, effect+": "+failure.Message
+	return failure
 }

@@ -41,6 +41,8 @@ type Upload struct {
 	// most maxEmbeddedBodyBytes.
 	detectedType string
 	body         []byte
+	// head is the start of a body that DescribeBody has read. It is nil for a stored body.
+	head []byte
 }
 
 // Release stops renewing the lease. The server reclaims the body unless a transaction has put it.

@@ -143,7 +143,9 @@ func (w *write) buildMessage() *quirev1.Write {
 		if !w.put.writeTime.IsZero() {
 			put.WriteTimeMs = uint64(w.put.writeTime.UnixMilli())
 		}
-		if w.put.upload != nil {
+		if upload := w.put.upload; upload != nil && upload.head != nil {
+			put.Body, put.OmittedBodySize, put.ExpectedSha256 = upload.head, uint64(upload.Size), upload.SHA256[:]
+		} else if upload != nil {
 			put.UploadHandle = w.put.upload.handle
 		} else {
 			put.Body = w.put.body

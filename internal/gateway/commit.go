@@ -45,6 +45,21 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 			return nil, err
 		}
 	}
+	err := g.admitAndCertify(ctx, request, attempt)
+	if err != nil {
+		err = g.replaceRefusal(ctx, request.Id, attempt, err)
+	}
+	switch {
+	case errcode.Has(err, errcode.OutcomeUnknown):
+		return nil, errcode.New(errcode.OutcomeUnknown, "transaction %q at snapshot %d: %s", attempt.id, attempt.record.Snapshot, errcode.From(err).Message)
+	case err != nil:
+		return nil, err
+	}
+	return attempt.buildResponse(request)
+}
+
+// admitAndCertify sets the outcome of attempt, or returns an error.
+func (g *Gateway) admitAndCertify(ctx context.Context, request *quirev1.CommitRequest, attempt *commitAttempt) error {
 	requestBytes := request.SizeVT()
 	prepareContext := ctx
 	if isSmallCommit(request, requestBytes) {
@@ -55,35 +70,10 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	}
 	tickets, err := g.admitCommit(prepareContext, request, requestBytes)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer g.releaseCommit(tickets)
-	err = g.certifyRequest(prepareContext, request, attempt)
-	if err != nil && request.Id != "" && isRejection(err) {
-		// An earlier send may have been decided, and its own effect may be what fails this one.
-		outcome, lookupErr := g.config.Sequencer.LookupOutcome(ctx, certifier.NewTransactionID(getPrincipalName(ctx), request.Id))
-		if lookupErr != nil {
-			return nil, lookupErr
-		}
-		if outcome.Status != certifier.StatusUnknown {
-			attempt.outcome, attempt.nextSnapshot, err = outcome, 0, nil
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return attempt.buildResponse()
-}
-
-// isRejection reports whether err is due to the content or age of a request.
-func isRejection(err error) bool {
-	switch errcode.From(err).Code {
-	case errcode.InvalidArgument, errcode.NotFound, errcode.AlreadyExists, errcode.TooLarge,
-		errcode.ChecksumMismatch, errcode.SnapshotTooOld, errcode.UploadExpired:
-		return true
-	default:
-		return false
-	}
+	return g.certifyRequest(prepareContext, request, attempt)
 }
 
 func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitRequest, attempt *commitAttempt) error {
@@ -92,7 +82,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if err != nil {
 		return err
 	}
-	record.WritesDigest = digestWrites(writes)
+	record.WritesDigest = digestWrites(request.Writes, writes)
 	if err := attempt.reads.addDependencies(request.Reads); err != nil {
 		return err
 	}
@@ -184,15 +174,14 @@ func newBundleLimitError(byteCount int) error {
 	return errcode.New(errcode.TooLarge, "the transaction's keys and descriptors take at least %d bytes; the limit is %d", byteCount, keyspace.MaxBundleBytes)
 }
 
-func (a *commitAttempt) buildResponse() (*quirev1.CommitResponse, error) {
+func (a *commitAttempt) buildResponse(request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	outcome, err := encodeOutcome(a.id, a.outcome)
 	if err != nil {
 		return nil, err
 	}
-	wasResolved := a.outcome.Status == certifier.StatusAborted && a.outcome.Reason == certifier.ReasonResolved
 	response := &quirev1.CommitResponse{
 		Outcome:      outcome,
-		IdReused:     a.outcome.WritesDigest != a.record.WritesDigest && !wasResolved,
+		IdReused:     a.isIDReused(request.Writes),
 		Snapshot:     a.record.Snapshot,
 		ConflictKey:  a.outcome.ConflictKey,
 		NextSnapshot: a.nextSnapshot,

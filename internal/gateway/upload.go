@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
+	"github.com/palisade-docs/quire/internal/gateway/writedigest"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -82,7 +83,8 @@ func (g *Gateway) beginPart(ctx context.Context, request *quirev1.UploadPartRequ
 	if len(request.PreviousPart) == 0 {
 		epoch, err := g.getLeaseEpoch(ctx)
 		initialState, _ := newResumableHash().MarshalBinary()
-		return &gatewaypb.UploadToken{LeaseEpoch: epoch, StartState: initialState, DetectedType: contenttype.DetectType(request.Data)}, err
+		legacyTypes := writedigest.DetectLegacyTypes(request.Data)
+		return &gatewaypb.UploadToken{LeaseEpoch: epoch, StartState: initialState, DetectedType: contenttype.DetectType(request.Data), LegacyTypes: legacyTypes[:]}, err
 	}
 	previous, err := g.openToken(ctx, "previous_part", request.PreviousPart)
 	if err != nil {
@@ -112,7 +114,7 @@ func (g *Gateway) FinishUpload(ctx context.Context, request *quirev1.FinishUploa
 			return nil, err
 		}
 		if index == 0 {
-			handle.LeaseEpoch, handle.DetectedType = part.LeaseEpoch, part.DetectedType
+			handle.LeaseEpoch, handle.DetectedType, handle.LegacyTypes = part.LeaseEpoch, part.DetectedType, part.LegacyTypes
 		}
 		if !bytes.Equal(part.StartState, state) || part.LeaseEpoch != handle.LeaseEpoch {
 			return nil, errcode.New(errcode.ChecksumMismatch, "part %d does not continue the parts before it: one is missing, out of order or altered", index)

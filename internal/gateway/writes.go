@@ -7,7 +7,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -49,8 +48,6 @@ type newBody struct {
 	content []byte
 	// origin, if set, is the put whose content this body shares under other attributes.
 	origin *newBody
-	// statedTimeMs is the write time that the put stated, or 0.
-	statedTimeMs uint64
 	// encoded is the final descriptor.
 	encoded []byte
 }
@@ -132,10 +129,12 @@ func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, er
 	if put.WriteTimeMs > object.MaxWriteTimeMs {
 		return nil, errcode.New(errcode.InvalidArgument, "write_time_ms is %d; the limit is %d", put.WriteTimeMs, uint64(object.MaxWriteTimeMs))
 	}
-	body := &newBody{content: put.Body, statedTimeMs: put.WriteTimeMs}
+	body := &newBody{content: put.Body}
 	descriptor := &body.descriptor
 	var detectedType string
 	switch {
+	case put.OmittedBodySize > 0:
+		return nil, errcode.New(errcode.InvalidArgument, "omitted_body_size is set, and the transaction id has no decision")
 	case len(put.UploadHandle) > 0 && len(put.Body) > 0:
 		return nil, errcode.New(errcode.InvalidArgument, "both body and upload_handle are set")
 	case len(put.UploadHandle) > 0:
@@ -205,36 +204,4 @@ func validateAttributes(contentType string, metadata map[string]string) error {
 		return errcode.New(errcode.TooLarge, "metadata has %d bytes; the limit is %d", metadataBytes, keyspace.MaxMetadataBytes)
 	}
 	return nil
-}
-
-// digestWrites identifies the logical writes: it is the same whether a body was uploaded or sent
-// in the request, and whatever the snapshot and the node's clock.
-func digestWrites(writes []write) (digest [8]byte) {
-	var stackBuffer [2048]byte
-	buffer := stackBuffer[:0]
-	for _, w := range writes {
-		header := byte(w.kind)
-		if w.isRecursive {
-			header |= 1 << 6
-		}
-		if w.isOverwrite {
-			header |= 1 << 7
-		}
-		if w.attributes != nil {
-			header |= 1 << 5
-		}
-		buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, header), w.key), w.destination)
-		if w.body != nil {
-			logical := w.body.descriptor
-			logical.Chunks, logical.IsTypeDeclared = nil, false
-			logical.WriteTimeMs, logical.ChangeTimeMs = w.body.statedTimeMs, w.body.statedTimeMs
-			buffer = logical.Append(buffer)
-		} else if w.attributes != nil {
-			logical := object.Descriptor{ContentType: w.attributes.ContentType, Metadata: w.attributes.Metadata}
-			buffer = logical.Append(buffer)
-		}
-	}
-	sum := sha256.Sum256(buffer)
-	copy(digest[:], sum[:])
-	return digest
 }

@@ -66,6 +66,7 @@ func Start(config Config) *Controller {
 	drainMethod.Handle(config.Server, c.drainNode)
 	removeMethod.Handle(config.Server, c.removeNode)
 	skipVersionsMethod.Handle(config.Server, c.skipVersions)
+	outcomeImportMethod.Handle(config.Server, c.serveOutcomeImport)
 	describeVoterMethod.Handle(config.Server, c.describeVoter)
 	tokenregistry.Leader{ReadIndex: config.Log.ReadIndex, GetMap: config.Machine.GetMap, ChangeMap: c.editMap}.Serve(config.Server)
 	c.tasks.Start(c.serveMarkRequests)

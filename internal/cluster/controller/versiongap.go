@@ -1,12 +1,15 @@
 package controller
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -14,7 +17,7 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-var skipVersionsMethod = transport.NewMethod[quirev1.BeginHistoryRequest, quirev1.BeginHistoryResponse]("controller.SkipVersions", transport.LaneRead)
+var skipVersionsMethod = transport.NewMethod[controllerpb.SkipVersionsRequest, quirev1.BeginHistoryResponse]("controller.SkipVersions", transport.LaneRead)
 
 // GapGate keeps a leader from assigning or reporting versions until the map has the version gap of every
 // forced recovery that its node has adopted.
@@ -85,7 +88,7 @@ func appendVersionGap(input placement.Input, gap *topologypb.VersionGap, foreign
 	return next
 }
 
-func (c *Controller) skipVersions(ctx context.Context, request *quirev1.BeginHistoryRequest) (*quirev1.BeginHistoryResponse, error) {
+func (c *Controller) skipVersions(ctx context.Context, request *controllerpb.SkipVersionsRequest) (*quirev1.BeginHistoryResponse, error) {
 	foreignVersion := request.ForeignVersion
 	if foreignVersion > topology.MaxGapBase {
 		// The new history starts far below the other one instead, whose versions then lie in its future.
@@ -98,14 +101,24 @@ func (c *Controller) skipVersions(ctx context.Context, request *quirev1.BeginHis
 		case input.Watermarks.Version > topology.MaxGapBase:
 			return nil, errcode.New(errcode.InvalidArgument, "the cluster is at version %d, and a history cannot begin above %d; use a new cluster",
 				input.Watermarks.Version, uint64(topology.MaxGapBase))
+		case input.Watermarks.Version != request.EmptyVersion:
+			return nil, errcode.New(errcode.AlreadyExists, "a history can begin only in an empty store, and another client has committed after version %d", request.EmptyVersion)
 		}
-		return appendVersionGap(input, &topologypb.VersionGap{Id: request.Id}, foreignVersion), nil
+		next := appendVersionGap(input, &topologypb.VersionGap{Id: request.Id, DropsOutcomes: true}, foreignVersion)
+		next.OutcomeImport = &topologypb.OutcomeImport{PrincipalName: request.PrincipalName}
+		if request.AwaitsOutcomes {
+			next.OutcomeImport.RefusalEndMs = math.MaxUint64
+		} else if request.LacksOutcomes {
+			retentionMs := cmp.Or(next.GetSettings().GetOutcomeRetentionMs(), topology.NewDefaultSettings().OutcomeRetentionMs)
+			next.OutcomeImport.RefusalEndMs = input.Watermarks.LogTimeMs + retentionMs
+		}
+		return next, nil
 	})
 	return &quirev1.BeginHistoryResponse{Version: topology.GetLastGapEnd(clusterMap)}, err
 }
 
 // SkipVersions serves BeginHistory, once the caller has found the store empty.
-func (c *Client) SkipVersions(ctx context.Context, request *quirev1.BeginHistoryRequest) (*quirev1.BeginHistoryResponse, error) {
+func (c *Client) SkipVersions(ctx context.Context, request *controllerpb.SkipVersionsRequest) (*quirev1.BeginHistoryResponse, error) {
 	return callLeader(ctx, c, true, skipVersionsMethod.Call, request)
 }
 

@@ -9,5 +9,5 @@
 //   - A token is accepted only from a table that was current at most maxTableAge ago.
 //   - A token is rejected as revoked only by a table that is newer than the token, so a new token
 //     works through every node at once.
-//   - An access key id is never reused, and a token never changes.
+//   - An access key id is never reused, and a token's prefix and rights never change.
 package tokenregistry

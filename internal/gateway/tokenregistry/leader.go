@@ -19,7 +19,7 @@ const MaxTokenCount = 1000
 
 var (
 	fetchMethod  = transport.NewMethod[tokenregistrypb.FetchRequest, tokenregistrypb.FetchResponse]("tokenregistry.Fetch", transport.LaneCommit)
-	addMethod    = transport.NewMethod[topologypb.AccessToken, topologypb.AccessToken]("tokenregistry.Add", transport.LaneRead)
+	addMethod    = transport.NewMethod[tokenregistrypb.AddRequest, topologypb.AccessToken]("tokenregistry.Add", transport.LaneRead)
 	removeMethod = transport.NewMethod[tokenregistrypb.RemoveRequest, tokenregistrypb.RemoveResponse]("tokenregistry.Remove", transport.LaneRead)
 )
 
@@ -37,6 +37,9 @@ func (l Leader) Serve(server *transport.Server) {
 	fetchMethod.Handle(server, l.fetchTokens)
 	addMethod.Handle(server, l.addToken)
 	removeMethod.Handle(server, l.removeToken)
+	markOwnerMethod.Handle(server, l.markOwner)
+	listOwnersMethod.Handle(server, l.listOwners)
+	importOwnersMethod.Handle(server, l.importOwners)
 }
 
 func (l Leader) fetchTokens(ctx context.Context, request *tokenregistrypb.FetchRequest) (*tokenregistrypb.FetchResponse, error) {
@@ -52,18 +55,17 @@ func (l Leader) fetchTokens(ctx context.Context, request *tokenregistrypb.FetchR
 }
 
 // addToken chooses the access key id, so a request that is delayed past the revocation of its token
-// cannot make that token's secret valid again. The id in request, if any, is that of the token to replace.
-func (l Leader) addToken(ctx context.Context, request *topologypb.AccessToken) (*topologypb.AccessToken, error) {
+// cannot make that token's secret valid again.
+func (l Leader) addToken(ctx context.Context, addition *tokenregistrypb.AddRequest) (*topologypb.AccessToken, error) {
+	request := addition.Token
 	token, replacedName := request.CloneVT(), auth.GetPrincipalName(request.AccessKeyId)
 	_, err := l.ChangeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
 		for _, existing := range current.AccessTokens {
-			if auth.GetPrincipalName(existing.AccessKeyId) == replacedName && existing.Prefix != token.Prefix {
-				return nil, errcode.New(errcode.InvalidArgument, "a replacement of token %s must have its prefix %q, not %q", existing.AccessKeyId, existing.Prefix, token.Prefix)
-			}
 			if existing.RequestId != token.RequestId {
 				continue
 			}
-			if token.AccessKeyId = existing.AccessKeyId; !proto.Equal(token, existing) || !strings.HasPrefix(existing.AccessKeyId, replacedName) {
+			token.AccessKeyId, token.HasNoChosenIds = existing.AccessKeyId, existing.HasNoChosenIds
+			if !proto.Equal(token, existing) || !strings.HasPrefix(existing.AccessKeyId, replacedName) {
 				return nil, errcode.New(errcode.AlreadyExists, "request_id %q created token %s with other parameters", token.RequestId, existing.AccessKeyId)
 			}
 			return current, nil
@@ -71,6 +73,10 @@ func (l Leader) addToken(ctx context.Context, request *topologypb.AccessToken) (
 		if len(current.AccessTokens) >= MaxTokenCount {
 			return nil, errcode.New(errcode.TooLarge, "the cluster has reached its limit of %d tokens; revoke one first", MaxTokenCount)
 		}
+		if err := checkSuccession(current, request, addition.IsSeparate); err != nil {
+			return nil, err
+		}
+		token.HasNoChosenIds = true
 		if token.AccessKeyId = auth.GenerateAccessKeyID(); replacedName != "" {
 			token.AccessKeyId = auth.GenerateReplacementID(request.AccessKeyId)
 		}
@@ -85,14 +91,20 @@ func (l Leader) addToken(ctx context.Context, request *topologypb.AccessToken) (
 func (l Leader) removeToken(ctx context.Context, request *tokenregistrypb.RemoveRequest) (*tokenregistrypb.RemoveResponse, error) {
 	response := &tokenregistrypb.RemoveResponse{}
 	_, err := l.ChangeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
-		index := slices.IndexFunc(current.AccessTokens, func(token *topologypb.AccessToken) bool { return token.AccessKeyId == request.AccessKeyId })
+		index := findToken(current, request.AccessKeyId)
 		if response.WasPresent = index >= 0; !response.WasPresent {
 			return current, nil
 		}
 		next := current.CloneVT()
 		next.Epoch++
+		addFormerTokens(next, next.AccessTokens[index])
 		next.AccessTokens = slices.Delete(next.AccessTokens, index, index+1)
 		return next, nil
 	})
 	return response, err
+}
+
+// findToken returns the index of a valid token, or -1.
+func findToken(clusterMap *topologypb.ClusterMap, accessKeyID string) int {
+	return slices.IndexFunc(clusterMap.AccessTokens, func(token *topologypb.AccessToken) bool { return token.AccessKeyId == accessKeyID })
 }

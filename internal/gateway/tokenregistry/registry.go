@@ -31,6 +31,8 @@ type entry struct {
 	// validity ends when the node learns of the revocation.
 	validity context.Context
 	revoke   context.CancelFunc
+	// isMarkedAsOwner overrides token.HasNoChosenIds, which no later table updates.
+	isMarkedAsOwner atomic.Bool
 }
 
 // table is the immutable set of the tokens of one map epoch.
@@ -114,7 +116,11 @@ func (r *Registry) findEntry(ctx context.Context, accessKeyID string) (*entry, e
 	if found := current.entries[accessKeyID]; found != nil {
 		return found, nil
 	}
-	return nil, errcode.New(errcode.Unauthenticated, "token %s has been revoked", accessKeyID)
+	return nil, newRevokedError(accessKeyID)
+}
+
+func newRevokedError(accessKeyID string) error {
+	return errcode.New(errcode.Unauthenticated, "token %s has been revoked", accessKeyID)
 }
 
 // fetchTable returns a table that has every change acknowledged before the call.

@@ -33,12 +33,15 @@ func (r *Registry) CreateToken(ctx context.Context, request *quirev1.CreateToken
 	if request.Replaces != "" && !auth.IsAccessKeyID(request.Replaces) {
 		return nil, newMalformedIDError(errcode.InvalidArgument, "replaces")
 	}
+	if request.Replaces != "" && request.Separate {
+		return nil, errcode.New(errcode.InvalidArgument, "both replaces and separate are set")
+	}
 	token := &topologypb.AccessToken{
 		AccessKeyId: request.Replaces,
 		Prefix:      request.Prefix, Rights: uint32(rights), Description: request.Description, RequestId: cmp.Or(request.RequestId, rand.Text()),
 	}
 	created, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*topologypb.AccessToken, error) {
-		return addMethod.Call(ctx, peer, token)
+		return addMethod.Call(ctx, peer, &tokenregistrypb.AddRequest{Token: token, IsSeparate: request.Separate})
 	})
 	if err != nil {
 		return nil, err

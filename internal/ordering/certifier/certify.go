@@ -32,7 +32,7 @@ func (m *Machine) applyBatch(batch Batch, entry []byte) ([]Outcome, []uint32, er
 		m.prefetchRecords(records)
 		for position := range records {
 			outcome := &outcomes[index]
-			if err := m.applyRecord(&records[position], index, outcome); err != nil {
+			if err := m.applyRecord(&records[position], entry[0], index, outcome); err != nil {
 				return nil, nil, err
 			}
 			if outcome.Status == StatusCommitted && !outcome.IsDuplicate {
@@ -67,7 +67,7 @@ func (m *Machine) prefetchRecords(records []decodedRecord) {
 }
 
 // applyRecord sets outcome for the record at the given index of the current entry.
-func (m *Machine) applyRecord(record *decodedRecord, index int, outcome *Outcome) (err error) {
+func (m *Machine) applyRecord(record *decodedRecord, entryFormat byte, index int, outcome *Outcome) (err error) {
 	if record.isMalformed {
 		outcome.Status = StatusInvalid
 		return nil
@@ -77,7 +77,7 @@ func (m *Machine) applyRecord(record *decodedRecord, index int, outcome *Outcome
 	var v verdict
 	if isReplay {
 		v = m.verdicts.takeReplayed(logIndex, index)
-	} else if v, err = m.decideRecord(record); err != nil {
+	} else if v, err = m.decideRecord(record, entryFormat); err != nil {
 		return err
 	}
 	if v == commitVerdict {
@@ -92,22 +92,27 @@ func (m *Machine) applyRecord(record *decodedRecord, index int, outcome *Outcome
 }
 
 // decideRecord changes no replicated state.
-func (m *Machine) decideRecord(record *decodedRecord) (verdict, error) {
+func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict, error) {
 	earlier, isDecided, err := m.findOutcome(record.id)
 	if err != nil || isDecided {
 		return verdict{status: earlier.Status, reason: earlier.Reason, isDuplicate: true, version: earlier.Version, writesDigest: earlier.WritesDigest}, err
 	}
 	marks := m.state.Watermarks
+	isForeign := record.snapshot < marks.LastGapEnd && topology.IsForeignVersion(m.state.Map, record.snapshot)
+	// A chosen id can return with another snapshot, so only a decision keeps it from running.
+	needsDecision := record.id.Snapshot == 0 && !record.isImported && entryFormat > undecidedExpiryFormatVersion
 	switch {
 	case record.snapshot == 0 || max(record.snapshot, record.id.Snapshot) > marks.Version:
 		return verdict{status: StatusInvalid}, nil
-	case record.snapshot < marks.OutcomeFloor || isIDExpired(record.id, marks.OutcomeFloor):
+	case !needsDecision && (isForeign || record.snapshot < marks.OutcomeFloor || isIDExpired(record.id, marks.OutcomeFloor)):
 		return verdict{status: StatusExpired}, nil
-	case record.snapshot < marks.LastGapEnd && topology.IsForeignVersion(m.state.Map, record.snapshot):
-		return verdict{status: StatusExpired}, nil
+	case needsDecision && marks.LogTimeMs < m.state.Map.GetOutcomeImport().GetRefusalEndMs():
+		return verdict{status: StatusSuspended}, nil
+	case needsDecision && record.snapshot < m.state.ChosenIdFloor && !isForeign:
+		return verdict{status: StatusExpired, reason: reasonExpired}, nil
 	case record.isResolve:
 		return verdict{status: StatusAborted, reason: ReasonResolved}, nil
-	case record.snapshot < marks.ConflictFloor:
+	case isForeign || record.snapshot < marks.ConflictFloor:
 		return verdict{status: StatusAborted, reason: ReasonSnapshotTooOld}, nil
 	case record.hasUploads && record.oldestLeaseEpoch < marks.LeaseFloor:
 		return verdict{status: StatusAborted, reason: ReasonUploadExpired}, nil
@@ -172,7 +177,7 @@ func (m *Machine) fillOutcome(outcome *Outcome, record *decodedRecord, v verdict
 
 // storeOutcome remembers outcome if it is a new decision.
 func (m *Machine) storeOutcome(id TransactionID, outcome *Outcome) {
-	if !outcome.IsDuplicate && (outcome.Status == StatusCommitted || outcome.Status == StatusAborted) {
+	if !outcome.IsDuplicate && (outcome.Status == StatusCommitted || outcome.Reason != ReasonNone) {
 		m.outcomes.Put(outcomestore.NewKey(id.Snapshot, id.Hash),
 			outcomestore.Value{Version: m.state.Watermarks.Version, WritesDigest: outcome.WritesDigest, Reason: uint8(outcome.Reason)})
 	}
@@ -185,6 +190,8 @@ func (m *Machine) findOutcome(id TransactionID) (outcome Outcome, isDecided bool
 		return Outcome{}, false, err
 	case Reason(value.Reason) == ReasonNone:
 		return Outcome{Status: StatusCommitted, Version: value.Version, WritesDigest: value.WritesDigest, IsDuplicate: true}, true, nil
+	case Reason(value.Reason) == reasonExpired:
+		return Outcome{Status: StatusExpired, Reason: reasonExpired, IsDuplicate: true}, true, nil
 	default:
 		return Outcome{Status: StatusAborted, Reason: Reason(value.Reason), WritesDigest: value.WritesDigest, IsDuplicate: true}, true, nil
 	}

@@ -50,6 +50,13 @@ func (s *state) setMap(command *certifierpb.SetMap) error {
 	if err != nil {
 		return errcode.New(errcode.InvalidArgument, "%v", err)
 	}
+	if gaps := clusterMap.VersionGaps; topology.GetLastGapEnd(clusterMap) > s.Watermarks.LastGapEnd && gaps[len(gaps)-1].DropsOutcomes {
+		gap := gaps[len(gaps)-1]
+		if gap.LastAssigned != s.Watermarks.Version {
+			return errcode.New(errcode.InvalidArgument, "the store was empty at version %d, and is at version %d", gap.LastAssigned, s.Watermarks.Version)
+		}
+		s.ChosenIdFloor = gap.End
+	}
 	s.Map, s.settings = clusterMap, resolveSettings(clusterMap)
 	s.Watermarks.LastGapEnd = topology.GetLastGapEnd(clusterMap)
 	s.Watermarks.Version = max(s.Watermarks.Version, s.Watermarks.LastGapEnd)

@@ -12,7 +12,10 @@ import (
 // A log entry is the format version, the increment of log time as a varint, and a body. A body is
 // its kind followed by an encoded Command, or by the group id, the batch id and the records.
 const (
-	entryFormatVersion = 2
+	entryFormatVersion = 3
+	// undecidedExpiryFormatVersion has the same layout. Through this format, a chosen id with an expired or
+	// foreign snapshot gets StatusExpired, and no decision.
+	undecidedExpiryFormatVersion = 2
 	// legacyEntryFormatVersion has the same layout. Some voters applied such an entry with release 0.2.0
 	// or earlier, so all apply it under the rules of those releases: chosen ids expire, and all
 	// principals share the limits of pins and lease holds.
@@ -71,7 +74,7 @@ func isLegacyEntry(entry []byte) bool { return len(entry) > 0 && entry[0] == leg
 // splitEntry parses the header of entry. The kind is 0 if the header is malformed.
 func splitEntry(entry []byte) (elapsedMs uint64, kind uint8, payload []byte) {
 	reader := codec.NewReader(entry)
-	if version := reader.ReadUint8(); version != entryFormatVersion && version != legacyEntryFormatVersion {
+	if version := reader.ReadUint8(); version < legacyEntryFormatVersion || version > entryFormatVersion {
 		return 0, 0, nil
 	}
 	elapsedMs = min(reader.ReadUvarint(), maxElapsedMs)

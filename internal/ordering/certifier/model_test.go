@@ -63,7 +63,7 @@ func (m *model) checkRecord(t testingT, record Record, marks *topologypb.Waterma
 	case expected.IsDuplicate:
 	case record.Snapshot == 0 || max(record.Snapshot, record.ID.Snapshot) > m.version:
 		expected = Outcome{Status: StatusInvalid}
-	case record.Snapshot < marks.OutcomeFloor || expected.Status == StatusExpired:
+	case record.ID.Snapshot != 0 && record.Snapshot < marks.OutcomeFloor || expected.Status == StatusExpired:
 		expected = Outcome{Status: StatusExpired}
 	case record.IsResolve:
 		expected = Outcome{Status: StatusAborted, Reason: ReasonResolved}

@@ -37,17 +37,20 @@ const (
 	// StatusInvalid reports a malformed record, or a snapshot that is 0 or above the current
 	// version. No decision is made.
 	StatusInvalid
+	// StatusSuspended reports a chosen id that may have committed in a cluster whose outcomes have not
+	// been restored. No decision is made.
+	StatusSuspended
 )
 
 func (s Status) String() string {
-	return [...]string{"unknown", "committed", "aborted", "expired", "invalid"}[min(s, StatusInvalid)]
+	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended"}[min(s, StatusSuspended)]
 }
 
 // Reason is the cause of an abort. The numbers are stored on disk.
 type Reason uint8
 
 const (
-	// ReasonNone is the Reason of every Status but StatusAborted.
+	// ReasonNone is the Reason of a commit, and of an id without a decision.
 	ReasonNone Reason = iota
 	// ReasonConflict reports a write to the read set after the snapshot.
 	ReasonConflict
@@ -57,6 +60,8 @@ const (
 	ReasonUploadExpired
 	// ReasonResolved reports that a resolve record preceded the transaction's own.
 	ReasonResolved
+	// reasonExpired makes StatusExpired permanent for a chosen id whose decision release 0.2.0 or earlier may have dropped.
+	reasonExpired
 )
 
 // String returns the name of r in the public API.

@@ -52,7 +52,7 @@ func DecodeOutcomePage(page []byte) ([]Record, error) {
 	records := make([]Record, 0, outcomeCount)
 	for encoded := range slices.Chunk(page[1:], pagedOutcomeBytes) {
 		records = append(records, Record{
-			ID: TransactionID{Hash: [16]byte(encoded)}, WritesDigest: [8]byte(encoded[16:]), IsResolve: Reason(encoded[24]) != ReasonNone,
+			ID: TransactionID{Hash: [16]byte(encoded)}, WritesDigest: [8]byte(encoded[16:]), IsResolve: Reason(encoded[24]) != ReasonNone, IsImported: true,
 		})
 	}
 	return records, nil

@@ -37,7 +37,7 @@ const (
 	flagIsLarge
 	// flagIsBulk marks more than maxInlineKeyCount reads or writes, or writes to more than maxInlineFolderCount folders.
 	flagIsBulk
-	flagLimit
+	flagIsImported
 
 	precheckOffset = 1
 )
@@ -46,6 +46,8 @@ const (
 type Record struct {
 	ID       TransactionID
 	Snapshot uint64
+	// IsImported marks a decision of another cluster, which is never suspended.
+	IsImported bool
 	// IsResolve logs an abort if ID has no decision. The remaining fields are then ignored.
 	IsResolve bool
 	// ReadKeys and WriteKeys are sorted and distinct. A record without WriteKeys still gets a version.
@@ -114,6 +116,9 @@ func appendRecordHeader(buffer []byte, record *Record) []byte {
 	} else if record.ID.Snapshot != 0 {
 		flags |= flagOtherIDSnapshot
 	}
+	if record.IsImported {
+		flags |= flagIsImported
+	}
 	flags |= getSizeFlags(record)
 	if buffer = append(buffer, flags); flags&flagIsLarge != 0 {
 		buffer = appendPrecheck(buffer, precheck{})
@@ -160,7 +165,7 @@ type recordHeader struct {
 	id                               TransactionID
 	snapshot                         uint64
 	isResolve, hasUploads, hasCopies bool
-	isLarge                          bool
+	isLarge, isImported              bool
 	precheck                         precheck
 	oldestLeaseEpoch                 uint64
 	bundleHash                       object.BundleHash
@@ -169,10 +174,8 @@ type recordHeader struct {
 
 func (h *recordHeader) decode(reader *codec.Reader) {
 	flags := reader.ReadUint8()
-	if flags >= flagLimit {
-		reader.Fail()
-	}
 	*h = recordHeader{isResolve: flags&flagIsResolve != 0, hasUploads: flags&flagHasUploads != 0, hasCopies: flags&flagHasCopies != 0}
+	h.isImported = flags&flagIsImported != 0
 	if h.isLarge = flags&flagIsLarge != 0; h.isLarge {
 		h.precheck = readPrecheck(reader)
 	}

@@ -102,6 +102,7 @@ func (s *state) advanceFloors() {
 	if s.isLegacyEntry {
 		s.ChosenIdFloor = marks.OutcomeFloor
 	}
+	marks.OutcomeFloor = max(marks.OutcomeFloor, s.ChosenIdFloor)
 	marks.JournalFloor = advanceWindow(s.JournalWindow, settings.JournalRetentionMs, now)
 
 	leaseFloor := (now - min(now, settings.UploadLeaseMs)) / millisecondsPerLeaseEpoch

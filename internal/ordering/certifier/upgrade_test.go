@@ -65,3 +65,33 @@ func TestOldestCheckpointFormatKeepsPinsAndOutcomes(t *testing.T) {
 	voter.commitAndCheckpoint()
 	requireEqual(t, "resend", voter.applyRecord(record), Outcome{Status: StatusCommitted, Version: 3, IsDuplicate: true})
 }
+
+func TestChosenIDWithAnExpiredSnapshotCannotRunLater(t *testing.T) {
+	voter := newTestVoter(t, newShortSettings())
+	expireSnapshot := func(apply func([]byte) *Result) uint64 {
+		snapshot := voter.GetVersion()
+		apply(encodeRecords(0, newGeneratedRecord(snapshot, 1)))
+		for range 10 {
+			apply(encodeCommand(1000, &certifierpb.Tick{}))
+		}
+		return snapshot
+	}
+	legacySnapshot := expireSnapshot(voter.applyLegacyEntry)
+	laterSnapshot := expireSnapshot(voter.applyNext)
+	for _, test := range []struct {
+		id                            string
+		entryFormat                   byte
+		snapshot                      uint64
+		expectedResolve, expectedSend Status
+	}{
+		{"entry of release 0.3.0", 2, laterSnapshot, StatusExpired, StatusCommitted},
+		{"outcomes are complete", entryFormatVersion, laterSnapshot, StatusAborted, StatusAborted},
+		{"outcome may have been dropped", entryFormatVersion, legacySnapshot, StatusExpired, StatusExpired},
+	} {
+		id := NewTransactionID("user", test.id)
+		entry := encodeRecords(0, Record{ID: id, Snapshot: test.snapshot, IsResolve: true})
+		entry[0] = test.entryFormat
+		requireEqual(t, test.id+": resolve", voter.applyNext(entry).Outcomes[0].Status, test.expectedResolve)
+		requireEqual(t, test.id+": send", voter.applyRecord(Record{ID: id, Snapshot: voter.GetVersion()}).Status, test.expectedSend)
+	}
+}

@@ -174,7 +174,13 @@ func TestEveryReleaseOpens(t *testing.T) {
 		t.Run(filepath.Base(archivePath)+"/backup", func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				client := testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
-				_, err := backup.Restore(t.Context(), client, newBackupOptions(t, extractDirectory(t, archive, backupDirectory, "/backup")))
+				options := newBackupOptions(t, extractDirectory(t, archive, backupDirectory, "/backup"))
+				options.Warn = func(message string) {
+					if !strings.HasPrefix(message, "the backup has no transaction outcomes") {
+						t.Error(message)
+					}
+				}
+				_, err := backup.Restore(t.Context(), client, options)
 				requireNoError(t, err)
 				checkObjects(t, client)
 			})

@@ -55,8 +55,10 @@ func TestRestoredClusterRefusesVersionsOfItsSource(t *testing.T) {
 			requireError(t, err, quire.ErrOutcomeExpired)
 			_, err = destination.ResolveOutcome(t.Context(), foreign.ID, 0)
 			requireError(t, err, quire.ErrOutcomeExpired)
-			_, err = destination.ResolveOutcome(t.Context(), "chosen-id", foreign.Version)
-			requireError(t, err, quire.ErrOutcomeExpired)
+			chosenID := fmt.Sprint("chosen-", foreign.Version)
+			_, err = destination.ResolveOutcome(t.Context(), chosenID, foreign.Version)
+			requireNoError(t, err)
+			requireError(t, putWithID(t, destination, chosenID), quire.ErrAborted)
 		}
 		event, err := readFirstEvent(t, destination, restored.Version)
 		requireNoError(t, err)

@@ -44,8 +44,28 @@ func (s store) readOutcomePage(name digest) ([]byte, error) {
 	return page, err
 }
 
+// hasOutcomes is false for a version of release 0.2.0 or earlier.
+func (m *manifest) hasOutcomes() bool { return m.clusterID != "" }
+
+// importedMetadataName is in the marker's metadata once the cluster has every outcome page.
+const importedMetadataName = "outcomes-imported"
+
 // restoreOutcomes runs after the objects, so that the version of each outcome includes its writes.
 func (r *restorer) restoreOutcomes(ctx context.Context) error {
+	if !r.manifest.hasOutcomes() {
+		return nil
+	}
+	marker, err := r.client.Stat(ctx, r.markerKey)
+	if err == nil && marker.Metadata[importedMetadataName] == "" {
+		err = r.importOutcomePages(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return r.client.FinishOutcomeImport(ctx)
+}
+
+func (r *restorer) importOutcomePages(ctx context.Context) error {
 	for _, name := range r.manifest.outcomePages {
 		page, err := r.readOutcomePage(name)
 		if err == nil {
@@ -55,5 +75,6 @@ func (r *restorer) restoreOutcomes(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	_, err := r.client.Copy(ctx, r.markerKey, r.markerKey, quire.Overwrite(), quire.ReplaceAttributes("", map[string]string{importedMetadataName: "true"}))
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -119,5 +120,151 @@ func TestChosenIDsOfSeveralPagesSurviveARestore(t *testing.T) {
 		requireNoError(t, files.writeFile(files.getFilePath(bodiesName, m.outcomePages[1]), []byte{1}))
 		_, err = Verify(t.Context(), options)
 		requireError(t, err, ErrDamaged)
+	})
+}
+
+// putWithID commits a put of the key id under that transaction id.
+func putWithID(t *testing.T, client *quire.Client, id string) error {
+	tx := client.Begin(quire.WithID(id))
+	tx.Put(id, []byte("body"))
+	_, err := tx.Commit(t.Context())
+	return err
+}
+
+func TestRestoreInPlaceDropsTheOutcomesThatTheBackupLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, options := testcluster.Start(t, testcluster.Options{NodeCount: 1}), newOptions(vfs.NewMem())
+		client := cluster.Connect()
+		requireNoError(t, putWithID(t, client, "saved"))
+		_, err := Create(t.Context(), client, options)
+		requireNoError(t, err)
+		lostIDs := []string{"lost-1", "lost-2", "lost-3"}
+		for _, id := range lostIDs {
+			requireNoError(t, putWithID(t, client, id))
+		}
+		deletion, err := client.DeletePrefix(t.Context(), "", quire.AllowWholeStore())
+		requireNoError(t, err)
+		restored, err := Restore(t.Context(), client, options)
+		requireNoError(t, err)
+		// The first restart replays the restore from the log, and the second finds it in a checkpoint.
+		for index, id := range lostIDs {
+			if index > 0 {
+				time.Sleep(time.Duration(index-1) * 3 * time.Minute)
+				cluster.CutPower(0)
+				cluster.Restart(0)
+				cluster.WaitUntilHealthy(time.Minute)
+			}
+			requireNoError(t, putWithID(t, client, id))
+			_, err = client.Stat(t.Context(), id)
+			requireNoError(t, err)
+			_, err = client.GetOutcome(t.Context(), deletion.ID)
+			requireError(t, err, quire.ErrOutcomeExpired)
+			if outcome, err := client.GetOutcome(t.Context(), "saved"); !outcome.Committed || !isSameHistory(outcome.Version, restored.Version) {
+				t.Fatalf("the saved id has outcome %v and error %v, expected a commit of the restore", outcome, err)
+			}
+		}
+	})
+}
+
+func TestOutcomesAreImportedOnlyByARestoreInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, cluster := startEmptyCluster(t, 1), testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		requireNoError(t, putWithID(t, source, "id"))
+		root, config := cluster.Connect(), cluster.GetClientConfig()
+		token, err := root.CreateToken(t.Context(), quire.TokenOptions{})
+		requireNoError(t, err)
+		config.Token = token.Secret
+		service, err := quire.Connect(t.Context(), config)
+		requireNoError(t, err)
+		defer service.Close()
+		var page []byte
+		for page, err = range source.ExportOutcomes(t.Context(), putNotes(t, source, "note", 1).Version) {
+			requireNoError(t, err)
+		}
+		requireError(t, service.ImportOutcomes(t.Context(), page), quire.ErrInvalidArgument)
+		_, err = root.BeginHistory(t.Context(), 1)
+		requireNoError(t, err)
+		requireError(t, service.ImportOutcomes(t.Context(), page), quire.ErrPermissionDenied)
+
+		options := newOptions(vfs.NewMem())
+		_, err = Create(t.Context(), source, options)
+		requireNoError(t, err)
+		_, err = Restore(t.Context(), service, options)
+		requireNoError(t, err)
+		for _, client := range []*quire.Client{service, root} {
+			requireError(t, client.ImportOutcomes(t.Context(), page), quire.ErrInvalidArgument)
+		}
+	})
+}
+
+func TestChosenIDGetsNoDecisionDuringARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, destination, fs := startLoadedCluster(t), startEmptyCluster(t, 1), vfs.NewMem()
+		requireNoError(t, putWithID(t, source, "id"))
+		created, err := Create(t.Context(), source, newOptions(fs))
+		requireNoError(t, err)
+		interruptRestore(t, destination, fs)
+		_, err = destination.ResolveOutcome(t.Context(), "id", created.Version)
+		requireError(t, err, quire.ErrUnavailable)
+		_, err = Restore(t.Context(), destination, newOptions(fs))
+		requireNoError(t, err)
+		requireNoError(t, putWithID(t, destination, "id"))
+		requireSameObjects(t, destination, source)
+	})
+}
+
+func TestBackupWithoutOutcomesSuspendsChosenIDs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, files, _ := createSmallBackup(t)
+		removeClusterID(t, files)
+		for _, isLossAccepted := range []bool{false, true} {
+			const retention = 3 * time.Minute
+			client := testcluster.Start(t, testcluster.Options{NodeCount: 1, Init: quire.InitOptions{OutcomeRetention: retention}}).Connect()
+			_, err := Restore(t.Context(), client, newOptions(files.fs))
+			requireNoError(t, err)
+			requireError(t, putWithID(t, client, "id"), quire.ErrUnavailable)
+			if putNotes(t, client, "generated-id", 1); isLossAccepted {
+				requireNoError(t, client.FinishOutcomeImport(t.Context()))
+			} else {
+				time.Sleep(retention)
+			}
+			requireNoError(t, putWithID(t, client, "id"))
+		}
+	})
+}
+
+func TestNewTokenOfAPrefixWithChosenIDsMustNameItsPredecessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, options := testcluster.Start(t, testcluster.Options{NodeCount: 1}), newOptions(vfs.NewMem())
+		source, destination := cluster.Connect(), startEmptyCluster(t, 1)
+		service, accessKeyID := connectWithToken(t, cluster, "")
+		putNotes(t, service, "acme/generated-id", 1)
+		connectWithToken(t, cluster, "")
+		requireNoError(t, putWithID(t, service, "acme/id"))
+		checkCreations := func(client *quire.Client) {
+			for _, test := range []struct {
+				options  quire.TokenOptions
+				expected error
+			}{
+				{quire.TokenOptions{Prefix: "acme/"}, quire.ErrAlreadyExists},
+				{quire.TokenOptions{Prefix: "acme/", Replaces: "QKAAAAAAAAAAAAAAAAAA"}, quire.ErrNotFound},
+				{quire.TokenOptions{Replaces: accessKeyID}, quire.ErrInvalidArgument},
+				{quire.TokenOptions{Prefix: "acme/", ReadOnly: true}, nil},
+				{quire.TokenOptions{Prefix: "acme/", Separate: true}, nil},
+				{quire.TokenOptions{Prefix: "acme/", Replaces: accessKeyID}, nil},
+				{quire.TokenOptions{Prefix: "other/"}, nil},
+			} {
+				_, err := client.CreateToken(t.Context(), test.options)
+				requireError(t, err, test.expected)
+			}
+		}
+		checkCreations(source)
+		requireNoError(t, source.RevokeToken(t.Context(), accessKeyID))
+		checkCreations(source)
+		_, err := Create(t.Context(), source, options)
+		requireNoError(t, err)
+		_, err = Restore(t.Context(), destination, options)
+		requireNoError(t, err)
+		checkCreations(destination)
 	})
 }

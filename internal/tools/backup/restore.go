@@ -45,7 +45,7 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 		return Summary{}, err
 	}
 	if !isResumed {
-		if _, err := client.BeginHistory(ctx, r.manifest.version); err != nil {
+		if _, err := client.BeginRestore(ctx, r.manifest.version, r.manifest.hasOutcomes()); err != nil {
 			return Summary{}, err
 		}
 	}
@@ -70,6 +70,10 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
+	}
+	if !r.manifest.hasOutcomes() {
+		options.Warn("the backup has no transaction outcomes, so the cluster refuses chosen ids and idempotency keys for its outcome retention; " +
+			"if no client will resend a transaction from before the backup, end that with `quire outcome --accept-lost`")
 	}
 	summary := r.manifest.buildSummary()
 	summary.Version, summary.BackupVersion, summary.TransferredByteCount = result.Version, r.manifest.version, r.transferredBytes.Load()

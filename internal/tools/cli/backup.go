@@ -20,7 +20,7 @@ func (inv *invocation) newBackupCommand() *cobra.Command {
 		Long: `Save every object, as of one version, to DIRECTORY. Other clients continue meanwhile.
 
 Run it again to resume. If the version is no longer readable by then, the backup continues at the
-latest one and reuses the bodies that it has. Tokens and outcomes are not saved.
+latest one and reuses the bodies that it has. Tokens are not saved.
 
 --replace adds a version and retains the earlier ones, until --keep removes them.`,
 		Example: "  quire backup /backups/monday\n  quire backup --replace --keep 7 /backups/daily\n  quire backup --verify /backups/monday",

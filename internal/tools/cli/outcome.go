@@ -49,12 +49,21 @@ func (inv *invocation) newOutcomeCommand() *cobra.Command {
 		Short: "Look up or resolve the outcome of a transaction",
 		Long: `Look up the outcome of a transaction id: exit code 0 if it committed, 3 if it aborted, and 5 if
 there is no decision. A transaction without a decision may still commit; --resolve aborts it.`,
-		Args: expectArguments("ID"),
+	}
+	shouldAcceptLoss := command.Flags().Bool("accept-lost", false, "without ID: allow chosen ids after the restore of a backup without outcomes, although a resend may commit again")
+	command.Args = func(command *cobra.Command, args []string) error {
+		if *shouldAcceptLoss {
+			return expectArguments()(command, args)
+		}
+		return expectArguments("ID")(command, args)
 	}
 	shouldResolve := command.Flags().Bool("resolve", false, "log an abort if the id has no decision")
 	var snapshot versionFlag
 	command.Flags().Var(&snapshot, "snapshot", "the transaction's snapshot version `V`, for --resolve; a generated id embeds it")
 	command.PreRunE = func(_ *cobra.Command, args []string) error {
+		if *shouldAcceptLoss && *shouldResolve {
+			return newUsageError("--accept-lost and --resolve exclude each other")
+		}
 		if !*shouldResolve && snapshot != 0 {
 			return newUsageError("--snapshot applies only with --resolve")
 		}
@@ -64,6 +73,12 @@ there is no decision. A transaction without a decision may still commit; --resol
 		return nil
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
+		if *shouldAcceptLoss {
+			if err := client.FinishOutcomeImport(ctx); err != nil {
+				return err
+			}
+			return inv.printResult(struct{}{}, "The cluster accepts chosen transaction ids")
+		}
 		var outcome quire.Outcome
 		var err error
 		if *shouldResolve {

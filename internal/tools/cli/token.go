@@ -39,6 +39,7 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 	flags.StringSliceVar(&rights, "allow", nil, "grant cluster-wide `RIGHTS` too: status, metrics, pprof, admin")
 	flags.StringVar(&options.Description, "description", "", "`TEXT` that says what the token is for")
 	flags.StringVar(&options.Replaces, "replaces", "", "share the transaction ids and idempotency keys of token `ID`, and default to its settings")
+	flags.BoolVar(&options.Separate, "separate", false, "replace no token, although another one with this prefix uses chosen transaction ids")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("prefix") && options.Prefix == "" {
 			// An unset shell variable must not grant every key.
@@ -57,7 +58,12 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 			return err
 		}
 		token, err := client.CreateToken(ctx, options)
-		if err != nil {
+		switch {
+		case errors.Is(err, quire.ErrAlreadyExists) || errors.Is(err, quire.ErrNotFound):
+			return addHint(err, "Give the earlier token of this service with --replaces, or add --separate for another service.")
+		case errors.Is(err, quire.ErrOutcomeUnknown):
+			return addHint(err, "`quire token list` shows whether the token exists.")
+		case err != nil:
 			return err
 		}
 		if token.Prefix != "" && !strings.HasSuffix(token.Prefix, "/") && !inv.isJSON {

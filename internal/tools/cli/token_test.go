@@ -57,7 +57,8 @@ func TestResendUnderAReplacementTokenCommitsOnce(t *testing.T) {
 	third := createToken("--replaces", second.AccessKeyID, "--prefix", prefix)
 	runJSON(t, "token", "revoke", first.AccessKeyID)
 	requireEqual(t, "version under the replacement of a revoked replacement", getCommitVersion(third), version)
-	requireEqual(t, "an unrelated token has its own ids", getCommitVersion(createToken("--prefix", prefix)) > version, true)
+	runCommand(t, "token", "create", "--prefix", prefix, "--json").requireError(4, "already_exists", first.AccessKeyID)
+	requireEqual(t, "an unrelated token has its own ids", getCommitVersion(createToken("--prefix", prefix, "--separate")) > version, true)
 	for _, revoked := range []quire.Token{first, second} {
 		waitUntil(t, "the revoked token is refused", func() bool { return sendRequest(revoked).exitCode != 0 })
 	}

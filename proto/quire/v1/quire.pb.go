@@ -4384,8 +4384,10 @@ type BeginHistoryRequest struct {
 	// The other cluster's outcomes cannot be imported, so a resend would commit again. Chosen ids are refused for
 	// the outcome retention, or until an ImportOutcomes request sets is_last.
 	LacksOutcomes bool `protobuf:"varint,3,opt,name=lacks_outcomes,json=lacksOutcomes,proto3" json:"lacks_outcomes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Chosen ids without a decision are refused until an ImportOutcomes request sets is_last.
+	AwaitsOutcomes bool `protobuf:"varint,4,opt,name=awaits_outcomes,json=awaitsOutcomes,proto3" json:"awaits_outcomes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BeginHistoryRequest) Reset() {
@@ -4435,6 +4437,13 @@ func (x *BeginHistoryRequest) GetForeignVersion() uint64 {
 func (x *BeginHistoryRequest) GetLacksOutcomes() bool {
 	if x != nil {
 		return x.LacksOutcomes
+	}
+	return false
+}
+
+func (x *BeginHistoryRequest) GetAwaitsOutcomes() bool {
+	if x != nil {
+		return x.AwaitsOutcomes
 	}
 	return false
 }
@@ -5030,11 +5039,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fis_reachable\x18\x03 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vwait_reason\x18\x04 \x01(\tR\n" +
 	"waitReason\x12$\n" +
-	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\"u\n" +
+	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\"\x9e\x01\n" +
 	"\x13BeginHistoryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fforeign_version\x18\x02 \x01(\x04R\x0eforeignVersion\x12%\n" +
-	"\x0elacks_outcomes\x18\x03 \x01(\bR\rlacksOutcomes\"0\n" +
+	"\x0elacks_outcomes\x18\x03 \x01(\bR\rlacksOutcomes\x12'\n" +
+	"\x0fawaits_outcomes\x18\x04 \x01(\bR\x0eawaitsOutcomes\"0\n" +
 	"\x14BeginHistoryResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"I\n" +
 	"\x15ExportOutcomesRequest\x12\x18\n" +

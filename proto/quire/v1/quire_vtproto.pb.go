@@ -1551,6 +1551,7 @@ func (m *BeginHistoryRequest) CloneVT() *BeginHistoryRequest {
 	r.Id = m.Id
 	r.ForeignVersion = m.ForeignVersion
 	r.LacksOutcomes = m.LacksOutcomes
+	r.AwaitsOutcomes = m.AwaitsOutcomes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5583,6 +5584,16 @@ func (m *BeginHistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsOutcomes {
+		i--
+		if m.AwaitsOutcomes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LacksOutcomes {
 		i--
 		if m.LacksOutcomes {
@@ -7378,6 +7389,9 @@ func (m *BeginHistoryRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForeignVersion))
 	}
 	if m.LacksOutcomes {
+		n += 2
+	}
+	if m.AwaitsOutcomes {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -16988,6 +17002,26 @@ func (m *BeginHistoryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksOutcomes = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27133,6 +27167,26 @@ func (m *BeginHistoryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksOutcomes = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

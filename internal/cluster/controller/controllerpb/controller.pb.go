@@ -382,6 +382,9 @@ type SkipVersionsRequest struct {
 	ForeignVersion uint64                 `protobuf:"varint,2,opt,name=foreign_version,json=foreignVersion,proto3" json:"foreign_version,omitempty"`
 	LacksOutcomes  bool                   `protobuf:"varint,3,opt,name=lacks_outcomes,json=lacksOutcomes,proto3" json:"lacks_outcomes,omitempty"`
 	PrincipalName  string                 `protobuf:"bytes,4,opt,name=principal_name,json=principalName,proto3" json:"principal_name,omitempty"`
+	// The version at which the caller found the store empty.
+	EmptyVersion   uint64 `protobuf:"varint,5,opt,name=empty_version,json=emptyVersion,proto3" json:"empty_version,omitempty"`
+	AwaitsOutcomes bool   `protobuf:"varint,6,opt,name=awaits_outcomes,json=awaitsOutcomes,proto3" json:"awaits_outcomes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -442,6 +445,20 @@ func (x *SkipVersionsRequest) GetPrincipalName() string {
 		return x.PrincipalName
 	}
 	return ""
+}
+
+func (x *SkipVersionsRequest) GetEmptyVersion() uint64 {
+	if x != nil {
+		return x.EmptyVersion
+	}
+	return 0
+}
+
+func (x *SkipVersionsRequest) GetAwaitsOutcomes() bool {
+	if x != nil {
+		return x.AwaitsOutcomes
+	}
+	return false
 }
 
 // OutcomeImportRequest asks for the state of the import of outcomes.
@@ -517,12 +534,14 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12C\n" +
-	"\bposition\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"\x9c\x01\n" +
+	"\bposition\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"\xea\x01\n" +
 	"\x13SkipVersionsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fforeign_version\x18\x02 \x01(\x04R\x0eforeignVersion\x12%\n" +
 	"\x0elacks_outcomes\x18\x03 \x01(\bR\rlacksOutcomes\x12%\n" +
-	"\x0eprincipal_name\x18\x04 \x01(\tR\rprincipalName\";\n" +
+	"\x0eprincipal_name\x18\x04 \x01(\tR\rprincipalName\x12#\n" +
+	"\rempty_version\x18\x05 \x01(\x04R\femptyVersion\x12'\n" +
+	"\x0fawaits_outcomes\x18\x06 \x01(\bR\x0eawaitsOutcomes\";\n" +
 	"\x14OutcomeImportRequest\x12#\n" +
 	"\rshould_finish\x18\x01 \x01(\bR\fshouldFinishBIZGgithub.com/palisade-docs/quire/internal/cluster/controller/controllerpbb\x06proto3"
 

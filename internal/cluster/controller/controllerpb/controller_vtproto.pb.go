@@ -191,6 +191,8 @@ func (m *SkipVersionsRequest) CloneVT() *SkipVersionsRequest {
 	r.ForeignVersion = m.ForeignVersion
 	r.LacksOutcomes = m.LacksOutcomes
 	r.PrincipalName = m.PrincipalName
+	r.EmptyVersion = m.EmptyVersion
+	r.AwaitsOutcomes = m.AwaitsOutcomes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -659,6 +661,21 @@ func (m *SkipVersionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsOutcomes {
+		i--
+		if m.AwaitsOutcomes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.EmptyVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.PrincipalName) > 0 {
 		i -= len(m.PrincipalName)
 		copy(dAtA[i:], m.PrincipalName)
@@ -907,6 +924,12 @@ func (m *SkipVersionsRequest) SizeVT() (n int) {
 	l = len(m.PrincipalName)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EmptyVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EmptyVersion))
+	}
+	if m.AwaitsOutcomes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1954,6 +1977,45 @@ func (m *SkipVersionsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PrincipalName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyVersion", wireType)
+			}
+			m.EmptyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3084,6 +3146,45 @@ func (m *SkipVersionsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PrincipalName = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyVersion", wireType)
+			}
+			m.EmptyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsOutcomes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsOutcomes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -253,6 +253,59 @@ func (x *TokenList) GetTokens() []*topologypb.AccessToken {
 	return nil
 }
 
+type AddRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its id, if any, is that of the token to replace.
+	Token         *topologypb.AccessToken `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	IsSeparate    bool                    `protobuf:"varint,2,opt,name=is_separate,json=isSeparate,proto3" json:"is_separate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddRequest) Reset() {
+	*x = AddRequest{}
+	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddRequest) ProtoMessage() {}
+
+func (x *AddRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
+func (*AddRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AddRequest) GetToken() *topologypb.AccessToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *AddRequest) GetIsSeparate() bool {
+	if x != nil {
+		return x.IsSeparate
+	}
+	return false
+}
+
 var File_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDesc = "" +
@@ -270,7 +323,12 @@ const file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_ra
 	"\vwas_present\x18\x01 \x01(\bR\n" +
 	"wasPresent\"I\n" +
 	"\tTokenList\x12<\n" +
-	"\x06tokens\x18\x01 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokensBOZMgithub.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypbb\x06proto3"
+	"\x06tokens\x18\x01 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokens\"i\n" +
+	"\n" +
+	"AddRequest\x12:\n" +
+	"\x05token\x18\x01 \x01(\v2$.quire.internal.topology.AccessTokenR\x05token\x12\x1f\n" +
+	"\vis_separate\x18\x02 \x01(\bR\n" +
+	"isSeparateBOZMgithub.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypbb\x06proto3"
 
 var (
 	file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescOnce sync.Once
@@ -284,23 +342,25 @@ func file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_raw
 	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescData
 }
 
-var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_goTypes = []any{
 	(*FetchRequest)(nil),           // 0: quire.internal.tokenregistry.FetchRequest
 	(*FetchResponse)(nil),          // 1: quire.internal.tokenregistry.FetchResponse
 	(*RemoveRequest)(nil),          // 2: quire.internal.tokenregistry.RemoveRequest
 	(*RemoveResponse)(nil),         // 3: quire.internal.tokenregistry.RemoveResponse
 	(*TokenList)(nil),              // 4: quire.internal.tokenregistry.TokenList
-	(*topologypb.AccessToken)(nil), // 5: quire.internal.topology.AccessToken
+	(*AddRequest)(nil),             // 5: quire.internal.tokenregistry.AddRequest
+	(*topologypb.AccessToken)(nil), // 6: quire.internal.topology.AccessToken
 }
 var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_depIdxs = []int32{
-	5, // 0: quire.internal.tokenregistry.FetchResponse.tokens:type_name -> quire.internal.topology.AccessToken
-	5, // 1: quire.internal.tokenregistry.TokenList.tokens:type_name -> quire.internal.topology.AccessToken
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 0: quire.internal.tokenregistry.FetchResponse.tokens:type_name -> quire.internal.topology.AccessToken
+	6, // 1: quire.internal.tokenregistry.TokenList.tokens:type_name -> quire.internal.topology.AccessToken
+	6, // 2: quire.internal.tokenregistry.AddRequest.token:type_name -> quire.internal.topology.AccessToken
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_init() }
@@ -314,7 +374,7 @@ func file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_ini
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDesc), len(file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package txnrequest
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"unicode"
@@ -26,7 +27,14 @@ func (r *Request) Commit(ctx context.Context, client *quire.Client) (quire.Resul
 			}
 		}
 	}()
-	if err := r.uploadFiles(ctx, client, uploads); err != nil {
+	err := r.uploadFiles(ctx, uploads, func(ctx context.Context, body io.Reader) (*quire.Upload, error) { return client.Upload(ctx, body) })
+	if err != nil && r.ID != "" {
+		// The resend of a decided transaction needs only the digests of its files.
+		if _, lookupErr := client.GetOutcome(ctx, r.ID); lookupErr == nil {
+			err = r.uploadFiles(ctx, uploads, func(_ context.Context, body io.Reader) (*quire.Upload, error) { return quire.DescribeBody(body) })
+		}
+	}
+	if err != nil {
 		return quire.Result{}, err
 	}
 
@@ -52,16 +60,18 @@ func (r *Request) Commit(ctx context.Context, client *quire.Client) (quire.Resul
 	return tx.Commit(ctx)
 }
 
-// uploadFiles sets uploads[i] for each write i that has a file.
-func (r *Request) uploadFiles(ctx context.Context, client *quire.Client, uploads []*quire.Upload) error {
+type uploadFunc func(context.Context, io.Reader) (*quire.Upload, error)
+
+// uploadFiles sets uploads[i], if it is nil, for each write i that has a file.
+func (r *Request) uploadFiles(ctx context.Context, uploads []*quire.Upload, upload uploadFunc) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelUploads)
 	for index, write := range r.Writes {
-		if write.File == "" {
+		if write.File == "" || uploads[index] != nil {
 			continue
 		}
 		group.Go(func() (err error) {
-			if uploads[index], err = uploadFile(ctx, client, write.File); err != nil {
+			if uploads[index], err = uploadFile(ctx, upload, write.File); err != nil {
 				return fmt.Errorf("writes[%d].file: %w", index, err)
 			}
 			return nil
@@ -70,7 +80,7 @@ func (r *Request) uploadFiles(ctx context.Context, client *quire.Client, uploads
 	return group.Wait()
 }
 
-func uploadFile(ctx context.Context, client *quire.Client, path string) (*quire.Upload, error) {
+func uploadFile(ctx context.Context, upload uploadFunc, path string) (*quire.Upload, error) {
 	file, err := os.Open(path)
 	switch {
 	case err != nil && strings.ContainsFunc(path, unicode.IsControl):
@@ -81,7 +91,7 @@ func uploadFile(ctx context.Context, client *quire.Client, path string) (*quire.
 		return nil, err
 	}
 	defer file.Close()
-	return client.Upload(ctx, filetree.DetectModification(file))
+	return upload(ctx, filetree.DetectModification(file))
 }
 
 func (w Write) addTo(tx *quire.Tx, upload *quire.Upload) {
