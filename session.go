@@ -22,10 +22,6 @@ type session struct {
 	version Version
 	// currentTime is a time before which version was not superseded, or zero if none is known.
 	currentTime time.Time
-	// mayBeStale is set if version is a replica's, and may lack acknowledged commits.
-	mayBeStale bool
-	// readKeys holds the keys and prefixes that were read at such a version.
-	readKeys []string
 	// isVerified is set once a node has accepted version.
 	isVerified bool
 	// isTooOld is set once a node has refused version for its age.
@@ -61,13 +57,10 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 		return nil, newError(CodeInternal, "%s answered %d gets and %d listings, expected %d and %d",
 			options.Gateway.GetPeer().GetTarget(), len(response.Gets), len(response.Lists), len(request.Gets), len(request.Lists))
 	}
-	if response.MayBeStale {
-		s.version, s.mayBeStale = response.Snapshot, true
-	} else if s.version == 0 {
+	if s.version == 0 {
 		s.version, s.currentTime = response.Snapshot, requestTime
 		s.client.versions.observeVersion(s.version, requestTime)
 	}
-	s.recordStaleRead(request)
 	s.gateway, s.isVerified = options.Gateway, true
 	return decodeReadResponse(response)
 }

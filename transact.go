@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
@@ -30,8 +29,7 @@ const (
 // have no effect outside the Tx. Any other error, including one of function, ends the call. The
 // errors of the commit are those of Tx.Commit.
 //
-// If its first read lists a whole folder, function may see a snapshot that lacks the latest commits.
-// Transact returns only from an attempt whose reads were still current after the call began.
+// Every attempt reads a snapshot that includes all commits acknowledged before the call.
 //
 // A transaction without writes commits nothing, and its Result.Version is its snapshot.
 func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options ...TransactOption) (Result, error) {
@@ -40,7 +38,7 @@ func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options
 		return Result{}, newContextError(ctx)
 	}
 	defer c.transactions.Release(ticket)
-	run := transaction{client: c, function: function, minSnapshot: keyspace.InitialVersion}
+	run := transaction{client: c, function: function}
 	defer func() { run.bodies.releaseUploads() }()
 	if key := applyOptions(options).idempotencyKey; key != nil {
 		return run.runIdempotently(ctx, *key)
@@ -60,8 +58,6 @@ type transaction struct {
 	gateway      *routing.Gateway
 	nextSnapshot Version
 	turnTicket   uint64
-	// minSnapshot is as in sessionTurn. It applies if nextSnapshot is 0.
-	minSnapshot Version
 	// contention and attemptDuration describe the previous attempt.
 	contention      *quirev1.Contention
 	attemptDuration time.Duration
@@ -78,7 +74,7 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 		}
 		if t.hasLostReadTurn {
 			// Only a read that chooses its snapshot takes a turn.
-			t.minSnapshot, t.nextSnapshot = t.nextSnapshot, 0
+			t.nextSnapshot = 0
 		} else if (t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()) && !t.takeTurn(ctx) {
 			lifetime.Sleep(ctx, rand.N(backoff))
 			t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
@@ -96,7 +92,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.attemptCount++
 	tx := t.client.Begin()
 	tx.canRetry, tx.bodies = true, t.bodies
-	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, minSnapshot: t.minSnapshot, isRetry: t.hasLostReadTurn}
+	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: t.hasLostReadTurn}
 	startTime := time.Now()
 	tx.session.gateway, tx.session.version, tx.session.isVerified = t.gateway, t.nextSnapshot, t.nextSnapshot != 0
 	if t.ids != nil {
@@ -115,15 +111,9 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	if listedFolder != nil {
 		startTime = tx.session.turn.grantTime
 	}
-	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket, t.minSnapshot = tx.bodies, tx.session.gateway, 0, 0, 0
+	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
 	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)
 	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
-	// function may have called Commit itself, and returned its refusal or abort.
-	if tx.session.mayBeStale && (tx.decision == nil || functionErr != nil && !tx.decision.Outcome.GetCommitted()) {
-		if staleErr := t.confirmFreshness(ctx, tx, &result, err); staleErr != nil {
-			return Result{}, errors.Is(staleErr, errStaleSnapshot), staleErr
-		}
-	}
 	if functionErr != nil {
 		return Result{}, tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld), functionErr
 	}

@@ -28,8 +28,6 @@ type sessionTurn struct {
 	holdMs uint32
 	// ticket is the turn that the attempt has or waits for, or 0.
 	ticket uint64
-	// minSnapshot is the oldest snapshot that a read with a turn accepts, or 0 if it must be fresh.
-	minSnapshot Version
 	// isRetry reports that the previous attempt had a conflict on the folder that it listed first.
 	isRetry bool
 	// These are set once a first read that asked for a turn has returned.
@@ -44,7 +42,7 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 	if s.turn.holdMs == 0 || s.version != 0 || len(request.Lists) == 0 || !isWholeListing(request.Lists[0]) {
 		return sendRequest(ctx, s.client, options, api.Read.Call, request)
 	}
-	request.TurnHoldMs, request.MinSnapshot, request.TurnRetry = s.turn.holdMs, s.turn.minSnapshot, s.turn.isRetry
+	request.TurnHoldMs, request.TurnRetry = s.turn.holdMs, s.turn.isRetry
 	if deadline, isSet := ctx.Deadline(); isSet {
 		request.TimeoutMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
 	}

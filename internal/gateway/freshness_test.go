@@ -1,10 +1,10 @@
 package gateway_test
 
 import (
-	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -33,74 +34,105 @@ func (f *separatedFixture) commitWithoutReplicas(addWrites func(*quire.Tx)) quir
 	return acknowledged
 }
 
-// runBehindStaleReplicas calls Transact when the replicas have applied "a/old" and not yet a later commit,
-// which has replaced it by "a/new".
-func (f *separatedFixture) runBehindStaleReplicas(function func(*quire.Tx, *quire.Listing) error) error {
+// replaceWithoutReplicas commits the replacement of "a/old", which the replicas have applied, by "a/new".
+func (f *separatedFixture) replaceWithoutReplicas() quire.Result {
 	f.putObjects(map[string]string{"a/old": "1"})
-	acknowledged := f.commitWithoutReplicas(func(tx *quire.Tx) {
+	return f.commitWithoutReplicas(func(tx *quire.Tx) {
 		tx.Delete("a/old")
 		tx.Put("a/new", []byte("2"))
 	})
-	var firstVersion quire.Version
-	result, err := f.client.Transact(f.Context(), func(tx *quire.Tx) error {
-		listing, err := tx.List(f.Context(), "a/")
-		if err != nil {
-			return err
-		}
-		f.cluster.Heal()
-		firstVersion = cmp.Or(firstVersion, listing.Version)
-		return function(tx, listing)
-	})
-	if firstVersion >= acknowledged.Version {
-		f.Fatalf("the first attempt read version %d, expected one below %d", firstVersion, acknowledged.Version)
-	}
-	if err == nil && result.Snapshot < acknowledged.Version {
-		f.Errorf("Transact returned stale snapshot %d after version %d was acknowledged", result.Snapshot, acknowledged.Version)
-	}
-	return err
 }
 
-func TestTransactNeverReturnsFromAStaleSnapshot(t *testing.T) {
-	var lastKey string
-	for name, function := range map[string]func(*quire.Tx, *quire.Listing) error{
-		"read only": func(*quire.Tx, *quire.Listing) error { return nil },
-		"function error": func(_ *quire.Tx, listing *quire.Listing) error {
-			if listing.Entries[0].Key != "a/new" {
-				return errors.New("stale listing")
-			}
-			return nil
-		},
-		"precondition": func(tx *quire.Tx, _ *quire.Listing) error {
+func TestNoAttemptOfTransactReadsAStaleSnapshot(t *testing.T) {
+	for name, function := range map[string]func(*quire.Tx) error{
+		"read only": func(*quire.Tx) error { return nil },
+		"precondition": func(tx *quire.Tx) error {
 			tx.Copy("a/new", "b/new")
 			return nil
 		},
-		"precondition of the function's own Commit": func(tx *quire.Tx, _ *quire.Listing) error {
+		"precondition of the function's own Commit": func(tx *quire.Tx) error {
 			tx.Copy("a/new", "b/new")
 			_, err := tx.Commit(context.Background())
 			return err
 		},
-		"conflict of the function's own Commit": func(tx *quire.Tx, _ *quire.Listing) error {
+		"conflict of the function's own Commit": func(tx *quire.Tx) error {
 			tx.Put("b/new", nil)
 			_, err := tx.Commit(context.Background())
 			return err
 		},
-		"write": func(tx *quire.Tx, listing *quire.Listing) error {
-			tx.Copy(listing.Entries[0].Key, "b/new")
-			return nil
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithSeparateRoles(t, func(f *separatedFixture) {
-				err := f.runBehindStaleReplicas(func(tx *quire.Tx, listing *quire.Listing) error {
-					lastKey = listing.Entries[0].Key
-					return function(tx, listing)
+				otherClient, acknowledged := f.cluster.Connect(), f.replaceWithoutReplicas()
+				defer time.AfterFunc(100*time.Millisecond, f.cluster.Heal).Stop()
+				result, err := otherClient.Transact(f.Context(), func(tx *quire.Tx) error {
+					listing, err := tx.List(f.Context(), "a/")
+					if err != nil {
+						return err
+					}
+					if listing.Version < acknowledged.Version || listing.Entries[0].Key != "a/new" {
+						f.Errorf("an attempt listed %q at stale version %d after version %d was acknowledged", listing.Entries[0].Key, listing.Version, acknowledged.Version)
+					}
+					return function(tx)
 				})
-				if err != nil || lastKey != "a/new" {
-					f.Errorf("the last attempt listed stale key %q, or returned %v", lastKey, err)
+				if err != nil || result.Snapshot < acknowledged.Version {
+					f.Errorf("Transact returned snapshot %d and %v after version %d was acknowledged", result.Snapshot, err, acknowledged.Version)
 				}
 			})
 		})
 	}
+}
+
+func TestConfirmSnapshotRefusesAChangedFolder(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		older, newest := f.commitWrites(newPut("a/1", "")), f.commitWrites(newPut("a/2", ""))
+		for snapshot, expected := range map[uint64]uint64{older: 0, newest: newest, newest + 1: 0} {
+			response, err := api.ConfirmSnapshot.Call(f.Context(), f.peers[0], &quirev1.ConfirmSnapshotRequest{Snapshot: snapshot, Keys: []string{"a/"}})
+			if err != nil || response.Snapshot != expected {
+				f.Errorf("the confirmation of snapshot %d returned %v and error %v, expected %d", snapshot, response, err, expected)
+			}
+		}
+	})
+}
+
+func (f *separatedFixture) openPeer(index int) *transport.Peer {
+	pool := transport.NewPool(transport.PoolConfig{Dial: f.cluster.GetClientConfig().Dial, Path: transport.ClientPath})
+	f.Cleanup(pool.Close)
+	return pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(index)})
+}
+
+func TestHomeBelowTheReadFloorReadsAfresh(t *testing.T) {
+	options := quire.InitOptions{ConflictWindow: time.Second, ReadWindow: 2 * time.Second}
+	runWithSeparateRolesAndOptions(t, options, func(f *separatedFixture) {
+		f.putObjects(map[string]string{"a/key": "1"})
+		time.Sleep(time.Second)
+		for _, index := range []int{9, 10} {
+			image := f.cluster.CopyDisk(index)
+			for range 12 {
+				f.putObjects(map[string]string{"a/key": "2"})
+				time.Sleep(500 * time.Millisecond)
+			}
+			f.cluster.Kill(index)
+			f.cluster.ReplaceDisk(index, image)
+			// The read floor arrives from the leader, and the feed from a follower.
+			leaderIndex := f.cluster.FindLeader()
+			f.cluster.Partition([]int{index}, slices.DeleteFunc([]int{0, 1, 2}, func(voter int) bool { return voter == leaderIndex }))
+			f.cluster.Restart(index)
+			peer := f.openPeer(index)
+			var readers sync.WaitGroup
+			for number := range 200 {
+				readers.Go(func() {
+					request := &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: fmt.Sprintf("%d/", number)}}, TurnHoldMs: 1, MinSnapshot: 1}
+					if _, err := api.Read.Call(f.Context(), peer, request); errcode.Has(err, errcode.SnapshotTooOld) {
+						f.Errorf("a read without a snapshot returned %v", err)
+					}
+				})
+				time.Sleep(5 * time.Millisecond)
+			}
+			readers.Wait()
+			f.cluster.Heal()
+		}
+	})
 }
 
 func TestAlteredSealedSourceIsRefused(t *testing.T) {

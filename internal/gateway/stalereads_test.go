@@ -8,17 +8,19 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// describeReads lists "a/" first, so that the snapshot is a replica's, and then reads outside that folder.
-func describeReads(ctx context.Context, reader quire.Reader, afterListing func()) (string, quire.Version, error) {
+// describeReads lists "a/" first, so that it takes a turn, and then reads outside that folder.
+func describeReads(ctx context.Context, reader quire.Reader) (string, quire.Version, error) {
 	listing, err := reader.List(ctx, "a/")
 	if err != nil {
 		return "", 0, err
 	}
-	afterListing()
 	description := fmt.Sprint(len(listing.Entries), listing.Prefixes)
 	for _, key := range []string{"m/key", "m/absent/key"} {
 		info, err := reader.Stat(ctx, key)
@@ -63,19 +65,24 @@ func TestReadOnlyTransactSeesEveryKindOfUnappliedCommit(t *testing.T) {
 			runWithSeparateRoles(t, func(f *separatedFixture) {
 				f.putObjects(map[string]string{"a/old": "1", "a/child/key": "1", "m/key": "1"})
 				acknowledged := f.commitWithoutReplicas(addWrites)
+				defer time.AfterFunc(100*time.Millisecond, f.cluster.Heal).Stop()
 				var actual string
 				var firstVersion quire.Version
 				_, err := f.client.Transact(f.Context(), func(tx *quire.Tx) (err error) {
 					var version quire.Version
-					actual, version, err = describeReads(f.Context(), tx, f.cluster.Heal)
+					actual, version, err = describeReads(f.Context(), tx)
 					firstVersion = cmp.Or(firstVersion, version)
 					return err
 				})
-				if err != nil || firstVersion >= acknowledged.Version {
-					f.Fatalf("the first attempt read version %d, expected one below %d; Transact returned %v", firstVersion, acknowledged.Version, err)
+				if err != nil || firstVersion < acknowledged.Version {
+					f.Fatalf("the first attempt read version %d, expected at least %d; Transact returned %v", firstVersion, acknowledged.Version, err)
 				}
-				if expected, _, err := describeReads(f.Context(), f.client, func() {}); err != nil || actual != expected {
+				if expected, _, err := describeReads(f.Context(), f.client); err != nil || actual != expected {
 					f.Errorf("the last attempt read %q, expected %q (error %v)", actual, expected, err)
+				}
+				stale := &quirev1.ConfirmSnapshotRequest{Snapshot: acknowledged.Version - 1, Keys: []string{"a/", "m/key", "m/absent/key", "s/part"}}
+				if response, err := api.ConfirmSnapshot.Call(f.Context(), f.openPeer(3), stale); err != nil || response.Snapshot != 0 {
+					f.Errorf("the confirmation of the stale snapshot returned %v and error %v, expected snapshot 0", response, err)
 				}
 			})
 		})

@@ -129,7 +129,12 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 	case state == turn.StateEnded:
 		return g.readWithoutTurn(ctx, request)
 	default:
-		response, err = g.readAtSnapshot(ctx, request, snapshot, true, shouldSeal && list.Packed && request.MinSnapshot != 0)
+		response, err = g.readAtSnapshot(ctx, request, snapshot, true, shouldSeal && list.Packed)
+		if errcode.Has(err, errcode.SnapshotTooOld) {
+			// A replica on an old disk may learn the read floor before it knows that it lags.
+			turns.EndTurn(ticket, 0, false)
+			return g.readWithoutTurn(ctx, request)
+		}
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		turns.EndTurn(ticket, 0, false)

@@ -2,8 +2,10 @@ package gateway_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -67,13 +69,17 @@ func (f *separatedFixture) requireOneAttempt(result quire.Result, err error) {
 func (f *separatedFixture) openConnections() {
 	for index := range 100 {
 		time.Sleep(time.Duration(index%7) * time.Millisecond)
-		f.requireOneAttempt(f.transactInFolder([]string{"hot/", fmt.Sprintf("source%d/", index%12)}[index%2], 0, func(tx *quire.Tx) { tx.Put("hot/manifest", nil) }))
+		folder := []string{"hot/", fmt.Sprintf("source%d/", index/2%12)}[index%2]
+		if _, err := f.transactInFolder(folder, 0, func(tx *quire.Tx) { tx.Put("hot/manifest", nil) }); err != nil {
+			f.Fatal(err)
+		}
 	}
 }
 
 func TestWritersFromOtherGatewaysAbortNoTransaction(t *testing.T) {
 	runWithSeparateRoles(t, func(f *separatedFixture) {
 		var clients sync.WaitGroup
+		f.openConnections()
 		for index := range 12 {
 			clients.Go(func() {
 				// Every third client lists the hot folder, and the others write into it from their own.
@@ -295,27 +301,75 @@ func TestUncheckedDestinationHoldsBackOnlyItsOwnRecord(t *testing.T) {
 	})
 }
 
+// countDeliveries commits body, and counts its arrivals at each storage node by the role of the sender.
+func (f *separatedFixture) countDeliveries(body string) map[string]map[string]int {
+	roleByAddress, counts := map[string]string{}, map[string]map[string]int{}
+	for index, role := range separateMachines.roles {
+		roleByAddress[f.cluster.GetAddress(index)], counts[role] = role, map[string]int{}
+	}
+	for range 20 {
+		f.putObjects(map[string]string{"a/key": "opens the connections to the relays"})
+	}
+	f.cluster.Network.SetTap(func(from, to string, _ uint64, data []byte) {
+		if count := bytes.Count(data, []byte(body)); count > 0 && roleByAddress[to] == placement.RoleStorage {
+			counts[roleByAddress[from]][to] += count
+		}
+	})
+	f.putObjects(map[string]string{"a/key": body})
+	time.Sleep(time.Second)
+	f.cluster.Network.SetTap(nil)
+	return counts
+}
+
 func TestReplicasGetBundlesWithTheFeed(t *testing.T) {
 	runWithSeparateRoles(t, func(f *separatedFixture) {
-		const body = "an inline body that only a bundle carries"
-		roleByAddress, deliveryCounts := map[string]string{}, map[string]int{}
-		for index, role := range separateMachines.roles {
-			roleByAddress[f.cluster.GetAddress(index)] = role
-		}
 		f.openConnections()
-		for range 20 {
-			f.putObjects(map[string]string{"a/key": "opens the connections to the relays"})
-		}
-		f.cluster.Network.SetTap(func(from, to string, _ uint64, data []byte) {
-			if roleByAddress[to] == placement.RoleStorage {
-				deliveryCounts[roleByAddress[from]] += bytes.Count(data, []byte(body))
+		var deliveryCounts []int
+		for number := 0; len(deliveryCounts) < 10; number++ {
+			if number == 100 {
+				f.Fatalf("%d of %d bundles reached no storage node from a gateway, expected at least 10", len(deliveryCounts), number)
 			}
+			counts, deliveryCount := f.countDeliveries(fmt.Sprintf("inline body %d, which only a bundle carries", number)), 0
+			if len(counts[placement.RoleGateway]) > 0 {
+				// The blob group of this batch has storage nodes, which need no second copy.
+				continue
+			}
+			if len(counts[placement.RoleVoter]) != 3 {
+				f.Errorf("storage nodes got bundle %d from %v, expected 3 of them to get it from voters", number, counts)
+			}
+			for _, count := range counts[placement.RoleVoter] {
+				deliveryCount += count
+			}
+			deliveryCounts = append(deliveryCounts, deliveryCount)
+		}
+		// A read may cancel a poll whose page is in flight, and that page is then sent again.
+		if slices.Sort(deliveryCounts); deliveryCounts[2] != 3 {
+			f.Errorf("the bundles were delivered %v times, expected 3 times except after a cancelled poll", deliveryCounts)
+		}
+	})
+}
+
+func TestTransactReturnsAnErrorWithoutCommitGateways(t *testing.T) {
+	runWithSeparateRoles(t, func(f *separatedFixture) {
+		for index, role := range separateMachines.roles {
+			if role == placement.RoleGateway {
+				f.cluster.Kill(index)
+			}
+		}
+		// The client refreshes its endpoints within 30 s, and the role moves after 60 s.
+		time.Sleep(40 * time.Second)
+		ctx, cancel := context.WithCancel(f.Context())
+		defer cancel()
+		_, err := f.client.Transact(ctx, func(tx *quire.Tx) error {
+			if _, err := tx.List(ctx, "a/"); err != nil {
+				f.Fatal(err)
+			}
+			cancel()
+			_, err := tx.Get(ctx, "b")
+			return err
 		})
-		f.putObjects(map[string]string{"a/key": body})
-		time.Sleep(time.Second)
-		f.cluster.Network.SetTap(nil)
-		if deliveryCounts[placement.RoleVoter] != 3 || deliveryCounts[placement.RoleGateway] != 0 {
-			f.Errorf("storage nodes got the bundle %v times by sender, expected 3 times from voters only", deliveryCounts)
+		if !errors.Is(err, context.Canceled) {
+			f.Errorf("Transact returned %v, expected the context's error", err)
 		}
 	})
 }

@@ -74,14 +74,14 @@ func (r *Router) IsClosed() bool { return r.tasks.GetContext().Err() != nil }
 
 // PickCommitGateway returns current if that is a commit gateway. Otherwise the calls that begin within
 // one readSliceDuration get the same one, where they share packets, a read round and a batch. The slices
-// rotate over the commit gateways. It returns nil if there are none.
+// rotate over the commit gateways. It returns current, which may be nil, if there are none.
 func (r *Router) PickCommitGateway(current *Gateway) *Gateway {
 	if current != nil && current.isCommitGateway() {
 		return current
 	}
 	preferred := r.list.Load().preferred
 	if len(preferred) == 0 {
-		return nil
+		return current
 	}
 	return preferred[uint64(time.Since(r.readSliceOrigin)/readSliceDuration)%uint64(len(preferred))]
 }

@@ -3,11 +3,9 @@ package chaos
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/testing/history"
 )
 
@@ -27,12 +25,10 @@ type Transaction struct {
 	snapshot uint64
 	// freshSince, unless it is 0, replaces the start of the first read. A retry of Transact takes its
 	// snapshot from the reply to the preceding commit request.
-	freshSince time.Duration
-	// isFirstAttempt is set for the first attempt of Transact, whose listing of a folder need not be fresh.
-	isFirstAttempt bool
-	reads          []history.Read
-	dependencies   []history.Query
-	writes         []history.Write
+	freshSince   time.Duration
+	reads        []history.Read
+	dependencies []history.Query
+	writes       []history.Write
 }
 
 // Begin starts a transaction. An empty id is generated, and a snapshot of 0 is fresh.
@@ -51,9 +47,6 @@ func (c *Client) Begin(id string, snapshot uint64) *Transaction {
 func (t *Transaction) Read(ctx context.Context, queries ...history.Query) *history.Operation {
 	operation := t.client.beginOperation(history.KindRead)
 	operation.Snapshot, operation.IsFresh = t.snapshot, t.snapshot == 0
-	if t.isFirstAttempt && isFirstListingOfWholeFolder(queries) {
-		operation.IsFresh = false
-	}
 	if operation.IsFresh && t.freshSince != 0 {
 		operation.Start = t.freshSince
 	}
@@ -61,11 +54,6 @@ func (t *Transaction) Read(ctx context.Context, queries ...history.Query) *histo
 	t.snapshot, t.dependencies = operation.Snapshot, append(t.dependencies, queries...)
 	t.reads = append(t.reads, operation.Reads...)
 	return t.client.recorder.recordOperation(operation, err)
-}
-
-func isFirstListingOfWholeFolder(queries []history.Query) bool {
-	index := slices.IndexFunc(queries, func(query history.Query) bool { return query.IsListing })
-	return index >= 0 && queries[index] == history.Query{Key: keyspace.GetFolder(queries[index].Key), IsListing: true}
 }
 
 // addDependency depends on a key, or on every key under a prefix, without reading it.
@@ -144,7 +132,7 @@ func (c *Client) transact(ctx context.Context, idempotencyKey string, prepare fu
 	}
 	startTime := c.recorder.GetTime()
 	result, err := c.store.Transact(ctx, func(tx *quire.Tx) error {
-		next := &Transaction{client: c, tx: tx, isFirstAttempt: attempt == nil}
+		next := &Transaction{client: c, tx: tx}
 		if request != nil {
 			next.freshSince = request.Start
 		}

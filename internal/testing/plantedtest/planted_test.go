@@ -69,29 +69,19 @@ var defects = []defect{
 		"gateway", "TestMovesAreResolvedFromTheListing", `expected already_exists`,
 	},
 	{
-		"return_from_stale_snapshot",
-		"../transact.go", "if tx.session.mayBeStale &&", "if false &&",
-		"gateway", "TestTransactNeverReturnsFromAStaleSnapshot", `stale`,
+		"grant_turn_at_stale_snapshot",
+		"../turn.go", "request.TurnHoldMs, request.TurnRetry =", "request.MinSnapshot, request.TurnHoldMs, request.TurnRetry = 1,",
+		"gateway", "TestNoAttemptOfTransactReadsAStaleSnapshot", `stale`,
+	},
+	{
+		"grant_turn_at_stale_snapshot_under_faults",
+		"../turn.go", "request.TurnHoldMs, request.TurnRetry =", "request.MinSnapshot, request.TurnHoldMs, request.TurnRetry = 1,",
+		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|fresh_snapshot): line`,
 	},
 	{
 		"confirm_changed_snapshot",
 		"gateway/confirm.go", "if isChanged ||", "if isChanged && false ||",
-		"gateway", "TestTransactNeverReturnsFromAStaleSnapshot", `stale`,
-	},
-	{
-		"return_from_stale_snapshot_under_faults",
-		"../transact.go", "if tx.session.mayBeStale &&", "if false &&",
-		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|fresh_snapshot): line`,
-	},
-	{
-		"confirm_changed_snapshot_under_faults",
-		"gateway/confirm.go", "if isChanged ||", "if isChanged && false ||",
-		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|snapshot_read): line`,
-	},
-	{
-		"return_stale_refusal",
-		"../freshness.go", "if tx.hasUnknownEffect ||", "if true ||",
-		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `current_reads: line`,
+		"gateway", "TestConfirmSnapshotRefusesAChangedFolder", `the confirmation of snapshot`,
 	},
 	{
 		"skip_range_check",

@@ -685,7 +685,7 @@ type ListResult struct {
 	NextStart []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	// The entries in the Go client's compact, versioned form. Empty if there are none.
 	PackedEntries []byte `protobuf:"bytes,4,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
-	// With min_snapshot, what the Go client needs besides packed_entries for Transfer.sealed_source.
+	// With a turn, what the Go client needs besides packed_entries for Transfer.sealed_source.
 	SealedTails   []byte `protobuf:"bytes,5,opt,name=sealed_tails,json=sealedTails,proto3" json:"sealed_tails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,18 @@
+# A hot tenant's transactions failed at peak
+
+**Found by** the benchmark on 59 machines at 25,000/s; see [hot-replicas.md](hot-replicas.md).
+
+**Cause.** About a quarter of the hot nodes' time was useful work. Each fallback for a dead home also fired for a busy one: hedges, forwarded reads, and reads and commits without a turn, which then aborted.
+One stalled turn also made the predicted wait of a short queue exceed every deadline, and a retry could be charged to a node's budget without being sent.
+
+**Fix.** A home admits 64 transactions for each processor, fairly between tenants. Nobody bypasses or hedges a home that answers other calls. The prediction counts at most 100 ms for each waiter.
+
+These changes come from a larger build that was not released. On it, with 5,000/s on one tenant, admission cut aborts from 8.2% to 0.35% and the p99 apply lag from 7,487 to 388 ms. With 32, 64 and 128 slots, two
+runs each on three nodes aborted 0.5 and 0.6%, 6.6 and 2.1%, and 41 and 2.0%. An expiry of 50 to 100 ms admitted more than the nodes could commit, so it is 200 to 400 ms.
+
+**Cost.** Transactions slower than 400 ms get about 200 turns a second from each processor.
+
+**Still open.** That build held 25,000/s without a failure only together with a faster spreading of hot shards, which is speed work and was left out. The kept part was not measured on separate machines. A tenant that
+exceeds its three replicas still gets `overloaded` until its shard has split.
+
+**Tests.** `TestBurstAtOneShardDelaysOnlyItsTenant`, `TestOneLongTurnRefusesNoWaiter`, `TestShortQueueAtASlowHomeRefusesNoWaiter`, `TestSilenceTimeoutDistinguishesBusyFromSilentPeers`.
