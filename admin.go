@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -50,10 +51,30 @@ type ConfigureResult struct {
 func invokeChange[Request, Response any](ctx context.Context, c *Client, send routing.SendFunc[Request, Response], request *Request) (*Response, error) {
 	options := &routing.Options{IsDecision: true, HedgeDelay: routing.BulkHedgeDelay}
 	response, err := sendRequest(ctx, c, options, send, request)
-	if err != nil && options.HasUnknownEffect && convertError(err).Code == CodeUnavailable {
+	if err != nil && options.HasUnknownEffect {
 		return nil, newUnknownChangeError(err)
 	}
 	return response, err
+}
+
+// maxCommandAttempts bounds the sends of a cluster command that concurrent commands invalidate.
+const maxCommandAttempts = 32
+
+// invokeCommand is invokeChange for a request that is conditional on the map epoch at the start of the
+// call. A copy that is delayed in the network or in a gateway then cannot undo a later command.
+func invokeCommand[Request, Response any](ctx context.Context, c *Client, send routing.SendFunc[Request, Response], buildRequest func(mapEpoch uint64) *Request) (*Response, error) {
+	for range maxCommandAttempts {
+		// Unlike the status, this needs no right beyond those of the command.
+		current, err := sendRequest(ctx, c, &routing.Options{}, api.ConfigureCluster.Call, &quirev1.ConfigureClusterRequest{})
+		if err != nil {
+			return nil, err
+		}
+		response, err := invokeChange(ctx, c, send, buildRequest(current.MapEpoch))
+		if err == nil || string(convertError(err).Code) != string(errcode.PreconditionFailed) {
+			return response, err
+		}
+	}
+	return nil, newError(CodeOverloaded, "another cluster command came first in each of %d attempts", maxCommandAttempts)
 }
 
 func newUnknownChangeError(cause error) error {
@@ -66,34 +87,45 @@ func (c *Client) ConfigureCluster(ctx context.Context, options ConfigureOptions)
 	if err != nil {
 		return ConfigureResult{}, err
 	}
-	response, err := invokeChange(ctx, c, api.ConfigureCluster.Call, &quirev1.ConfigureClusterRequest{
-		FaultTolerance: changes.FaultTolerance, Settings: changes.Settings, UseDefaultFaultTolerance: options.UseDefaultFaultTolerance,
+	response, err := invokeCommand(ctx, c, api.ConfigureCluster.Call, func(mapEpoch uint64) *quirev1.ConfigureClusterRequest {
+		return &quirev1.ConfigureClusterRequest{
+			FaultTolerance: changes.FaultTolerance, Settings: changes.Settings, UseDefaultFaultTolerance: options.UseDefaultFaultTolerance, MapEpoch: mapEpoch,
+		}
 	})
 	return ConfigureResult{TargetFaultTolerance: int(response.GetTargetFaultTolerance()), Settings: convertSettings(response.GetSettings())}, err
 }
 
 // DrainNode starts moving every role and all data off a node. The node's state in the cluster status
-// is "drained" once that is done, and it stays a member until RemoveNode.
+// is "drained" once that is done, and it stays a member until RemoveNode. A drain that would lower the
+// fault tolerance is refused: state the lower one with ConfigureCluster first.
 func (c *Client) DrainNode(ctx context.Context, id uint64) error {
-	_, err := invokeChange(ctx, c, api.DrainNode.Call, &quirev1.DrainNodeRequest{NodeId: id})
-	return err
+	return c.setDraining(ctx, id, true)
 }
 
 // CancelDrain returns a draining or drained node to service.
 func (c *Client) CancelDrain(ctx context.Context, id uint64) error {
-	_, err := invokeChange(ctx, c, api.DrainNode.Call, &quirev1.DrainNodeRequest{NodeId: id, Cancel: true})
+	return c.setDraining(ctx, id, false)
+}
+
+func (c *Client) setDraining(ctx context.Context, id uint64, isDraining bool) error {
+	_, err := invokeCommand(ctx, c, api.DrainNode.Call, func(mapEpoch uint64) *quirev1.DrainNodeRequest {
+		return &quirev1.DrainNodeRequest{NodeId: id, Cancel: !isDraining, MapEpoch: mapEpoch}
+	})
 	return err
 }
 
 // RemoveOptions holds the options of RemoveNode.
 type RemoveOptions struct {
-	// Force removes the node even if it may have the only copy of some data.
+	// Force removes the node even if it may have the only copy of some data, or if the fault tolerance falls.
 	Force bool
 }
 
-// RemoveNode ends a node's membership for good. Its process stops if it is running.
+// RemoveNode ends a node's membership for good. Its process stops if it is running, after a voter has
+// handed over its vote.
 func (c *Client) RemoveNode(ctx context.Context, id uint64, options RemoveOptions) error {
-	_, err := invokeChange(ctx, c, api.RemoveNode.Call, &quirev1.RemoveNodeRequest{NodeId: id, Force: options.Force})
+	_, err := invokeCommand(ctx, c, api.RemoveNode.Call, func(mapEpoch uint64) *quirev1.RemoveNodeRequest {
+		return &quirev1.RemoveNodeRequest{NodeId: id, Force: options.Force, MapEpoch: mapEpoch}
+	})
 	return err
 }
 

@@ -103,7 +103,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	started.deferClose(sequencerServer.Close)
 	started.deferClose(controller.Start(controller.Config{
 		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Heartbeats: heartbeats, PlanNextMap: n.config.PlanNextMap,
-		RestartGate: restartGate, GapGate: gapGate, CheckLeaderMap: n.member.CheckLeaderMap,
+		RestartGate: restartGate, GapGate: gapGate, CheckLeaderMap: n.member.CheckLeaderMap, VerifyAddress: n.member.VerifyAddress,
 	}).Close)
 	n.voter.Store(started)
 	return nil

@@ -29,7 +29,8 @@ const (
 	Unauthenticated  Code = "unauthenticated"
 	PermissionDenied Code = "permission_denied"
 	UnknownEndpoint  Code = "unknown_endpoint"
-	// PreconditionFailed and RangeNotSatisfiable answer only the plain HTTP object calls.
+	// PreconditionFailed and RangeNotSatisfiable answer the plain HTTP object calls. The former also
+	// answers a cluster command with an outdated map_epoch.
 	PreconditionFailed  Code = "precondition_failed"
 	RangeNotSatisfiable Code = "range_not_satisfiable"
 	// NotLeader stays between nodes: a gateway retries and reports Unavailable.

@@ -57,7 +57,7 @@ func (c *Client) GetClusterStatus(ctx context.Context, request *quirev1.GetClust
 
 // ConfigureCluster changes the fault tolerance and the settings.
 func (c *Client) ConfigureCluster(ctx context.Context, request *quirev1.ConfigureClusterRequest) (*quirev1.ConfigureClusterResponse, error) {
-	return callLeader(ctx, c, true, configureMethod.Call, request)
+	return callLeader(ctx, c, hasChanges(request), configureMethod.Call, request)
 }
 
 // DrainNode starts or cancels the move of every role and all data off a node.

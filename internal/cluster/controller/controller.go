@@ -39,6 +39,8 @@ type Config struct {
 	GapGate     *GapGate
 	// CheckLeaderMap is that of membership.Member.
 	CheckLeaderMap func(readCurrent func() (*topologypb.ClusterMap, error)) error
+	// VerifyAddress is that of membership.Member.
+	VerifyAddress func(context.Context, *topologypb.Node) error
 	// PlanNextMap defaults to placement.PlanNextMap.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }
@@ -73,7 +75,9 @@ func Start(config Config) *Controller {
 	c.tasks.StartPeriodic(passInterval, func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, passTimeout)
 		defer cancel()
-		if err := c.runPass(ctx); err != nil {
+		if err := c.runPass(ctx); errcode.Has(err, errcode.InvalidArgument) {
+			config.Logger.Error("the planned map change is unsafe", "error", err)
+		} else if err != nil {
 			config.Logger.Debug("controller pass failed", "error", err)
 		}
 	})
@@ -138,6 +142,11 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 // changeMap proposes the map that change derives from the current one, and returns the map that is
 // then in force. change returns input.Map to leave the map as it is.
 func (c *Controller) changeMap(ctx context.Context, change func(placement.Input) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
+	return c.forceMapChange(ctx, 0, change)
+}
+
+// forceMapChange is changeMap with the forcedID of placement.ValidateChange.
+func (c *Controller) forceMapChange(ctx context.Context, forcedID topology.NodeID, change func(placement.Input) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
 	select {
 	case c.mapSlot <- struct{}{}:
 		defer func() { <-c.mapSlot }()
@@ -159,11 +168,20 @@ func (c *Controller) changeMap(ctx context.Context, change func(placement.Input)
 		return nil, err
 	}
 	if next != input.Map {
+		if err := placement.ValidateChange(input, next, forcedID); err != nil {
+			return nil, err
+		}
+		// The validation of a retirement holds only for the voters in input.
+		if len(placement.ListRetiredNodes(input.Map, next)) > 0 && !c.config.Log.FreezeVoters(input.RaftVoters) {
+			c.config.Log.SetDesiredVoters(placement.GetDesiredVoters(input.Map))
+			return nil, errcode.New(errcode.Unavailable, "a change of the voters %v is in progress", input.RaftVoters)
+		}
 		if err := c.proposeMap(ctx, input.Map, next); err != nil {
 			return nil, err
 		}
 		c.logChanges(input.Map, next)
 	}
+	c.config.Log.SetRetiredVoters(placement.ListRetiredVoters(next, input.RaftVoters))
 	c.config.Log.SetDesiredVoters(placement.GetDesiredVoters(next))
 	return next, nil
 }

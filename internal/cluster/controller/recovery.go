@@ -30,6 +30,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 		if err := log.ForceRecovery(consensus.LogPosition{Term: retained.Term, Index: retained.LogIndex}); err != nil {
 			return nil, err
 		}
+		log.ExcludeLostVoters(request.LostVoters)
 	}
 	for _, commitIndex := log.GetCommitPosition(); log.GetStatus().AppliedIndex < commitIndex; {
 		if !lifetime.Sleep(ctx, replayPollDelay) {
@@ -114,7 +115,7 @@ func (c *Client) forceRecovery(ctx context.Context, plan *recoveryPlan) error {
 		return err
 	}
 	return callEach(ctx, plan.voterIDs, func(ctx context.Context, id topology.NodeID) error {
-		_, err := describeVoterMethod.Call(ctx, c.env.Peers.GetPeer(id), &controllerpb.DescribeVoterRequest{Retained: plan.retained.Encode()})
+		_, err := describeVoterMethod.Call(ctx, c.env.Peers.GetPeer(id), &controllerpb.DescribeVoterRequest{Retained: plan.retained.Encode(), LostVoters: plan.lostIDs})
 		return err
 	})
 }

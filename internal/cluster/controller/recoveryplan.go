@@ -25,6 +25,8 @@ type recoveryPlan struct {
 	retained topology.CommitPosition
 	// memberIDs and voterIDs have answered.
 	memberIDs, voterIDs []topology.NodeID
+	// lostIDs is the result of listLostHalf.
+	lostIDs []topology.NodeID
 }
 
 // describeMembers returns the answers of the voters and of the members, by node id.
@@ -78,7 +80,8 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 		if answer.LeaderId == id {
 			plan.Leader = id
 		}
-		if newest == nil || getLastPosition(newest).IsBefore(getLastPosition(answer)) {
+		if newest == nil || getLastPosition(newest).IsBefore(getLastPosition(answer)) ||
+			getLastPosition(newest) == getLastPosition(answer) && newest.Applied.GetLogIndex() < answer.Applied.GetLogIndex() {
 			newest = answer
 		}
 		if answer.WaitReason != "" {
@@ -86,11 +89,11 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 			plan.RetainedLogIndex = max(plan.RetainedLogIndex, answer.RetainedLogIndex)
 		}
 	}
-	slices.Sort(plan.MissingVoters)
-	plan.MissingVoters = slices.Compact(plan.MissingVoters)
 	if newest != nil {
-		configuration = newest.Voters
+		plan.lostIDs = c.listLostHalf(ctx, newest.Voters, plan.voterIDs)
+		configuration = slices.DeleteFunc(slices.Clone(newest.Voters), func(id topology.NodeID) bool { return slices.Contains(plan.lostIDs, id) })
 	}
+	plan.MissingVoters = slices.Compact(slices.Sorted(slices.Values(append(plan.MissingVoters, plan.lostIDs...))))
 	if plan.Obstacle = findRecoveryObstacle(plan.RecoverClusterResponse, configuration, slices.Clone(plan.voterIDs)); plan.Obstacle != "" {
 		return plan
 	}
@@ -109,6 +112,18 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 			"start the voters %v, or restore a backup into a new cluster", divergentIDs, plan.MissingVoters)
 	}
 	return plan
+}
+
+// listLostHalf returns the voters outside reachableIDs if they are exactly half of voters and all have lost
+// their disks, and otherwise nil. The others then are no quorum, but one of them has each committed entry.
+func (c *Client) listLostHalf(ctx context.Context, voters, reachableIDs []topology.NodeID) []topology.NodeID {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	ids := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return slices.Contains(reachableIDs, id) })
+	if 2*len(ids) != len(voters) || slices.ContainsFunc(ids, func(id topology.NodeID) bool { return !c.fence.IsDiskLost(ctx, id) }) {
+		return nil
+	}
+	return ids
 }
 
 // describeRetainedLog returns the highest version and map epoch that the log which ends at last is known

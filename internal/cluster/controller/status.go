@@ -3,9 +3,11 @@ package controller
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -17,17 +19,11 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 	}
 	clusterMap, assessment := input.Map, placement.AssessRedundancy(input)
 	if len(assessment.Problems) == 0 {
-		// The last heartbeat of a voter may come from a process that has since been restarted.
-		assessment.AddUnreadyVoters(c.config.Log.ListUnreadyVoters(ctx), len(input.RaftVoters))
-	}
-	if len(assessment.Problems) == 0 {
-		var reports []*topologypb.NodeReport
-		for id, health := range input.Health {
-			if health.IsUp && !assessment.Assignments[id].IsEmpty {
-				reports = append(reports, health.Report)
-			}
-		}
-		assessment.AddOutdatedReports(heartbeat.ListOutdatedReports(ctx, c.config.Peers, reports))
+		unreadyIDs, outdatedIDs := c.probeMembers(ctx, input)
+		assessment.AddUnreadyVoters(unreadyIDs, len(input.RaftVoters))
+		assessment.AddOutdatedReports(slices.DeleteFunc(outdatedIDs, func(id topology.NodeID) bool {
+			return assessment.Assignments[id].IsEmpty || slices.Contains(unreadyIDs, id)
+		}))
 	}
 	assessment.AddLaggingVoters(input, c.lag.listLaggingVoters(input), maxVoterLag)
 	shards, groups := assessment.Shards, assessment.Groups
@@ -60,6 +56,26 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		response.Nodes = append(response.Nodes, status)
 	}
 	return response, nil
+}
+
+// probeMembers asks the nodes directly, since a heartbeat may come from a process that has since ended. It
+// returns the voters that cannot vote now, and the nodes that are up and whose reports may be outdated.
+func (c *Controller) probeMembers(ctx context.Context, input placement.Input) (unreadyIDs, outdatedIDs []topology.NodeID) {
+	var reports []*topologypb.NodeReport
+	var voterIDs []topology.NodeID
+	for id, health := range input.Health {
+		if health.IsUp {
+			reports = append(reports, health.Report)
+		}
+		if health.IsUp && slices.Contains(input.RaftVoters, id) {
+			voterIDs = append(voterIDs, id)
+		}
+	}
+	var calls sync.WaitGroup
+	calls.Go(func() { unreadyIDs = c.config.Log.ListUnreadyVoters(ctx, voterIDs) })
+	outdatedIDs = heartbeat.ListOutdatedReports(ctx, c.config.Peers, reports)
+	calls.Wait()
+	return unreadyIDs, outdatedIDs
 }
 
 func describeNode(node *topologypb.Node, health placement.NodeHealth, assignment *placement.Assignment, isRaftVoter bool) *quirev1.NodeStatus {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -145,6 +146,10 @@ func (t *Tracker) countLiveness() {
 		return
 	}
 	members := t.state.GetMap().Nodes
+	if slices.ContainsFunc(members, func(member *topologypb.Node) bool { return member.Id == t.env.NodeID && !member.IsVoter }) {
+		// No node reports to a former voter, so that silence must not count after its next promotion.
+		maps.DeleteFunc(t.beats, func(_ topology.NodeID, beat lastBeat) bool { return now.Sub(beat.at) >= silenceLimit/2 })
+	}
 	t.countedAt, t.downNodes, t.upCount, t.memberCount = now, nil, 0, len(members)
 	t.fullNodes = map[topology.NodeID]uint32{}
 	for _, member := range members {

@@ -95,6 +95,11 @@ func (f *Fence) Start(observer Observer) {
 // Close ends the exchanges that this node begins.
 func (f *Fence) Close() { f.tasks.Stop() }
 
+// IsDiskLost is that of the Member.
+func (f *Fence) IsDiskLost(ctx context.Context, id topology.NodeID) bool {
+	return f.member.IsDiskLost(ctx, id)
+}
+
 // AddRecovery adopts a new recovery on this node, and returns its id.
 func (f *Fence) AddRecovery(ctx context.Context, retained topology.CommitPosition) (uint64, error) {
 	recovery, offer := &membershippb.Recovery{Id: rand.Uint64(), Retained: retained.Encode(), NeedsVersionGap: true}, f.getRecoveries()

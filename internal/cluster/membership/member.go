@@ -210,6 +210,21 @@ func (m *Member) ServeJoins(admit func(context.Context, *topologypb.Node) (*topo
 	})
 }
 
+// VerifyAddress returns an error unless the process at the address of node, which asks for admission, is that node.
+func (m *Member) VerifyAddress(ctx context.Context, node *topologypb.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	response, err := describeMethod.Call(ctx, m.config.Pool.GetPeer(transport.Target{Address: node.GetAddress()}), &membershippb.DescribeRequest{})
+	switch {
+	case err != nil:
+		return errcode.New(errcode.InvalidArgument, "cannot admit %s: the leader cannot reach that address (%s); check --advertise and the network",
+			node.GetAddress(), errcode.From(err).Message)
+	case response.Node.GetDiskId() != node.GetDiskId() || response.ClusterId != "":
+		return errcode.New(errcode.InvalidArgument, "cannot admit %s: another node serves that address; check --advertise", node.GetAddress())
+	}
+	return nil
+}
+
 // SaveMap makes clusterMap durable as the newest map that this node has seen, with a position that covers it.
 func (m *Member) SaveMap(clusterMap *topologypb.ClusterMap, position topology.CommitPosition) error {
 	return m.updateIdentity(func(next *membershippb.Identity) { next.Map, next.MapPosition = clusterMap, position.Encode() })

@@ -45,5 +45,6 @@ func (set *replicaSet) mayHaveOnlyCopy(m *member) bool {
 	if set.group != nil {
 		others = filterItems(others, set.isVerifiedOn)
 	}
-	return slices.Contains(set.pendingHandoffs, m) || slices.Contains(set.members, m) && set.getMargin(others) < 0
+	return slices.Contains(set.pendingHandoffs, m) || slices.Contains(set.members, m) && set.getMargin(others) < 0 ||
+		slices.Contains(set.joining, m) && set.getMargin(set.members) < 0
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // The functions in this file are an operator's changes. Each returns the next map, or the current one
-// if the change is in effect already. None needs a majority of the members.
+// if the change is in effect already. None needs a majority of the members. ValidateChange decides whether a result is safe.
 
 // maxRetiredAddressCount bounds ClusterMap.RetiredAddresses.
 const maxRetiredAddressCount = 256
@@ -85,8 +85,8 @@ func SetDraining(current *topologypb.ClusterMap, id topology.NodeID, isDraining 
 	return next, nil
 }
 
-// RemoveNode retires a node's id. Unless isForced, it refuses if the node may have the only copy of
-// some data, or if the stated fault tolerance needs it.
+// RemoveNode retires a node's id. Unless isForced, a running voter first hands over its vote: the result
+// then still has the node, and the caller repeats the call until Raft has removed the voter.
 func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.ClusterMap, error) {
 	index, err := findNodeIndex(input.Map, id)
 	if err != nil && id > 0 && id < input.Map.NextNodeId {
@@ -94,30 +94,48 @@ func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.Clu
 	} else if err != nil {
 		return nil, err
 	}
-	next, action := beginNextMap(input.Map), "remove "+input.Map.Nodes[index].Address
+	next := beginNextMap(input.Map)
 	next.Nodes = slices.Delete(next.Nodes, index, index+1)
 	address := input.Map.Nodes[index].Address
 	retired := append(subtractItems(next.RetiredAddresses, address), address)
 	next.RetiredAddresses = retired[max(0, len(retired)-maxRetiredAddressCount):]
-	if c := countCapacity(next.Nodes); c.voterCount == 0 || c.storageCount == 0 {
-		return nil, errcode.New(errcode.InvalidArgument, "cannot %s: no node that can vote, or none that can store data, would remain", action)
+	if input.Map.Nodes[index].IsVoter {
+		// Without the successor among the desired voters, Raft would reduce the configuration by another voter.
+		newPlanner(input, next).assignVoters()
 	}
-	if upCount := input.Health.countUp(subtractItems(input.RaftVoters, id)); 2*upCount <= len(input.RaftVoters) || len(GetDesiredVoters(next)) == 0 {
-		return nil, errcode.New(errcode.InvalidArgument, "cannot %s: the other voters that are up (%d of %d) are not a quorum; drain the node first",
-			action, upCount, len(input.RaftVoters))
+	if !isForced && input.Health[id].IsUp && slices.Contains(input.RaftVoters, id) {
+		next, err = handOverVote(input, next, id)
+	} else {
+		err = ValidateChange(input, next, id*uint64(convertBool(isForced)))
 	}
-	if isForced {
-		return next, nil
+	if err != nil {
+		code := errcode.InvalidArgument
+		if slices.ContainsFunc(newPlanner(input, input.Map).members, func(m *member) bool { return m.isStarting }) {
+			// The first reports to a new leader may end the refusal.
+			code = errcode.Unavailable
+		}
+		return nil, errcode.New(code, "cannot remove %s: %s", address, errcode.From(err).Message)
 	}
-	p := newObserver(input)
-	removed := p.getMember(id)
-	isLost := func(set *replicaSet) bool { return set.mayHaveOnlyCopy(removed) }
-	if shardCount, groupCount := countIf(p.shards, isLost), countIf(p.groups, isLost); shardCount+groupCount > 0 {
-		return nil, errcode.New(errcode.InvalidArgument, "cannot %s: data would be lost, because the other nodes that are up may lack data of %d shards and %d blob groups; "+
-			"start the nodes that are down and drain this one, or pass --force if its disk is gone", action, shardCount, groupCount)
+	return next, nil
+}
+
+// handOverVote returns input.Map with the desired voters of final, which is the map without the node id.
+// It fails if final would be refused after the handover.
+func handOverVote(input Input, final *topologypb.ClusterMap, id topology.NodeID) (*topologypb.ClusterMap, error) {
+	desired, afterHandover := GetDesiredVoters(final), input
+	afterHandover.RaftVoters = desired
+	if err := ValidateChange(afterHandover, final, 0); err != nil {
+		return nil, err
 	}
-	if err := validateCapacity(next); err != nil && validateCapacity(input.Map) == nil {
-		return nil, explainRefusal(err, action, "add a node or lower the fault tolerance first")
+	if len(desired) <= 2*int(min(final.FaultTolerance, GetTargetTolerance(final))) {
+		return nil, errcode.New(errcode.InvalidArgument, "no running node can take its vote; start the nodes that are down, or add a node")
+	}
+	if slices.Equal(desired, GetDesiredVoters(input.Map)) {
+		return input.Map, nil
+	}
+	next := beginNextMap(input.Map)
+	for _, node := range next.Nodes {
+		setDesiredVoter(node, slices.Contains(desired, node.Id))
 	}
 	return next, nil
 }

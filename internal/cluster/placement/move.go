@@ -81,6 +81,10 @@ func (p *planner) checkCopies(set *replicaSet) (writeQuorum int, isComplete bool
 	if !isEvery(set.joining, set.hasCopy) || len(final) < min(len(set.members), set.pool.copyCount) {
 		return 0, false
 	}
+	// A running member must not leave its copy to one that is down or retired.
+	if !isEvery(final, (*member).isUp) && len(set.joining) < countIf(set.leaving, (*member).isUp) {
+		return 0, false
+	}
 	copyCount := countIf(final, set.hasCopy)
 	if set.shard != nil {
 		return 0, copyCount >= max(1, min(len(final), countIf(set.members, set.hasCopy)))
@@ -94,6 +98,9 @@ func (p *planner) checkCopies(set *replicaSet) (writeQuorum int, isComplete bool
 	// The quorum does not fall before every member has confirmed its copy, since a lower quorum needs
 	// more members to supply the data.
 	writeQuorum = min(max(copyCount, oldQuorum+len(set.joining)-len(set.leaving)), max(oldQuorum, targetQuorum), len(final))
+	if writeQuorum <= len(final)-countIf(final, (*member).isUp) {
+		return 0, false
+	}
 	return writeQuorum, writeQuorum == targetQuorum || writeQuorum >= p.getRequiredQuorum() && !isEvery(final, (*member).isUp)
 }
 

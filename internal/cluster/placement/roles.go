@@ -156,9 +156,12 @@ func (p *planner) assignVoters() {
 		}
 	}
 	for _, m := range p.members {
-		isKept := slices.Contains(kept, m)
-		m.IsVoter, m.IsLeavingVoter = m.IsVoter || isKept, m.IsVoter && !isKept
+		setDesiredVoter(m.Node, slices.Contains(kept, m))
 	}
+}
+
+func setDesiredVoter(node *topologypb.Node, isDesired bool) {
+	node.IsVoter, node.IsLeavingVoter = node.IsVoter || isDesired, node.IsVoter && !isDesired
 }
 
 // compareVoters orders a before b if it is the better voter beside the others in voters.

@@ -111,7 +111,7 @@ func (n *Node) stepOwnResponse(message *raftpb.Message) {
 // recover before the rest of the quorum knows the term, and its forgotten vote would still count.
 // One vote besides the candidate's own needs no check.
 func (n *Node) holdVote(message *raftpb.Message) bool {
-	neededCount := len(n.configuration.Voters) / 2
+	neededCount := (len(n.configuration.Voters) - len(n.excludedVoters)) / 2
 	term := n.log.State.Term
 	if neededCount < 2 || n.role != raft.StateCandidate || message.GetTerm() != term {
 		return false

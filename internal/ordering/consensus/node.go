@@ -144,6 +144,10 @@ type Node struct {
 	snapshots  snapshots
 	// desiredVoters is empty until SetDesiredVoters.
 	desiredVoters []uint64
+	// retiredVoters are those of SetRetiredVoters.
+	retiredVoters []uint64
+	// excludedVoters are in configuration, but not in the configuration of raft. See ExcludeLostVoters.
+	excludedVoters []uint64
 }
 
 // Open starts a Node on the log in config.Directory. It does not wait for a leader.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -69,7 +71,7 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		write.Base = n.snapshots.installedBase
 		n.log.Reset(write.Base)
-		n.configuration = write.Base.Configuration
+		n.configuration, n.excludedVoters = write.Base.Configuration, nil
 	}
 	for _, entry := range ready.Entries {
 		if err := n.log.Append(entry); err != nil {
@@ -100,6 +102,7 @@ func (n *Node) applyConfigurations(message *raftpb.Message) error {
 		}
 		n.raft.ApplyConfChange(change)
 		n.configuration = n.log.GetConfiguration(entry.GetIndex())
+		n.excludedVoters = slices.DeleteFunc(n.excludedVoters, func(id uint64) bool { return !n.isVoter(id) })
 		// The stored commit index tells a later recovery that a removed voter need not answer.
 		n.queueWrite(logstore.Write{State: n.log.State})
 		n.repeatRead()

@@ -224,10 +224,10 @@ func (n *Node) queryPeers(ctx context.Context, ids []uint64, request *consensusp
 	return answers
 }
 
-// ListUnreadyVoters queries the other voters, and returns those that are recovering or do not answer
+// ListUnreadyVoters queries the other voters among voterIDs, and returns those that are recovering or do not answer
 // within queryTimeout. Such a voter may be unable to vote if the leader fails.
-func (n *Node) ListUnreadyVoters(ctx context.Context) []uint64 {
-	ids := slices.DeleteFunc(slices.Clone(n.GetStatus().Voters), func(id uint64) bool { return id == n.config.NodeID })
+func (n *Node) ListUnreadyVoters(ctx context.Context, voterIDs []uint64) []uint64 {
+	ids := slices.DeleteFunc(slices.Sorted(slices.Values(voterIDs)), func(id uint64) bool { return id == n.config.NodeID })
 	answers := n.queryPeers(ctx, ids, &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
 	return slices.DeleteFunc(ids, func(id uint64) bool { return answers[id] != nil && !answers[id].IsRecovering })
 }

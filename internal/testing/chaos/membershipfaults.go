@@ -77,7 +77,7 @@ func (s *scheduler) drawMembershipFault(ctx context.Context, kind FaultKind, tol
 		drawn.description = fmt.Sprintf("drain and remove node %d", index)
 		drawn.inject = func() error {
 			return s.retryWithStatus(ctx, func(admin *quire.Client, status *quire.ClusterStatus) error {
-				return admin.DrainNode(ctx, s.findMember(status, index).ID)
+				return DrainWithLowerTolerance(ctx, admin, s.findMember(status, index).ID, memberCount-1)
 			})
 		}
 		drawn.finish = func() error { return s.removeDrainedNode(ctx, index) }
@@ -95,6 +95,22 @@ func (s *scheduler) drawMembershipFault(ctx context.Context, kind FaultKind, tol
 		drawn.description, drawn.inject, drawn.heal = s.drawOldImages(tolerated)
 	}
 	return drawn
+}
+
+// DrainWithLowerTolerance drains the node id of a cluster with the default fault tolerance, which leaves
+// remainingCount nodes in service. If that lowers the fault tolerance, it states the lower one for the drain.
+func DrainWithLowerTolerance(ctx context.Context, admin *quire.Client, id uint64, remainingCount int) error {
+	if remainingCount%2 == 1 {
+		return admin.DrainNode(ctx, id)
+	}
+	_, err := admin.ConfigureCluster(ctx, quire.ConfigureOptions{InitOptions: quire.InitOptions{FaultTolerance: new((remainingCount - 1) / 2)}})
+	if err == nil {
+		err = admin.DrainNode(ctx, id)
+	}
+	if err == nil {
+		_, err = admin.ConfigureCluster(ctx, quire.ConfigureOptions{UseDefaultFaultTolerance: true})
+	}
+	return err
 }
 
 func (s *scheduler) replaceNode(index int) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/chaos"
 	"github.com/palisade-docs/quire/internal/testing/history"
 )
 
@@ -61,7 +62,8 @@ func (f *fixture) requireRejoin(nodeCount int, m marker, indexes ...int) {
 // retireNode drains and removes a member, and stops its process.
 func (f *fixture) retireNode(index int) {
 	f.t.Helper()
-	f.requireNoError(f.admin.DrainNode(f.t.Context(), f.findMember(f.getStatus(), index).ID))
+	before := f.getStatus()
+	f.requireNoError(chaos.DrainWithLowerTolerance(f.t.Context(), f.admin, f.findMember(before, index).ID, len(before.Nodes)-1))
 	f.waitForRedundancy("a drain", func(status *quire.ClusterStatus) bool { return f.findMember(status, index).State == "drained" })
 	f.requireNoError(f.removeNode(index))
 	f.CutPower(index)

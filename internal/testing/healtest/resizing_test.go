@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/testing/chaos"
 )
 
 // startPlainClients rewrites and reads keys with the client's default settings, and fails the test on
@@ -87,7 +88,7 @@ func TestDrainAndRemove(t *testing.T) {
 		stopClients := startPlainClients(t, f.Connect(), 2, 100*time.Millisecond, func(client, round int) string { return fmt.Sprintf("%c/%d", 'a'+round%26, client) })
 		for nodeCount := 4; nodeCount >= 1; nodeCount-- {
 			leader := f.FindLeader()
-			f.requireNoError(f.admin.DrainNode(t.Context(), f.findMember(f.getStatus(), leader).ID))
+			f.requireNoError(chaos.DrainWithLowerTolerance(t.Context(), f.admin, f.findMember(f.getStatus(), leader).ID, nodeCount))
 			f.waitForRedundancy("draining the leader", func(status *quire.ClusterStatus) bool { return f.findMember(status, leader).State == "drained" })
 			f.requireNoError(f.removeNode(leader))
 			f.waitForRedundancy("removing it", func(status *quire.ClusterStatus) bool {

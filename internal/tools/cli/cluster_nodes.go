@@ -51,7 +51,9 @@ func (inv *invocation) newDrainCommand() *cobra.Command {
 		Use:   "drain NODE",
 		Short: "Move every role and all data off a node",
 		Long: `Move every role and all data off a node, which is named by its id or its endpoint.
-The node keeps serving meanwhile, and stays a member until "quire cluster remove".`,
+The node keeps serving meanwhile, and stays a member until "quire cluster remove".
+The command refuses to lower the fault tolerance: add a node first, or state the lower value with
+"quire cluster configure --fault-tolerance F".`,
 		Example: "  quire cluster drain 4 --wait && quire cluster remove 4",
 		Args:    expectArguments("NODE"),
 	}
@@ -110,12 +112,13 @@ func (inv *invocation) newRemoveNodeCommand() *cobra.Command {
 		Use:   "remove NODE",
 		Short: "End the membership of a drained or dead node",
 		Long: `End the membership of a node, which is named by its id or its endpoint. What it still holds is
-repaired from the other copies. The command refuses if that would lose data or the voters' quorum.`,
+repaired from the other copies. A running voter first hands over its vote. The command refuses if it
+would lose data or the voters' quorum, or lower the fault tolerance.`,
 		Example: "  quire cluster remove 4",
 		Args:    expectArguments("NODE"),
 	}
 	var options quire.RemoveOptions
-	command.Flags().BoolVar(&options.Force, "force", false, "remove the node even if it may have the only copy of some data")
+	command.Flags().BoolVar(&options.Force, "force", false, "remove the node even if it may have the only copy of some data, or if the fault tolerance falls")
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		id, err := resolveNode(ctx, client, args[0])
 		if err != nil {

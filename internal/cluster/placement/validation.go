@@ -1,0 +1,114 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+// ValidateChange returns an error unless next may follow input.Map. Every map passes it before it is
+// proposed, whether it comes from the planner, a joining node or an operator.
+//
+// forcedID is 0, or the node whose data and share of the fault tolerance the operator has given up.
+func ValidateChange(input Input, next *topologypb.ClusterMap, forcedID topology.NodeID) error {
+	// lostIDs are the nodes whose data is given up.
+	var lostIDs []topology.NodeID
+	for _, node := range ListRetiredNodes(input.Map, next) {
+		isReplaced := slices.ContainsFunc(next.Nodes, func(other *topologypb.Node) bool { return other.Address == node.Address })
+		if isReplaced && input.Health[node.Id].IsUp {
+			return errcode.New(errcode.Unavailable, "node %d at %s is still sending heartbeats", node.Id, node.Address)
+		}
+		if err := validateQuorum(input, next); err != nil {
+			return err
+		}
+		if isReplaced || node.Id == forcedID {
+			lostIDs = append(lostIDs, node.Id)
+		} else if err := validateRetirement(input, node.Id); err != nil {
+			return err
+		}
+	}
+	if err := validateCopies(topology.NewMap(input.Map), topology.NewMap(next), lostIDs); err != nil || forcedID != 0 {
+		return err
+	}
+	return validateTolerance(input.Map, next)
+}
+
+// ListRetiredNodes returns the members of current that next lacks.
+func ListRetiredNodes(current, next *topologypb.ClusterMap) []*topologypb.Node {
+	return filterItems(current.Nodes, func(node *topologypb.Node) bool { return !hasNode(next, node.Id) })
+}
+
+// ListRetiredVoters returns those of raftVoters that are no members of clusterMap.
+func ListRetiredVoters(clusterMap *topologypb.ClusterMap, raftVoters []topology.NodeID) []topology.NodeID {
+	return filterItems(raftVoters, func(id topology.NodeID) bool { return !hasNode(clusterMap, id) })
+}
+
+func hasNode(clusterMap *topologypb.ClusterMap, id topology.NodeID) bool {
+	_, isFound := slices.BinarySearchFunc(clusterMap.Nodes, id, func(node *topologypb.Node, id topology.NodeID) int { return cmp.Compare(node.Id, id) })
+	return isFound
+}
+
+// validateQuorum requires that the members of next can elect a leader.
+func validateQuorum(input Input, next *topologypb.ClusterMap) error {
+	if c := countCapacity(next.Nodes); c.voterCount == 0 || c.storageCount == 0 {
+		return errcode.New(errcode.InvalidArgument, "no node that can vote, or none that can store data, would remain")
+	}
+	upCount := input.Health.countUp(subtractItems(input.RaftVoters, ListRetiredVoters(next, input.RaftVoters)...))
+	if 2*upCount <= len(input.RaftVoters) || len(GetDesiredVoters(next)) == 0 {
+		return errcode.New(errcode.InvalidArgument, "the other voters that are up (%d of %d) are not a quorum; start the voters that are down, or drain the node first",
+			upCount, len(input.RaftVoters))
+	}
+	return nil
+}
+
+// validateRetirement requires that the running nodes have all data and keep their majority without the node id.
+func validateRetirement(input Input, id topology.NodeID) error {
+	p := newObserver(input)
+	retired := p.getMember(id)
+	isLost := func(set *replicaSet) bool { return set.mayHaveOnlyCopy(retired) }
+	if shardCount, groupCount := countIf(p.shards, isLost), countIf(p.groups, isLost); shardCount+groupCount > 0 {
+		return errcode.New(errcode.InvalidArgument, "data would be lost, because the other nodes that are up may lack data of %d shards and %d blob groups; "+
+			"start the nodes that are down and drain this one, or pass --force if its disk is gone", shardCount, groupCount)
+	}
+	others := maps.Clone(input.Health)
+	if delete(others, id); input.Health.HasMajority() && !others.HasMajority() {
+		return errcode.New(errcode.InvalidArgument, "no majority of the other %d nodes is up, so commits would stop; start or remove the nodes that are down first", len(others))
+	}
+	return nil
+}
+
+// validateCopies requires that each shard and blob group whose data is on members of current keeps it on
+// members of next. The copies on lostIDs count in neither map.
+func validateCopies(current, next *topology.Map, lostIDs []topology.NodeID) error {
+	countRetired := func(clusterMap *topology.Map, ids []topology.NodeID) int {
+		return countIf(ids, func(id topology.NodeID) bool { return clusterMap.FindNode(id) == nil || slices.Contains(lostIDs, id) })
+	}
+	for _, shard := range next.Shards {
+		previous, _ := current.FindShard(string(shard.Range.Start))
+		if countRetired(next, shard.Replicas) == len(shard.Replicas) && countRetired(current, previous.Replicas) < len(previous.Replicas) {
+			return errcode.New(errcode.InvalidArgument, "data would be lost, because the replicas %v of shard %d are retired", shard.Replicas, shard.Id)
+		}
+	}
+	for _, group := range next.BlobGroups {
+		previous := current.FindBlobGroup(group.Id)
+		if countRetired(next, group.Members) >= int(group.WriteQuorum) && countRetired(current, previous.GetMembers()) < int(previous.GetWriteQuorum()) {
+			return errcode.New(errcode.InvalidArgument, "data would be lost, because a write quorum of the members %v of blob group %d is retired", group.Members, group.Id)
+		}
+	}
+	return nil
+}
+
+// validateTolerance lets the fault tolerance fall only with a change of the stated one.
+func validateTolerance(current, next *topologypb.ClusterMap) error {
+	before, after := countCapacity(current.Nodes), countCapacity(next.Nodes)
+	provided := min(current.FaultTolerance, before.getTolerance(next.StatedFaultTolerance))
+	if remaining := after.getTolerance(next.StatedFaultTolerance); remaining < provided {
+		return errcode.New(errcode.InvalidArgument, "fault tolerance %d would fall to %d; add a node first, or run `quire cluster configure --fault-tolerance %d`",
+			provided, remaining, remaining)
+	}
+	return nil
+}
