@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,7 +145,7 @@ func (t *Tracker) countLiveness() {
 		return
 	}
 	members := t.state.GetMap().Nodes
-	if slices.ContainsFunc(members, func(member *topologypb.Node) bool { return member.Id == t.env.NodeID && !member.IsVoter }) {
+	if !t.env.View.GetState().Map.FindNode(t.env.NodeID).GetIsVoter() {
 		// No node reports to a former voter, so that silence must not count after its next promotion.
 		maps.DeleteFunc(t.beats, func(_ topology.NodeID, beat lastBeat) bool { return now.Sub(beat.at) >= silenceLimit/2 })
 	}
