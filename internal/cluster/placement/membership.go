@@ -104,7 +104,7 @@ func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.Clu
 		newPlanner(input, next).assignVoters()
 	}
 	if !isForced && input.Health[id].IsUp && slices.Contains(input.RaftVoters, id) {
-		next, err = handOverVote(input, next, id)
+		next, err = handOverVote(input, next)
 	} else {
 		err = ValidateChange(input, next, id*uint64(convertBool(isForced)))
 	}
@@ -119,9 +119,9 @@ func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.Clu
 	return next, nil
 }
 
-// handOverVote returns input.Map with the desired voters of final, which is the map without the node id.
+// handOverVote returns input.Map with the desired voters of final, which is the map without the running voter.
 // It fails if final would be refused after the handover.
-func handOverVote(input Input, final *topologypb.ClusterMap, id topology.NodeID) (*topologypb.ClusterMap, error) {
+func handOverVote(input Input, final *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
 	desired, afterHandover := GetDesiredVoters(final), input
 	afterHandover.RaftVoters = desired
 	if err := ValidateChange(afterHandover, final, 0); err != nil {
