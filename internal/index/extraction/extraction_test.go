@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -183,6 +184,13 @@ func TestVersionNamesTheLinkedParsers(t *testing.T) {
 		if !strings.Contains(string(modules), module+"\n") {
 			t.Errorf("go.mod does not require %q (read error %v); update parserModules", module, err)
 		}
+	}
+}
+
+func TestLicensesNameTheLinkedPDFium(t *testing.T) {
+	module := regexp.MustCompile(`go-pdfium [^,]+,`).FindString(parserModules)
+	if list, err := os.ReadFile("../../../licenses/pdfium/README.md"); module == "" || !strings.Contains(string(list), module) {
+		t.Errorf("licenses/pdfium/README.md does not name %q (read error %v); review the licence texts", module, err)
 	}
 }
 

@@ -120,6 +120,7 @@ func buildResponse(p *plan, state *querypb.PageToken, hits []*querypb.Hit) (resp
 	if state.ReturnedCount += uint64(len(hits)); state.ReturnedCount < state.Total && len(hits) > 0 {
 		last := hits[len(hits)-1]
 		state.LastHit = &querypb.Hit{Key: last.Key, Score: last.Score}
+		state.TermsVersionChecksum = termsVersionChecksum
 		response.NextPageToken, err = p.encodeToken(state)
 	}
 	return response, err

@@ -167,6 +167,31 @@ func TestTokenIsBoundToItsQuery(t *testing.T) {
 	})
 }
 
+// Another tokenizer gives other matches and scores at the same version, so a later page would skip or repeat hits.
+func TestTextTokenExpiresWithItsTermsVersion(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture) {
+		startPagingWithChecksum := func(request *quirev1.SearchRequest, checksum uint32) *quirev1.SearchRequest {
+			p, err := newPlan(f.startPaging(request))
+			if err != nil {
+				t.Fatal(err)
+			}
+			p.token.TermsVersionChecksum = checksum
+			if request.PageToken, err = p.encodeToken(p.token); err != nil {
+				t.Fatal(err)
+			}
+			return request
+		}
+		// A token of release 0.2.0 has checksum 0.
+		for _, checksum := range []uint32{0, 1} {
+			f.checkRefusal(startPagingWithChecksum(newTextRequest("red"), checksum), errcode.SnapshotTooOld, "page_token")
+			response, err := f.coordinators[0].Search(t.Context(), startPagingWithChecksum(newPrefixRequest(""), checksum))
+			if err != nil || len(response.Hits) != 1 || response.Hits[0].Key != "a/2" {
+				t.Errorf("page 2 of a prefix search is %v with error %v, expected key a/2", response, err)
+			}
+		}
+	})
+}
+
 // FuzzDecodeToken adds a valid digest to its input, so that the input reaches the field checks.
 func FuzzDecodeToken(f *testing.F) {
 	p, _ := newPlan(newPrefixRequest("a/"))

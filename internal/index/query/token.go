@@ -3,11 +3,13 @@ package query
 import (
 	"bytes"
 	"crypto/sha256"
+	"hash/crc32"
 	"math"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	"github.com/palisade-docs/quire/internal/index/segment"
 )
 
 // A page token is a format version, a querypb.PageToken, and a digest of both and of the query.
@@ -18,6 +20,8 @@ const (
 	tokenDigestBytes   = 12
 	maxTokenBytes      = 16 << 10
 )
+
+var termsVersionChecksum = crc32.ChecksumIEEE([]byte(segment.TermsVersion))
 
 func (p *plan) computeTokenDigest(payload []byte) []byte {
 	input := codec.AppendBytes(nil, payload)
@@ -46,6 +50,9 @@ func (p *plan) decodeToken(encoded []byte) (*querypb.PageToken, error) {
 		token.LastHit != nil && p.keyRange.Contains(token.LastHit.Key) && !math.IsNaN(token.LastHit.Score)
 	if !isValid {
 		return nil, errcode.New(errcode.InvalidArgument, "page_token is damaged or belongs to another query or scope")
+	}
+	if p.textQuery != nil && token.TermsVersionChecksum != termsVersionChecksum {
+		return nil, errcode.New(errcode.SnapshotTooOld, "page_token is from a release with another tokenizer or text extractor; start the search again")
 	}
 	return token, nil
 }

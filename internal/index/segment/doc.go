@@ -14,7 +14,7 @@
 //	            the offset in the list (4) and the offset in the positions (8)
 //	dictionary  for each term: shared prefix length, suffix length, suffix, and varints of the
 //	            document count, the position bytes and the list bytes
-//	metadata    termsVersion, ids and token counts of the documents, first term and extent of
+//	metadata    TermsVersion, ids and token counts of the documents, first term and extent of
 //	            each dictionary block, CRC-32C of each 4 KiB page of the body
 //	footer      body length (8 bytes), format version (4), CRC-32C of metadata and footer (4)
 //

@@ -16,8 +16,8 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
-// termsVersion identifies the mapping from bodies to terms. A file of another version is refused, and so rebuilt.
-const termsVersion = analysis.Version + ", " + extraction.Version
+// TermsVersion identifies the mapping from bodies to terms. A file of another version is refused, and so rebuilt.
+const TermsVersion = analysis.Version + ", " + extraction.Version
 
 // ErrCorrupt reports a segment file that is damaged or has another format or tokenizer version.
 var ErrCorrupt = errors.New("corrupt text segment")
@@ -95,8 +95,8 @@ func (s *Segment) loadMetadata() error {
 
 func (s *Segment) decodeMetadata(metadata []byte) error {
 	reader := codec.NewReader(metadata)
-	if version := string(reader.ReadBytes()); version != termsVersion {
-		return fmt.Errorf("tokenizer version %.200q, expected %q", version, termsVersion)
+	if version := string(reader.ReadBytes()); version != TermsVersion {
+		return fmt.Errorf("tokenizer version %.200q, expected %q", version, TermsVersion)
 	}
 	documentCount := reader.ReadCount()
 	s.ids, s.tokenCounts = make([]uint32, documentCount), make([]uint32, documentCount)
@@ -129,7 +129,7 @@ func (s *Segment) decodeMetadata(metadata []byte) error {
 
 // encodeTail returns the metadata and the footer.
 func (s *Segment) encodeTail(pageChecksums []uint32) []byte {
-	tail := binary.AppendUvarint(codec.AppendBytes(nil, termsVersion), uint64(len(s.ids)))
+	tail := binary.AppendUvarint(codec.AppendBytes(nil, TermsVersion), uint64(len(s.ids)))
 	var previousID uint32
 	for ordinal, id := range s.ids {
 		tail = binary.AppendUvarint(binary.AppendUvarint(tail, uint64(id-previousID)), uint64(s.tokenCounts[ordinal]))

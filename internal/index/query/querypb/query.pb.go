@@ -527,9 +527,11 @@ type PageToken struct {
 	// The key and the score of the last of them.
 	LastHit *Hit `protobuf:"bytes,5,opt,name=last_hit,json=lastHit,proto3" json:"last_hit,omitempty"`
 	// Set for a text query.
-	Statistics    *Statistics `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Statistics *Statistics `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`
+	// The CRC-32 of segment.TermsVersion, on which the totals and scores of a text query depend.
+	TermsVersionChecksum uint32 `protobuf:"fixed32,7,opt,name=terms_version_checksum,json=termsVersionChecksum,proto3" json:"terms_version_checksum,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PageToken) Reset() {
@@ -604,6 +606,13 @@ func (x *PageToken) GetStatistics() *Statistics {
 	return nil
 }
 
+func (x *PageToken) GetTermsVersionChecksum() uint32 {
+	if x != nil {
+		return x.TermsVersionChecksum
+	}
+	return 0
+}
+
 var File_internal_index_query_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_index_query_querypb_query_proto_rawDesc = "" +
@@ -656,7 +665,7 @@ const file_internal_index_query_querypb_query_proto_rawDesc = "" +
 	"\x0eskipped_counts\x18\x04 \x03(\v23.quire.internal.query.Statistics.SkippedCountsEntryR\rskippedCounts\x1a@\n" +
 	"\x12SkippedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfb\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb1\x02\n" +
 	"\tPageToken\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x04R\x05total\x12\x1f\n" +
@@ -666,7 +675,8 @@ const file_internal_index_query_querypb_query_proto_rawDesc = "" +
 	"\blast_hit\x18\x05 \x01(\v2\x19.quire.internal.query.HitR\alastHit\x12@\n" +
 	"\n" +
 	"statistics\x18\x06 \x01(\v2 .quire.internal.query.StatisticsR\n" +
-	"statistics*=\n" +
+	"statistics\x124\n" +
+	"\x16terms_version_checksum\x18\a \x01(\aR\x14termsVersionChecksum*=\n" +
 	"\x04Step\x12\r\n" +
 	"\tSTEP_HITS\x10\x00\x12\x11\n" +
 	"\rSTEP_COVERAGE\x10\x01\x12\x13\n" +

@@ -177,6 +177,7 @@ func (m *PageToken) CloneVT() *PageToken {
 	r.ReturnedCount = m.ReturnedCount
 	r.LastHit = m.LastHit.CloneVT()
 	r.Statistics = m.Statistics.CloneVT()
+	r.TermsVersionChecksum = m.TermsVersionChecksum
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -636,6 +637,12 @@ func (m *PageToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TermsVersionChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.TermsVersionChecksum))
+		i--
+		dAtA[i] = 0x3d
+	}
 	if m.Statistics != nil {
 		size, err := m.Statistics.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -877,6 +884,9 @@ func (m *PageToken) SizeVT() (n int) {
 	if m.Statistics != nil {
 		l = m.Statistics.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TermsVersionChecksum != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2221,6 +2231,16 @@ func (m *PageToken) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermsVersionChecksum", wireType)
+			}
+			m.TermsVersionChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermsVersionChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3599,6 +3619,16 @@ func (m *PageToken) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermsVersionChecksum", wireType)
+			}
+			m.TermsVersionChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermsVersionChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
