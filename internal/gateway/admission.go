@@ -114,14 +114,34 @@ func reserveMemory(ctx context.Context, key string, byteCount int) error {
 	return admission.ReserveMemory(ctx, key, int64(byteCount))
 }
 
-// reserveReadMemory reserves the most that many gets or small pages can return. The results of a few
-// are charged with the response.
-func reserveReadMemory(ctx context.Context, request *quirev1.ReadRequest) error {
-	byteCount := len(request.Gets)*maxEntryBytes + min(len(request.Lists)*smallPageBytes, maxListedBytes)
-	if byteCount <= maxUncountedResultBytes {
-		return nil
+// estimateReadBytes covers many gets of ordinary descriptors, or many small pages. It is 0 for a few.
+// Results beyond the estimate are charged as they are loaded.
+func estimateReadBytes(request *quirev1.ReadRequest) int {
+	if byteCount := len(request.Gets)*maxEntryBytes + min(len(request.Lists)*smallPageBytes, maxListedBytes); byteCount > maxUncountedResultBytes {
+		return byteCount
 	}
-	return admission.ReserveMemory(ctx, getFirstKey(request), int64(byteCount))
+	return 0
+}
+
+func reserveReadMemory(ctx context.Context, request *quirev1.ReadRequest) error {
+	return reserveMemory(ctx, getFirstKey(request), estimateReadBytes(request))
+}
+
+// newReadMeter requires that reserveReadMemory has succeeded.
+func newReadMeter(ctx context.Context, request *quirev1.ReadRequest) *memoryMeter {
+	return &memoryMeter{ctx: ctx, key: getFirstKey(request), reservedBytes: estimateReadBytes(request)}
+}
+
+// measurePageBytes returns the memory of page and of the messages that describe it, without their metadata.
+func measurePageBytes(page shard.Page) int {
+	byteCount := len(page.PackedEntries) + len(page.Tails) + (len(page.Entries)+len(page.Witnesses))*listedEntryBytes
+	for _, entry := range page.Entries {
+		byteCount += len(entry.Key) + len(entry.Descriptor)
+	}
+	for _, witness := range page.Witnesses {
+		byteCount += len(witness)
+	}
+	return byteCount
 }
 
 // reserveBodyMemory covers reading length bytes of a body and encoding them. Chunks are fetched whole.
@@ -130,7 +150,7 @@ func reserveBodyMemory(ctx context.Context, key string, bodyBytes, length uint64
 }
 
 // listWithinReservation lists a small page first, and reserves memory only if that is not enough.
-func (g *Gateway) listWithinReservation(ctx context.Context, snapshot keyspace.Version, options shard.ListOptions) (shard.Page, error) {
+func (g *Gateway) listWithinReservation(ctx context.Context, memory *memoryMeter, snapshot keyspace.Version, options shard.ListOptions) (shard.Page, error) {
 	if options.MaxBytes <= smallPageBytes {
 		return g.shards.listPage(ctx, snapshot, options)
 	}
@@ -144,9 +164,17 @@ func (g *Gateway) listWithinReservation(ctx context.Context, snapshot keyspace.V
 		return shard.Page{}, err
 	}
 	defer g.largePages.Release(ticket)
-	if err := admission.ReserveMemory(ctx, options.Prefix, int64(admission.EstimateResponseMemory(ctx, options.MaxBytes)+pageCopyCount*options.MaxBytes+options.Limit*listedEntryBytes)); err != nil {
+	// A node with little memory returns a shorter page.
+	copyCount := admission.EstimateResponseMemory(ctx, 1) + pageCopyCount
+	if affordableBytes := admission.GetMaxRequestMemory(ctx) / 2 / copyCount; affordableBytes < maxListedBytes {
+		options.MaxBytes = options.MaxBytes * affordableBytes / maxListedBytes
+	}
+	estimatedBytes := copyCount*options.MaxBytes + options.Limit*listedEntryBytes
+	if err := memory.chargeBytes(estimatedBytes); err != nil {
 		return shard.Page{}, err
 	}
+	// The caller charges the page by its real size.
+	defer memory.freeBytes(estimatedBytes - admission.EstimateResponseMemory(ctx, options.MaxBytes))
 	return g.shards.listPage(ctx, snapshot, options)
 }
 

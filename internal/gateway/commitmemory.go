@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -54,18 +55,22 @@ func estimateStatedMutationBytes(writes []write) int {
 
 // chargeBytes reserves byteCount for the plan.
 func (p *planner) chargeBytes(byteCount int) error {
-	if err := p.memory.chargeBytes(byteCount); err != nil {
-		return cmp.Or(checkPrepareDeadline(p.memory.ctx), err)
-	}
-	return nil
+	return p.convertMemoryError(p.memory.chargeBytes(byteCount))
 }
 
-// chargeOperand is chargeBytes for a key or descriptor of a source.
+func (p *planner) convertMemoryError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return cmp.Or(checkPrepareDeadline(p.memory.ctx), err)
+}
+
+// chargeOperand reserves byteCount for keys or descriptors that the plan has just loaded or derived.
 func (p *planner) chargeOperand(byteCount int) error {
 	if p.operandBytes += byteCount; p.operandBytes > maxOperandBytes {
 		return errcode.New(errcode.TooLarge, "the keys and descriptors of the transaction's sources take more than %d bytes", maxOperandBytes)
 	}
-	return p.chargeBytes(byteCount)
+	return p.convertMemoryError(p.memory.chargeAllocatedBytes(byteCount))
 }
 
 // chargeMutations is the last step. written is sorted, and its keys may still share descriptors.
@@ -80,5 +85,10 @@ func (p *planner) chargeMutations(written []keyState, reservedBytes int) error {
 	if bundleBytes > keyspace.MaxBundleBytes {
 		return newBundleLimitError(bundleBytes)
 	}
-	return p.chargeBytes(bundleCopyCount*bundleBytes + keyCopyCount*sharedBytes + mutationBytes*len(written) - reservedBytes)
+	byteCount, entryCount := bundleCopyCount*bundleBytes+keyCopyCount*sharedBytes+mutationBytes*len(written), 0
+	for index := 0; bundleBytes > maxUnreservedBytes && index < len(written); index++ {
+		entryCount += object.CountMetadataEntries(written[index].getDescriptor())
+	}
+	// A watch must decode all metadata of the transaction within the limit of one request.
+	return p.chargeBytes(max(byteCount, 2*metadataEntryBytes*entryCount) - reservedBytes)
 }

@@ -51,7 +51,10 @@ func New(config Config) *Gateway {
 		queues: newQueues(config.Metrics),
 		sealer: newDescriptorSealer(config.TokenSecret),
 	}
-	readAtHomeMethod.Handle(config.Server, func(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	readAtHomeMethod.WithResponseAdmission().Handle(config.Server, func(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+		if err := reserveReadMemory(ctx, request); err != nil {
+			return nil, err
+		}
 		return g.readAtHome(ctx, request, true)
 	})
 	takeTurnMethod.Handle(config.Server, g.takeTurnAtHome)

@@ -21,8 +21,9 @@ import (
 // fixture sends raw requests, which the Go client would refuse or never produce.
 type fixture struct {
 	*testing.T
-	client *quire.Client
-	peers  []*transport.Peer
+	cluster *testcluster.Cluster
+	client  *quire.Client
+	peers   []*transport.Peer
 }
 
 func runWithCluster(t *testing.T, test func(f *fixture)) {
@@ -36,7 +37,7 @@ func runWithOptions(t *testing.T, options testcluster.Options, test func(f *fixt
 		cluster := testcluster.Start(t, options)
 		pool := transport.NewPool(transport.PoolConfig{Dial: cluster.Network.NewDialer(testcluster.ClientAddress), Path: transport.ClientPath})
 		t.Cleanup(pool.Close)
-		f := &fixture{T: t, client: cluster.Connect()}
+		f := &fixture{T: t, cluster: cluster, client: cluster.Connect()}
 		for index := range options.NodeCount {
 			f.peers = append(f.peers, pool.GetPeer(transport.Target{Address: cluster.GetAddress(index)}))
 		}

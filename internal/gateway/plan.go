@@ -162,7 +162,8 @@ func checkAbsence(ctx context.Context, shards shardReader, snapshot keyspace.Ver
 	if len(keys) == 0 {
 		return nil
 	}
-	entries, err := shards.getEntries(ctx, snapshot, keys)
+	memory := memoryMeter{ctx: ctx}
+	entries, err := shards.getEntries(ctx, snapshot, keys, memory.chargeAllocatedBytes)
 	if index := slices.IndexFunc(entries, object.Entry.Exists); index >= 0 {
 		return newOccupiedError(keys[index], snapshot)
 	}
@@ -176,14 +177,11 @@ func newOccupiedError(destination string, snapshot keyspace.Version) error {
 // loadKeys fetches keys from the snapshot, so that readKey can answer for them.
 func (p *planner) loadKeys(ctx context.Context, keys []string) error {
 	for group := range slices.Chunk(keys, maxReadOperations) {
-		entries, err := p.shards.getEntries(ctx, p.snapshot, group)
+		entries, err := p.shards.getEntries(ctx, p.snapshot, group, p.chargeOperand)
 		if err != nil {
 			return err
 		}
 		for index, entry := range entries {
-			if err := p.chargeOperand(len(entry.Descriptor)); err != nil {
-				return err
-			}
 			if state := p.findState(group[index]); !state.isWritten {
 				state.descriptor, state.isLoaded = entry.Descriptor, true
 			}

@@ -84,7 +84,8 @@ func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, s
 // only if a commit between the two may have written under keys.
 func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRequest, recent keyspace.Version, keys []string) (*quirev1.ReadResponse, error) {
 	round := g.config.Sequencer.BeginReadVersion()
-	response, readErr := g.readAtSnapshot(ctx, request, recent, false, false)
+	memory := newReadMeter(ctx, request)
+	response, readErr := g.readMetered(ctx, memory, request, recent, false, false)
 	timer := startStage(g.metrics.snapshotSeconds)
 	snapshot, err := round.WaitForVersion(ctx)
 	timer.stop()
@@ -94,7 +95,8 @@ func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRe
 	case errcode.Has(readErr, errcode.Unavailable):
 		return nil, readErr
 	case readErr != nil || g.shards.writes.FindEquivalentVersion(snapshot, keys...) > recent:
-		return g.readAtSnapshot(ctx, request, snapshot, false, false)
+		memory.freeAllBytes()
+		return g.readMetered(ctx, memory, request, snapshot, false, false)
 	}
 	response.Snapshot = snapshot
 	return response, nil
@@ -102,6 +104,11 @@ func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRe
 
 // readAtSnapshot seals the descriptors of the first listing if shouldSeal.
 func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal, shouldSeal bool) (*quirev1.ReadResponse, error) {
+	return g.readMetered(ctx, newReadMeter(ctx, request), request, snapshot, isLocal, shouldSeal)
+}
+
+// readMetered is readAtSnapshot that charges its results to memory.
+func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal, shouldSeal bool) (*quirev1.ReadResponse, error) {
 	defer startStage(g.metrics.readSeconds).stop()
 	response := &quirev1.ReadResponse{Snapshot: snapshot, IsNodeSlow: g.isMarkedSlow(), Lists: make([]*quirev1.ListResult, len(request.Lists))}
 	// Task i is listing i, and the last task is all the gets.
@@ -111,15 +118,15 @@ func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadReque
 	}
 	return response, runTasks(ctx, taskCount, !isLocal || len(request.Lists) > 1, func(ctx context.Context, index int) (err error) {
 		if index == len(request.Lists) {
-			response.Gets, err = g.getObjects(ctx, snapshot, request.Gets)
+			response.Gets, err = g.getObjects(ctx, memory, snapshot, request.Gets)
 			return err
 		}
 		isSealed := index == 0 && shouldSeal
-		page, err := g.listPage(ctx, snapshot, request.Lists[index], maxListedBytes/len(request.Lists), isSealed)
+		page, err := g.listPage(ctx, memory, snapshot, request.Lists[index], maxListedBytes/len(request.Lists), isSealed)
 		if err != nil {
 			return err
 		}
-		if response.Lists[index], err = encodePage(request.Lists[index], page); err == nil && isSealed {
+		if response.Lists[index], err = encodePage(memory, request.Lists[index], page); err == nil && isSealed {
 			response.Lists[index].SealedTails, err = g.sealer.sealTails(snapshot, page)
 		}
 		return err
@@ -198,7 +205,7 @@ func runTasks(ctx context.Context, count int, isParallel bool, task func(ctx con
 	return group.Wait()
 }
 
-func (g *Gateway) listPage(ctx context.Context, snapshot keyspace.Version, list *quirev1.List, maxBytes int, includesTails bool) (shard.Page, error) {
+func (g *Gateway) listPage(ctx context.Context, memory *memoryMeter, snapshot keyspace.Version, list *quirev1.List, maxBytes int, includesTails bool) (shard.Page, error) {
 	options := shard.ListOptions{
 		Range: keyspace.NewPrefixRange(list.GetPrefix()), Prefix: list.GetPrefix(), IsDelimited: !list.GetRecursive(),
 		Limit: int(list.GetLimit()), MaxBytes: maxBytes, IsPacked: list.GetPacked(), IncludesTails: includesTails,
@@ -210,12 +217,15 @@ func (g *Gateway) listPage(ctx context.Context, snapshot keyspace.Version, list 
 	if options.Limit == 0 {
 		options.Limit = defaultListLimit
 	}
-	return g.listWithinReservation(ctx, snapshot, options)
+	return g.listWithinReservation(ctx, memory, snapshot, options)
 }
 
-func encodePage(list *quirev1.List, page shard.Page) (result *quirev1.ListResult, err error) {
+func encodePage(memory *memoryMeter, list *quirev1.List, page shard.Page) (result *quirev1.ListResult, err error) {
+	if err := memory.chargeAllocatedBytes(measurePageBytes(page)); err != nil {
+		return nil, err
+	}
 	result = &quirev1.ListResult{NextStart: []byte(page.NextStart), PackedEntries: page.PackedEntries}
-	if result.Entries, err = describeEntries(page.Entries); err != nil {
+	if result.Entries, err = describeEntries(memory, page.Entries); err != nil {
 		return nil, err
 	}
 	for _, witness := range page.Witnesses {
@@ -225,11 +235,11 @@ func encodePage(list *quirev1.List, page shard.Page) (result *quirev1.ListResult
 	return result, nil
 }
 
-func describeEntries(entries []object.Entry) ([]*quirev1.ObjectInfo, error) {
+func describeEntries(memory *memoryMeter, entries []object.Entry) ([]*quirev1.ObjectInfo, error) {
 	messages, infos := make([]*quirev1.ObjectInfo, len(entries)), make([]objectInfo, len(entries))
 	for index, entry := range entries {
 		var descriptor object.Descriptor
-		if err := descriptor.DecodeHeader(entry.Descriptor); err != nil {
+		if err := memory.decodeHeader(&descriptor, entry.Descriptor); err != nil {
 			return nil, err
 		}
 		messages[index] = infos[index].fill(entry, &descriptor)
@@ -251,12 +261,12 @@ func (i *objectInfo) fill(entry object.Entry, descriptor *object.Descriptor) *qu
 	return &i.message
 }
 
-func (g *Gateway) getObjects(ctx context.Context, snapshot keyspace.Version, gets []*quirev1.Get) ([]*quirev1.GetResult, error) {
+func (g *Gateway) getObjects(ctx context.Context, memory *memoryMeter, snapshot keyspace.Version, gets []*quirev1.Get) ([]*quirev1.GetResult, error) {
 	keys := make([]string, len(gets))
 	for index, get := range gets {
 		keys[index] = get.Key
 	}
-	entries, err := g.shards.getEntries(ctx, snapshot, keys)
+	entries, err := g.shards.getEntries(ctx, snapshot, keys, memory.chargeAllocatedBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -270,11 +280,15 @@ func (g *Gateway) getObjects(ctx context.Context, snapshot keyspace.Version, get
 			continue
 		}
 		descriptor := &descriptors[index]
-		if err := descriptor.Decode(entry.Descriptor); err != nil {
+		if err := memory.decodeHeader(descriptor, entry.Descriptor); err != nil {
 			return nil, err
 		}
 		results[index].Object = new(objectInfo).fill(entry, descriptor)
 		if gets[index].WithBody && descriptor.Size <= maxAttachedBodyBytes && attachedBytes+descriptor.Size <= maxAttachedBytes {
+			if err := memory.decodeBody(descriptor, entry.Descriptor); err != nil {
+				return nil, err
+			}
+			descriptor.Metadata = nil // The result has the copy that was charged.
 			attachedBytes += descriptor.Size
 			results[index].Body = descriptor.Inline
 			if len(descriptor.Chunks) > 0 {
@@ -311,7 +325,8 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	if err != nil {
 		return nil, err
 	}
-	entries, err := g.shards.getEntries(ctx, snapshot, []string{request.Key})
+	memory := &memoryMeter{ctx: ctx, key: request.Key}
+	entries, err := g.shards.getEntries(ctx, snapshot, []string{request.Key}, memory.chargeAllocatedBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -319,7 +334,7 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 		return nil, errcode.New(errcode.NotFound, "key %q does not exist at version %d", request.Key, snapshot)
 	}
 	var descriptor object.Descriptor
-	if err := descriptor.Decode(entries[0].Descriptor); err != nil {
+	if err := memory.decodeDescriptor(&descriptor, entries[0].Descriptor); err != nil {
 		return nil, err
 	}
 	if request.Offset > descriptor.Size {

@@ -32,14 +32,14 @@ func (r shardReader) chooseVersion(snapshot keyspace.Version, keys ...string) ke
 	return max(localVersion, r.writes.FindEquivalentVersion(snapshot, keys...))
 }
 
-func (r shardReader) getEntries(ctx context.Context, snapshot keyspace.Version, keys []string) ([]object.Entry, error) {
+func (r shardReader) getEntries(ctx context.Context, snapshot keyspace.Version, keys []string, chargeBytes func(int) error) ([]object.Entry, error) {
 	// A range without an end identifies the get of one key in the cache.
 	var cacheKey shard.ListOptions
 	if len(keys) == 1 {
 		cacheKey.Range.Start = keys[0]
 	}
 	page, err := r.readPage(snapshot, keys, cacheKey, func(version keyspace.Version) (page shard.Page, err error) {
-		page.Entries, err = r.router.Get(ctx, version, keys)
+		page.Entries, err = r.router.GetMetered(ctx, version, keys, chargeBytes)
 		return page, err
 	})
 	return page.Entries, err

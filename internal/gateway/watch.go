@@ -7,8 +7,11 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -20,6 +23,12 @@ const (
 	watchRetentionDivisor = 10
 	// maxWatchBytes ends a response after the transaction that reaches it.
 	maxWatchBytes = 512 << 10
+	// A page of changes above maxUnreservedPageBytes is loaded only once its memory is reserved.
+	maxUnreservedPageBytes = 4 << 10
+	// changeCopyCount covers a page of changes and the messages that describe it.
+	changeCopyCount = 4
+	// memoryRetryDelay is the pause after a refused reservation, while the request's wait lasts.
+	memoryRetryDelay = 250 * time.Millisecond
 )
 
 // Watch returns the transactions that write under a prefix after a version, and waits if there are none.
@@ -45,9 +54,9 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 		ctx, release = g.probe.deriveContext(ctx, g.config.Sequencer)
 		defer release()
 	}
-	changes, err := g.config.Shards.ReadChanges(ctx, keyspace.NewPrefixRange(request.Prefix), after, shard.ChangeOptions{
-		MaxWait: time.Duration(waitMs) * time.Millisecond, MaxBytes: maxWatchBytes,
-	})
+	// One commit wakes thousands of watches, so none gets the allowance of maxUnreservedBytes.
+	memory := &memoryMeter{ctx: ctx, key: request.Prefix, usedBytes: maxUnreservedBytes - maxUnreservedPageBytes}
+	changes, err := g.readChanges(ctx, memory, request.Prefix, after, time.Duration(waitMs)*time.Millisecond)
 	if len(changes.Commits) == 0 && errors.Is(context.Cause(ctx), errQuorumLost) {
 		return nil, errQuorumLost
 	} else if err != nil {
@@ -55,14 +64,56 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 	}
 	response := &quirev1.WatchResponse{Through: max(after, changes.Through), Transactions: make([]*quirev1.WatchedTransaction, len(changes.Commits))}
 	for index, commit := range changes.Commits {
-		if response.Transactions[index], err = convertCommit(commit); err != nil {
+		if response.Transactions[index], err = convertCommit(memory, commit); err != nil {
 			return nil, err
 		}
 	}
 	return response, nil
 }
 
-func convertCommit(commit object.Commit) (*quirev1.WatchedTransaction, error) {
+// readChanges learns the size of a large page first, and holds no data while it waits for the memory.
+func (g *Gateway) readChanges(ctx context.Context, memory *memoryMeter, prefix string, after keyspace.Version, maxWait time.Duration) (shard.Changes, error) {
+	deadline := time.Now().Add(maxWait)
+	options := shard.ChangeOptions{MaxWait: maxWait, MaxBytes: maxWatchBytes, SizeLimit: maxUnreservedPageBytes}
+	for chargedBytes := 0; ; {
+		changes, err := g.config.Shards.ReadChanges(ctx, keyspace.NewPrefixRange(prefix), after, options)
+		excess, isExcess := errors.AsType[*shard.PageSizeError](err)
+		if !isExcess {
+			// SizeLimit applies to each shard, and the page may have several.
+			if pageBytes := changejournal.SumCommitBytes(changes.Commits); pageBytes > options.SizeLimit {
+				err = memory.chargeAllocatedBytes(estimateChangeBytes(ctx, pageBytes) - chargedBytes)
+			}
+			// The estimate assumes many small changes. Where it has larger ones, it also covers their metadata.
+			memory.freeBytes(chargedBytes / 2)
+			return changes, err
+		}
+		// The margin admits the commits that arrive meanwhile.
+		options.SizeLimit = excess.ByteCount + min(excess.ByteCount, maxWatchBytes)
+		addedBytes := estimateChangeBytes(ctx, options.SizeLimit) - chargedBytes
+		if err := chargeBeforeDeadline(memory, addedBytes, deadline); err != nil {
+			return shard.Changes{}, err
+		}
+		chargedBytes, options.MaxWait = chargedBytes+addedBytes, max(time.Until(deadline), 0)
+	}
+}
+
+// estimateChangeBytes returns the memory of a response for a page of pageBytes. It is capped at a size of
+// which a flow gets one at a time, since a watch cannot get past a transaction for which it gets TooLarge.
+func estimateChangeBytes(ctx context.Context, pageBytes int) int {
+	return min(changeCopyCount*pageBytes+admission.EstimateResponseMemory(ctx, pageBytes), admission.GetMaxRequestMemory(ctx)/5*3)
+}
+
+func chargeBeforeDeadline(memory *memoryMeter, byteCount int, deadline time.Time) error {
+	for {
+		err := memory.chargeBytes(byteCount)
+		if !errcode.Has(err, errcode.Overloaded) || time.Until(deadline) < memoryRetryDelay || !lifetime.Sleep(memory.ctx, lifetime.AddJitter(memoryRetryDelay)) {
+			return err
+		}
+		memory.freeBytes(byteCount)
+	}
+}
+
+func convertCommit(memory *memoryMeter, commit object.Commit) (*quirev1.WatchedTransaction, error) {
 	transaction := &quirev1.WatchedTransaction{Version: commit.Version, Changes: make([]*quirev1.Change, len(commit.Mutations))}
 	for index, mutation := range commit.Mutations {
 		transaction.Changes[index] = &quirev1.Change{Key: mutation.Key}
@@ -70,7 +121,7 @@ func convertCommit(commit object.Commit) (*quirev1.WatchedTransaction, error) {
 			continue
 		}
 		var descriptor object.Descriptor
-		if err := descriptor.DecodeHeader(mutation.Descriptor); err != nil {
+		if err := memory.decodeHeader(&descriptor, mutation.Descriptor); err != nil {
 			return nil, err
 		}
 		transaction.Changes[index].Object = new(objectInfo).fill(object.Entry{Key: mutation.Key, Version: commit.Version}, &descriptor)

@@ -129,6 +129,7 @@ func (n *Node) openDirectoryAndServe() error {
 	n.public = publicapi.NewServer(publicapi.Config{
 		Logger: config.Logger, Metrics: n.registry, MemoryBytes: cmp.Or(config.MemoryBytes, heapsize.GetMemoryLimit()), InitCluster: n.member.InitCluster,
 	})
+	n.peerServer.SetResponseAdmission(n.public.AdmitPeerCall)
 	n.stopServing = n.serveHTTP(serverTLS)
 	return nil
 }

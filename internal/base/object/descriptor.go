@@ -110,6 +110,9 @@ func (d *Descriptor) Append(buffer []byte) []byte {
 	return buffer
 }
 
+// HasChunks reports whether an encoded Descriptor has chunk references instead of an inline body.
+func HasChunks(encoded []byte) bool { return len(encoded) > 1 && encoded[1]&flagInline == 0 }
+
 // DecodeHeader sets every field of d except Inline and Chunks, which it clears.
 func (d *Descriptor) DecodeHeader(encoded []byte) error {
 	reader := codec.NewReader(encoded)
@@ -141,7 +144,17 @@ func (d *Descriptor) Decode(encoded []byte) error {
 	return nil
 }
 
-func (d *Descriptor) readHeader(reader *codec.Reader) (flags byte, err error) {
+// CountMetadataEntries returns the number of metadata entries of an encoded Descriptor, or 0 if it is malformed.
+func CountMetadataEntries(encoded []byte) int {
+	reader := codec.NewReader(encoded)
+	if flags, _ := new(Descriptor).readScalarFields(&reader); flags&flagMetadata == 0 {
+		return 0
+	}
+	return reader.ReadCount()
+}
+
+// readScalarFields reads the fields that precede the metadata.
+func (d *Descriptor) readScalarFields(reader *codec.Reader) (flags byte, err error) {
 	if version := reader.ReadUint8(); version != descriptorFormatVersion {
 		return 0, fmt.Errorf("descriptor has format version %d, expected %d: %w", version, descriptorFormatVersion, codec.ErrMalformed)
 	}
@@ -157,6 +170,13 @@ func (d *Descriptor) readHeader(reader *codec.Reader) (flags byte, err error) {
 		reader.Fail()
 	}
 	d.WriteTimeMs, d.ChangeTimeMs = readTimes(reader, flags)
+	return flags, nil
+}
+
+func (d *Descriptor) readHeader(reader *codec.Reader) (flags byte, err error) {
+	if flags, err = d.readScalarFields(reader); err != nil {
+		return 0, err
+	}
 	if flags&flagMetadata != 0 {
 		d.Metadata = map[string]string{}
 		for range reader.ReadCount() {

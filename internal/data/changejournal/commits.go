@@ -22,6 +22,14 @@ func GetCommitBytes(commit object.Commit) int {
 	return byteCount
 }
 
+// SumCommitBytes is GetCommitBytes for several commits.
+func SumCommitBytes(commits []object.Commit) (byteCount int) {
+	for _, commit := range commits {
+		byteCount += GetCommitBytes(commit)
+	}
+	return byteCount
+}
+
 // ClipMutations returns the part of the sorted mutations that lies in keyRange, without copying.
 func ClipMutations(mutations []object.Mutation, keyRange keyspace.Range) []object.Mutation {
 	if len(mutations) > 0 && mutations[0].Key < keyRange.Start {

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,13 +51,25 @@ func (c *Collector) checkReplacements(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = lifetime.Sleep(ctx, replacementCheckInterval) {
 		select {
 		case next := <-c.replacements:
-			entries, err := c.config.Shards.Get(ctx, next.version-1, next.keys)
-			if err != nil || slices.ContainsFunc(entries, mayHaveChunks) {
+			if c.mayHaveReplacedChunks(ctx, next) {
 				c.NoteRemoval(next.version)
 			}
 		case <-ctx.Done():
 		}
 	}
+}
+
+// mayHaveReplacedChunks also returns true if the replaced descriptors are too large to load.
+func (c *Collector) mayHaveReplacedChunks(ctx context.Context, replaced replacement) bool {
+	const maxLoadedBytes = 16 << 20
+	loadedBytes := 0
+	entries, err := c.config.Shards.GetMetered(ctx, replaced.version-1, replaced.keys, func(byteCount int) error {
+		if loadedBytes += byteCount; loadedBytes > maxLoadedBytes {
+			return fmt.Errorf("the replaced descriptors have more than %d bytes", maxLoadedBytes)
+		}
+		return nil
+	})
+	return err != nil || slices.ContainsFunc(entries, mayHaveChunks)
 }
 
 func mayHaveChunks(entry object.Entry) bool {

@@ -26,6 +26,9 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 			return changejournal.Page{}, err
 		}
 		page, err := r.readJournalsPaced(ctx, keyRange, after, options.MaxBytes)
+		if err := checkPageSize(page, options.SizeLimit); err != nil {
+			return changejournal.Page{}, err
+		}
 		if err != nil || len(page.Commits) > 0 || isUrgent && page.Through >= options.AwaitedVersion {
 			return page, err
 		}
@@ -51,6 +54,16 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 			return page, nil
 		}
 	}
+}
+
+func checkPageSize(page changejournal.Page, sizeLimit int) error {
+	if sizeLimit == 0 {
+		return nil
+	}
+	if byteCount := changejournal.SumCommitBytes(page.Commits); byteCount > sizeLimit {
+		return &PageSizeError{ByteCount: byteCount}
+	}
+	return nil
 }
 
 func (r *Replica) readJournalsPaced(ctx context.Context, keyRange keyspace.Range, after keyspace.Version, maxBytes int) (changejournal.Page, error) {

@@ -146,7 +146,7 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	startTime, delay := time.Now(), min(max(hedgeDelay, 3*time.Duration(r.meanLatency.Load())), maxHedgeDelay)
-	var isRefused atomic.Bool
+	var isRefused, lacksMemory atomic.Bool
 	waitDuration := delay
 	if r.hedgeCount.Load() > maxHedgeCount {
 		waitDuration = overloadedHedgeDelay
@@ -168,8 +168,14 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 			isRefused.Store(true)
 			r.refusals.recordRefusal(candidates[index])
 		}
+		if errcode.Has(err, errcode.TooLarge) {
+			lacksMemory.Store(true)
+		}
 		return answer{value: value}, err
 	})
+	if err != nil && lacksMemory.Load() && ctx.Err() == nil {
+		return first.value, errcode.New(errcode.Overloaded, "the shard replicas on nodes %v have no free memory for the result; retry later", candidates)
+	}
 	if err != nil && isRefused.Load() && ctx.Err() == nil {
 		return first.value, errBacklogged
 	}

@@ -32,6 +32,20 @@ type ChangeOptions struct {
 	MaxWait time.Duration
 	// MaxBytes ends the page after the commit that reaches this size. The default is 4 MiB.
 	MaxBytes int
+	// SizeLimit, unless it is 0, turns a larger page of any replica into a *PageSizeError.
+	SizeLimit int
+}
+
+// PageSizeError tells the caller of ReadChanges how much memory to reserve before it reads again.
+type PageSizeError struct{ ByteCount int }
+
+func (e *PageSizeError) Error() string {
+	return fmt.Sprintf("a page of changes has %d bytes, which exceeds ChangeOptions.SizeLimit", e.ByteCount)
+}
+
+func isPageSizeError(err error) bool {
+	_, ok := errors.AsType[*PageSizeError](err)
+	return ok
 }
 
 // Changes holds every commit in (after, Through] that writes into a range.
@@ -74,7 +88,7 @@ func (r *Router) ReadChanges(ctx context.Context, keyRange keyspace.Range, after
 		return err
 	}
 	// After a failure each shard is read from all of its replicas, not only from the common ones.
-	if readOnce(true) != nil && ctx.Err() == nil {
+	if readOnce(true) != nil && ctx.Err() == nil && !isPageSizeError(err) {
 		err = retryUnavailable(ctx, func(bool) error { return readOnce(false) })
 	}
 	return changes, err
@@ -145,7 +159,7 @@ func (r *Router) readSource(ctx context.Context, source *changeSource, after key
 	deadline := time.Now().Add(options.MaxWait)
 	var failures []error
 	for _, source.node = range source.candidates {
-		if source.page, source.err = r.readReplicaChanges(ctx, source.node, source.keyRange, after, options); source.err == nil {
+		if source.page, source.err = r.readReplicaChanges(ctx, source.node, source.keyRange, after, options); source.err == nil || isPageSizeError(source.err) {
 			return
 		}
 		if failures = append(failures, source.err); ctx.Err() != nil {
@@ -186,6 +200,9 @@ func callReadChanges(ctx context.Context, peer *transport.Peer, keyRange keyspac
 	})
 	if err != nil {
 		return changejournal.Page{}, err
+	}
+	if response.OmittedBytes > 0 {
+		return changejournal.Page{}, &PageSizeError{ByteCount: int(response.OmittedBytes)}
 	}
 	commits, err := changejournal.DecodeCommits(response.Commits)
 	return changejournal.Page{Commits: commits, Through: response.Through}, err

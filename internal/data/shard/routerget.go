@@ -19,6 +19,8 @@ const (
 	maxParallelCalls = 16
 	// maxCallKeyCount bounds the keys of one call.
 	maxCallKeyCount = 4096
+	// getStepKeyCount bounds the keys of one read of the store, whose descriptors may each have 500 KB.
+	getStepKeyCount = 8
 )
 
 // keyGroup is the keys of a Get that one call serves.
@@ -30,6 +32,12 @@ type keyGroup struct {
 
 // Get returns the state of keys at version, in the order of keys.
 func (r *Router) Get(ctx context.Context, version uint64, keys []string) ([]object.Entry, error) {
+	return r.GetMetered(ctx, version, keys, func(int) error { return nil })
+}
+
+// GetMetered is Get that loads the descriptors in bounded steps, and calls chargeBytes with the size of each.
+// The calls are serial. It stops at an error of chargeBytes, and returns it.
+func (r *Router) GetMetered(ctx context.Context, version uint64, keys []string, chargeBytes func(int) error) ([]object.Entry, error) {
 	entries := newEntries(keys)
 	if len(keys) == 0 {
 		return entries, nil
@@ -38,21 +46,28 @@ func (r *Router) Get(ctx context.Context, version uint64, keys []string) ([]obje
 		return nil, newUnavailableError(ctx, nil, ctx.Err())
 	}
 	if r.holdsLocally(keys) && r.isLocalReady(ctx, version) {
-		if err := r.local.getEntries(version, entries); err == nil {
+		if err := r.getLocalEntries(version, entries, chargeBytes); err == nil {
 			return entries, nil
 		} else if !errcode.Has(err, errcode.Unavailable) {
 			return nil, err
 		}
 	}
+	// chargeBytes may wait for a timer, and a goroutine that waits for a sync.Mutex stops the clock of package synctest.
+	lock := make(chan struct{}, 1)
+	chargeSerially := func(byteCount int) error {
+		lock <- struct{}{}
+		defer func() { <-lock }()
+		return chargeBytes(byteCount)
+	}
 	err := retryUnavailable(ctx, func(isRetry bool) error {
 		groups := r.groupKeys(keys, !isRetry)
 		if len(groups) == 1 {
-			return r.getGroup(ctx, version, groups[0], entries)
+			return r.getGroup(ctx, version, groups[0], entries, chargeSerially)
 		}
 		calls, callContext := errgroup.WithContext(ctx)
 		calls.SetLimit(maxParallelCalls)
 		for _, group := range groups {
-			calls.Go(func() error { return r.getGroup(callContext, version, group, entries) })
+			calls.Go(func() error { return r.getGroup(callContext, version, group, entries, chargeSerially) })
 		}
 		return calls.Wait()
 	})
@@ -60,6 +75,25 @@ func (r *Router) Get(ctx context.Context, version uint64, keys []string) ([]obje
 		return nil, err
 	}
 	return entries, nil
+}
+
+func (r *Router) getLocalEntries(version uint64, entries []object.Entry, chargeBytes func(int) error) error {
+	for step := range slices.Chunk(entries, getStepKeyCount) {
+		if err := r.local.getEntries(version, step); err != nil {
+			return err
+		}
+		if err := chargeBytes(sumDescriptorBytes(step)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func sumDescriptorBytes(entries []object.Entry) (byteCount int) {
+	for _, entry := range entries {
+		byteCount += len(entry.Descriptor)
+	}
+	return byteCount
 }
 
 func (r *Router) holdsLocally(keys []string) bool {
@@ -107,7 +141,7 @@ func mergeIntoGroup(groups []*keyGroup, candidates []topology.NodeID) *keyGroup 
 }
 
 // getGroup sets the entries of group.
-func (r *Router) getGroup(ctx context.Context, version uint64, group *keyGroup, entries []object.Entry) error {
+func (r *Router) getGroup(ctx context.Context, version uint64, group *keyGroup, entries []object.Entry, chargeBytes func(int) error) error {
 	for indexes := group.indexes; len(indexes) > 0; {
 		request := &shardpb.GetRequest{Version: version, Keys: make([]string, min(len(indexes), maxCallKeyCount))}
 		for position := range request.Keys {
@@ -124,6 +158,9 @@ func (r *Router) getGroup(ctx context.Context, version uint64, group *keyGroup, 
 			}
 			return found, err
 		})
+		if err == nil {
+			err = chargeBytes(sumDescriptorBytes(found))
+		}
 		if err != nil {
 			return err
 		}

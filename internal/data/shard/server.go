@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -16,8 +17,8 @@ import (
 const maxResponseBytes = 4 << 20
 
 var (
-	getMethod     = transport.NewMethod[shardpb.GetRequest, shardpb.GetResponse]("shard.Get", transport.LaneRead)
-	listMethod    = transport.NewMethod[shardpb.ListRequest, shardpb.ListResponse]("shard.List", transport.LaneRead)
+	getMethod     = transport.NewMethod[shardpb.GetRequest, shardpb.GetResponse]("shard.Get", transport.LaneRead).WithResponseAdmission()
+	listMethod    = transport.NewMethod[shardpb.ListRequest, shardpb.ListResponse]("shard.List", transport.LaneRead).WithResponseAdmission()
 	probeMethod   = transport.NewMethod[shardpb.ProbeRequest, shardpb.ProbeResponse]("shard.Probe", transport.LaneRead)
 	changesMethod = transport.NewMethod[shardpb.ChangesRequest, shardpb.ChangesResponse]("shard.ReadChanges", transport.LaneBulk).AsLongPoll()
 	exportMethod  = transport.NewMethod[shardpb.ExportRequest, shardpb.ExportResponse]("shard.Export", transport.LaneBulk)
@@ -42,13 +43,16 @@ func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*
 			return nil, err
 		}
 	}
-	if err := r.getEntries(request.Version, entries); err != nil {
-		return nil, err
-	}
 	entryCount := 0
-	for byteCount := 0; entryCount < len(entries) && byteCount < maxResponseBytes; entryCount++ {
-		entries[entryCount].Key = ""
-		byteCount += len(entries[entryCount].Descriptor)
+	for byteCount := 0; entryCount < len(entries) && byteCount < maxResponseBytes; {
+		step := entries[entryCount:min(entryCount+getStepKeyCount, len(entries))]
+		if err := r.getEntries(request.Version, step); err != nil {
+			return nil, err
+		}
+		entryCount, byteCount = entryCount+len(step), byteCount+sumDescriptorBytes(step)
+	}
+	for index := range entryCount {
+		entries[index].Key = ""
 	}
 	return &shardpb.GetResponse{Entries: encodeEntries(entries[:entryCount])}, nil
 }
@@ -87,8 +91,11 @@ func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) 
 func (r *Replica) handleReadChanges(ctx context.Context, request *shardpb.ChangesRequest) (*shardpb.ChangesResponse, error) {
 	page, err := r.readChanges(ctx, topology.DecodeRange(request.Range), request.After, ChangeOptions{
 		AwaitedVersion: request.AwaitedVersion, MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond, MaxBytes: int(min(request.MaxBytes, maxResponseBytes)),
+		SizeLimit: int(request.SizeLimit),
 	})
-	if err != nil {
+	if excess, ok := errors.AsType[*PageSizeError](err); ok {
+		return &shardpb.ChangesResponse{OmittedBytes: uint64(excess.ByteCount)}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return &shardpb.ChangesResponse{Commits: changejournal.AppendCommits(nil, page.Commits), Through: page.Through}, nil

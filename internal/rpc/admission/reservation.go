@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 )
@@ -39,6 +40,9 @@ func (r *Reservation) Open(flow Flow, byteCount int64) (err error) {
 	return err
 }
 
+// OpenEmpty sets the flow of a reservation that most often stays empty.
+func (r *Reservation) OpenEmpty(flow Flow) { r.flow = flow }
+
 // OpenWithin is Open that waits for up to timeout.
 func (r *Reservation) OpenWithin(timeout time.Duration, flow Flow, byteCount int64) (err error) {
 	ctx, cancel := context.WithTimeout(r.Context, timeout)
@@ -55,7 +59,7 @@ func (r *Reservation) Grow(ctx context.Context, byteCount int64) error {
 	r.mutex.Lock()
 	flow, heldBytes := r.flow, r.ticket.cost
 	r.mutex.Unlock()
-	return r.addTicket(r.Queue.waitToGrow(ctx, flow, heldBytes, byteCount))
+	return r.addTicket(r.Queue.waitToGrow(ctx, flow, max(heldBytes, 1), byteCount))
 }
 
 // GetBytes returns the reserved memory.
@@ -88,6 +92,23 @@ func ReserveMemory(ctx context.Context, key string, byteCount int64) error {
 	flow := r.flow
 	r.mutex.Unlock()
 	return r.addTicket(r.Queue.WaitForAdmission(ctx, flow, byteCount))
+}
+
+// ReserveAllocatedMemory is ReserveMemory for memory that the caller has already, and frees after an error.
+// Only one request of a flow waits for it.
+func ReserveAllocatedMemory(ctx context.Context, byteCount int64) error {
+	if r, _ := ctx.Value(reservationKey{}).(*Reservation); r != nil {
+		return r.Grow(ctx, byteCount)
+	}
+	return nil
+}
+
+// GetMaxRequestMemory returns the size above which the reservation of ctx fails with TooLarge.
+func GetMaxRequestMemory(ctx context.Context) int {
+	if r, _ := ctx.Value(reservationKey{}).(*Reservation); r != nil {
+		return int(r.Queue.GetMaxCost())
+	}
+	return math.MaxInt
 }
 
 // GetReservedMemory returns the size of the reservation of ctx, or 0.

@@ -38,6 +38,18 @@ type AdmittedCall interface {
 // before the server serves.
 func (s *Server) SetAdmission(admit AdmitFunc) { s.admit = admit }
 
+// SetResponseAdmission makes admit account for the remote calls of the methods that are declared
+// WithResponseAdmission, on a server of trusted callers. It must be called before the server serves.
+func (s *Server) SetResponseAdmission(admit func(ctx context.Context, methodName string) AdmittedCall) {
+	s.admitResponse = admit
+}
+
+// WithResponseAdmission marks a method whose small requests can have large responses.
+func (m Method[Request, Response, RequestPointer, ResponsePointer]) WithResponseAdmission() Method[Request, Response, RequestPointer, ResponsePointer] {
+	m.info.hasResponseAdmission = true
+	return m
+}
+
 // admitCall reads and dispatches the request of header, or discards and refuses it. It returns an
 // error only if the connection must close.
 func (c *serverConnection) admitCall(oneWayContext context.Context, reader *frameReader, header receivedHeader) error {

@@ -43,6 +43,8 @@ type methodInfo struct {
 	id         uint32
 	lane       Lane
 	isLongPoll bool
+
+	hasResponseAdmission bool
 }
 
 // Method is one RPC: its name, its lane and its message types.
@@ -93,6 +95,9 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) register(
 		methodID:   m.info.id,
 		isInOrder:  isInOrder,
 		isLongPoll: m.info.isLongPoll,
+
+		hasResponseAdmission: m.info.hasResponseAdmission,
+
 		newRequest: func() Message { return RequestPointer(new(Request)) },
 		invoke: func(ctx context.Context, request Message) (Message, error) {
 			response, err := handler(ctx, request.(RequestPointer))
@@ -153,6 +158,8 @@ type registration struct {
 	isLongPoll bool
 	newRequest func() Message
 	invoke     func(ctx context.Context, request Message) (Message, error)
+
+	hasResponseAdmission bool
 }
 
 func (r *registration) decodeAndInvoke(ctx context.Context, payload []byte) (Message, error) {

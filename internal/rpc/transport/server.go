@@ -22,6 +22,8 @@ import (
 type Server struct {
 	logger *slog.Logger
 	admit  AdmitFunc // nil if callers are trusted
+	// admitResponse may be nil.
+	admitResponse func(ctx context.Context, methodName string) AdmittedCall
 	// ctx ends when the server closes.
 	ctx       context.Context
 	cancel    context.CancelFunc

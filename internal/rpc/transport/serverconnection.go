@@ -179,6 +179,9 @@ func (c *serverConnection) runCall(ctx context.Context, handler *registration, c
 	startTime := c.queue.pacer.beginCall()
 	var response Message
 	var err error
+	if handler.hasResponseAdmission && c.server.admitResponse != nil {
+		ctx = c.server.admitResponse(ctx, handler.name)
+	}
 	admitted, _ := ctx.(AdmittedCall)
 	if admitted != nil {
 		defer c.queue.releaseWhenWritten(admitted)

@@ -366,8 +366,10 @@ type ChangesRequest struct {
 	AwaitedVersion uint64                 `protobuf:"varint,3,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
 	MaxWaitUs      uint64                 `protobuf:"varint,4,opt,name=max_wait_us,json=maxWaitUs,proto3" json:"max_wait_us,omitempty"`
 	MaxBytes       uint64                 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, a larger page is omitted.
+	SizeLimit     uint64 `protobuf:"varint,6,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangesRequest) Reset() {
@@ -435,11 +437,20 @@ func (x *ChangesRequest) GetMaxBytes() uint64 {
 	return 0
 }
 
+func (x *ChangesRequest) GetSizeLimit() uint64 {
+	if x != nil {
+		return x.SizeLimit
+	}
+	return 0
+}
+
 type ChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Packed commits.
-	Commits       []byte `protobuf:"bytes,1,opt,name=commits,proto3" json:"commits,omitempty"`
-	Through       uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Commits []byte `protobuf:"bytes,1,opt,name=commits,proto3" json:"commits,omitempty"`
+	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// If not 0, the size of a page that exceeds size_limit. The other fields are then unset.
+	OmittedBytes  uint64 `protobuf:"varint,3,opt,name=omitted_bytes,json=omittedBytes,proto3" json:"omitted_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +495,13 @@ func (x *ChangesResponse) GetCommits() []byte {
 func (x *ChangesResponse) GetThrough() uint64 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *ChangesResponse) GetOmittedBytes() uint64 {
+	if x != nil {
+		return x.OmittedBytes
 	}
 	return 0
 }
@@ -810,16 +828,19 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12\x14\n" +
-	"\x05tails\x18\x04 \x01(\fR\x05tails\"\xc5\x01\n" +
+	"\x05tails\x18\x04 \x01(\fR\x05tails\"\xe4\x01\n" +
 	"\x0eChangesRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
 	"\x0fawaited_version\x18\x03 \x01(\x04R\x0eawaitedVersion\x12\x1e\n" +
 	"\vmax_wait_us\x18\x04 \x01(\x04R\tmaxWaitUs\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\x04R\bmaxBytes\"E\n" +
+	"\tmax_bytes\x18\x05 \x01(\x04R\bmaxBytes\x12\x1d\n" +
+	"\n" +
+	"size_limit\x18\x06 \x01(\x04R\tsizeLimit\"j\n" +
 	"\x0fChangesResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"h\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12#\n" +
+	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"h\n" +
 	"\fProbeRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1f\n" +
 	"\vlease_owner\x18\x02 \x01(\x04R\n" +
