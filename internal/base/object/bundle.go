@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
+	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -74,6 +75,14 @@ func AppendBundle(buffer []byte, mutations []Mutation) []byte {
 		previous = mutation.Key
 	}
 	return buffer
+}
+
+// GetDecodedBundleBytes returns the memory of bundle and of its decoded mutations, whose keys are not compressed.
+func GetDecodedBundleBytes(bundle []byte) int {
+	reader := codec.NewReader(bundle)
+	reader.ReadUint8()
+	mutationCount := reader.ReadCount()
+	return len(bundle) + mutationCount*int(unsafe.Sizeof(Mutation{})) + int(min(reader.ReadUvarint(), uint64(mutationCount)*keyspace.MaxKeyBytes))
 }
 
 // DecodeBundle appends the mutations of bundle to mutations. Their descriptors alias bundle, and

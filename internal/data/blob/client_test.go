@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -85,7 +86,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		}
 		batch := f.putSmallBatch(1, 1)
 		batch.refs[1].Hash[0]++
-		_, err = f.clients[1].GetBundles(t.Context(), batch.refs)
+		_, err = f.clients[1].GetBundles(t.Context(), batch.refs, math.MaxInt)
 		requireCode(t, err, errcode.Unavailable)
 	})
 }

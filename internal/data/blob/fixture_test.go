@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -239,8 +240,17 @@ func (f *fixture) requireBatches(id uint64, batches ...storedBatch) {
 	for _, batch := range batches {
 		expected.refs, expected.bundles = append(expected.refs, batch.refs...), append(expected.bundles, batch.bundles...)
 	}
-	bundles, err := f.clients[id].GetBundles(f.t.Context(), expected.refs)
-	requireNoError(f.t, err)
+	var bundles [][]byte
+	for len(bundles) < len(expected.refs) {
+		fetched, err := f.clients[id].GetBundles(f.t.Context(), expected.refs[len(bundles):], math.MaxInt)
+		requireNoError(f.t, err)
+		if fetched[0] == nil {
+			f.t.Fatalf("node %d omitted the first bundle", id)
+		}
+		for ; len(fetched) > 0 && fetched[0] != nil; fetched = fetched[1:] {
+			bundles = append(bundles, fetched[0])
+		}
+	}
 	if !slices.EqualFunc(bundles, expected.bundles, bytes.Equal) {
 		f.t.Fatalf("node %d read other bundles", id)
 	}

@@ -8,6 +8,9 @@ import (
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 )
 
+// maxRelayedBatchBytes bounds the decompressed batches of one page of the feed.
+const maxRelayedBatchBytes = 16 << 20
+
 // pushBundles sends each recipient its bundles. A recipient fetches those that do not reach it.
 func (c *Client) pushBundles(batchID uint64, batch Batch, holders []topology.NodeID) {
 	pushes := map[topology.NodeID][]byte{}
@@ -34,6 +37,7 @@ func (h *Holder) handlePush(request *blobpb.PushRequest) {
 }
 
 // FindCachedBundles implements feed.BundleCache. It verifies no hash. A nil Holder has no bundles.
+// It omits the bundles after the batch that brings their decompressed size to maxRelayedBatchBytes.
 func (h *Holder) FindCachedBundles(refs []object.BundleRef) [][]byte {
 	if h == nil {
 		return nil
@@ -43,8 +47,12 @@ func (h *Holder) FindCachedBundles(refs []object.BundleRef) [][]byte {
 	}
 	bundles := make([][]byte, len(refs))
 	var reader batchReader
+	retainedBytes := 0
 	for index, ref := range refs {
 		if index == 0 || ref.Batch != refs[index-1].Batch {
+			if retainedBytes += len(reader.body); retainedBytes >= maxRelayedBatchBytes {
+				break
+			}
 			// The reader of an absent or malformed batch finds nothing.
 			reader = batchReader{}
 			if batch, _ := h.cache.findBatch(ref.Batch.BatchID); batch != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,11 +27,16 @@ const (
 
 // GetBundles returns the bundles in the order of refs, with their hashes verified. It tries the local
 // cache, the local log, and then the holders. The results are shared, and must not be modified.
-func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef) ([][]byte, error) {
+//
+// It starts no read once it has maxBytes, and reads large bundles from one group at most. The bundles that
+// it omits are nil. It never omits the first.
+func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef, maxBytes int) ([][]byte, error) {
 	startTime := time.Now()
 	bundles := make([][]byte, len(refs))
-	if c.local == nil || !c.local.findBundles(refs, bundles) {
-		if err := c.fetchBundles(ctx, refs, bundles); err != nil {
+	var remainingBytes atomic.Int64
+	remainingBytes.Store(int64(maxBytes))
+	if c.local == nil || !c.local.findBundles(refs, bundles, &remainingBytes) {
+		if err := c.fetchBundles(ctx, refs, bundles, &remainingBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -42,6 +48,8 @@ func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef) ([][]b
 type bundleRun struct {
 	refs    []object.BundleRef
 	bundles [][]byte
+	// remainingBytes is shared by the runs of one GetBundles.
+	remainingBytes *atomic.Int64
 }
 
 // fillFromBatch sets the missing bundles that the encoded batch has, and reports whether none is left.
@@ -51,28 +59,37 @@ func (r bundleRun) fillFromBatch(batch []byte) (isComplete bool) {
 		return false
 	}
 	isComplete = true
+	foundBytes := 0
 	for index := range r.refs {
 		if r.bundles[index] != nil {
 			continue
 		}
 		if bundle := reader.findBundle(r.refs[index].Index); bundle != nil && object.HashBundle(bundle) == r.refs[index].Hash {
-			r.bundles[index] = bundle
+			r.bundles[index], foundBytes = bundle, foundBytes+len(bundle)
 		} else {
 			isComplete = false
 		}
 	}
+	if 2*foundBytes < len(reader.body) {
+		// The caller counts only the bundles, so they must not retain the rest of the batch.
+		for index := range r.bundles {
+			r.bundles[index] = slices.Clone(r.bundles[index])
+		}
+	}
+	r.remainingBytes.Add(-int64(foundBytes))
 	return isComplete
 }
 
-// findBundles sets the bundles that this node has, and reports whether that is all of them.
-func (h *Holder) findBundles(refs []object.BundleRef, bundles [][]byte) (isComplete bool) {
+// findBundles sets the bundles that this node has, until remainingBytes are spent. It reports whether it
+// found all that it looked for.
+func (h *Holder) findBundles(refs []object.BundleRef, bundles [][]byte, remainingBytes *atomic.Int64) (isComplete bool) {
 	var incompleteRuns []bundleRun
-	for start, end := 0, 0; start < len(refs); start = end {
+	for start, end := 0, 0; start < len(refs) && (start == 0 || remainingBytes.Load() > 0); start = end {
 		batchRef := refs[start].Batch
 		for end < len(refs) && refs[end].Batch == batchRef {
 			end++
 		}
-		run := bundleRun{refs[start:end], bundles[start:end]}
+		run := bundleRun{refs[start:end], bundles[start:end], remainingBytes}
 		if batch, _ := h.cache.findBatch(batchRef.BatchID); batch != nil && run.fillFromBatch(batch) {
 			continue
 		}
@@ -108,20 +125,24 @@ func (h *Holder) waitForBatches(runs []bundleRun) (isComplete bool) {
 	return true
 }
 
-// fetchBundles sets the nil bundles from remote holders.
-func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, bundles [][]byte) error {
+// fetchBundles sets nil bundles from remote holders, the earliest first.
+func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, bundles [][]byte, remainingBytes *atomic.Int64) error {
+	var groupIDs []uint64
 	indexesByGroup := map[uint64][]int{}
 	for index, ref := range refs {
 		if bundles[index] == nil {
+			if indexesByGroup[ref.Batch.GroupID] == nil {
+				groupIDs = append(groupIDs, ref.Batch.GroupID)
+			}
 			indexesByGroup[ref.Batch.GroupID] = append(indexesByGroup[ref.Batch.GroupID], index)
 		}
 	}
 	fetchers, ctx := errgroup.WithContext(ctx)
 	fetchers.SetLimit(maxParallelGroups)
-	for groupID, groupIndexes := range indexesByGroup {
-		c.metrics.fetchedBundles.Add(float64(len(groupIndexes)))
-		for indexes := range slices.Chunk(groupIndexes, maxLocationsPerFetch) {
-			fetch := &bundleFetch{groupID: groupID, refs: refs, indexes: indexes, bundles: bundles}
+	for position, groupID := range groupIDs {
+		c.metrics.fetchedBundles.Add(float64(len(indexesByGroup[groupID])))
+		for indexes := range slices.Chunk(indexesByGroup[groupID], maxLocationsPerFetch) {
+			fetch := &bundleFetch{groupID: groupID, refs: refs, indexes: indexes, bundles: bundles, remainingBytes: remainingBytes, allowsBulk: position == 0}
 			fetchers.Go(func() error { return c.readFromHolders(ctx, groupID, readHedgeDelay, fetch.readFromHolder) })
 		}
 	}
@@ -135,6 +156,10 @@ type bundleFetch struct {
 	refs    []object.BundleRef
 	// indexes selects the refs and bundles of this fetch.
 	indexes []int
+	// remainingBytes is shared by the fetches of one GetBundles.
+	remainingBytes *atomic.Int64
+	// allowsBulk permits answers with a bundle of any size.
+	allowsBulk bool
 
 	mutex   sync.Mutex
 	bundles [][]byte
@@ -146,10 +171,18 @@ func (f *bundleFetch) listMissing(indexes []int) []int {
 	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return f.bundles[index] != nil })
 }
 
+// lacksFirstBundle reports whether f has yet to fetch the bundle that GetBundles never omits.
+func (f *bundleFetch) lacksFirstBundle() bool {
+	return f.indexes[0] == 0 && len(f.listMissing(f.indexes[:1])) > 0
+}
+
 // readFromHolder asks on the bundle lane, and on the bulk lane for what does not fit that answer.
 func (f *bundleFetch) readFromHolder(ctx context.Context, peer *transport.Peer) (isLacking bool, err error) {
 	method := getSmallBundlesMethod
 	for pending, isBulk := f.listMissing(f.indexes), false; len(pending) > 0; method, isBulk = getBulkBundlesMethod, true {
+		if isBulk && !f.allowsBulk || f.remainingBytes.Load() <= 0 && !f.lacksFirstBundle() {
+			return isLacking, nil
+		}
 		request := &blobpb.GetBundlesRequest{GroupId: f.groupID, Locations: make([]*blobpb.BundleLocation, len(pending))}
 		for position, index := range pending {
 			request.Locations[position] = &blobpb.BundleLocation{BatchId: f.refs[index].Batch.BatchID, Index: f.refs[index].Index}

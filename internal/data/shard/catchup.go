@@ -31,25 +31,16 @@ func splitPage(block changejournal.Block, page feed.Page) iter.Seq2[changejourna
 	}
 }
 
-type loadedBlock struct {
-	block changejournal.Block
-	err   error
-}
-
 // applyPipelined applies the blocks of a long page in order, while other goroutines load the next ones.
 func (r *Replica) applyPipelined(ctx context.Context, first changejournal.Block, page feed.Page) error {
 	var loaders sync.WaitGroup
 	defer loaders.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var queue []chan loadedBlock
+	var queue []chan loadedPart
 	applyUntil := func(remainingCount int) error {
 		for ; len(queue) > remainingCount; queue = queue[1:] {
-			loaded := <-queue[0]
-			if loaded.err != nil {
-				return sourceError{loaded.err}
-			}
-			if err := r.applyBlock(ctx, loaded.block); err != nil {
+			if err := r.applyParts(ctx, <-queue[0]); err != nil {
 				return err
 			}
 		}
@@ -59,13 +50,9 @@ func (r *Replica) applyPipelined(ctx context.Context, first changejournal.Block,
 		if err := applyUntil(maxLoadedBlockCount - 1); err != nil {
 			return err
 		}
-		result := make(chan loadedBlock, 1)
+		result := make(chan loadedPart, 1)
 		queue = append(queue, result)
-		loaders.Go(func() {
-			var err error
-			block.Commits, block.Bundles, err = r.loadCommits(ctx, commits, block.Ranges)
-			result <- loadedBlock{block, err}
-		})
+		loaders.Go(func() { result <- r.loadPart(ctx, block, commits, true) })
 	}
 	return applyUntil(0)
 }

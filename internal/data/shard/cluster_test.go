@@ -80,19 +80,22 @@ func (l *fakeLog) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, aw
 	}
 }
 
-func (l *fakeLog) GetBundles(ctx context.Context, refs []object.BundleRef) ([][]byte, error) {
+func (l *fakeLog) GetBundles(ctx context.Context, refs []object.BundleRef, maxBytes int) ([][]byte, error) {
 	if delay := time.Duration(l.bundleDelay.Load()); delay > 0 {
 		lifetime.Sleep(ctx, delay)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var bundles [][]byte
-	for _, ref := range refs {
+	bundles := make([][]byte, len(refs))
+	for index, ref := range refs {
 		version := ref.Batch.BatchID
 		if version <= l.floor || version == l.missingVersion {
 			return nil, errcode.New(errcode.Unavailable, "bundle %d is missing", version)
 		}
-		bundles = append(bundles, object.AppendBundle(nil, l.model.Commits[version-keyspace.InitialVersion-1].Mutations))
+		bundles[index] = object.AppendBundle(nil, l.model.Commits[version-keyspace.InitialVersion-1].Mutations)
+		if maxBytes -= len(bundles[index]); maxBytes <= 0 {
+			break
+		}
 	}
 	return bundles, nil
 }

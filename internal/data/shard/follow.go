@@ -79,10 +79,7 @@ func (r *Replica) pollAndApply(ctx context.Context) error {
 	if block.Through = page.Through; block.Through <= block.After {
 		return nil
 	}
-	if block.Commits, block.Bundles, err = r.loadCommits(ctx, page.Commits, block.Ranges); err != nil {
-		return sourceError{err}
-	}
-	return r.applyBlock(ctx, block)
+	return r.applyParts(ctx, r.loadPart(ctx, block, page.Commits, false))
 }
 
 // pollFeed returns the next page, and a block with the version and ranges for which it was fetched.
@@ -125,34 +122,8 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 	return block, page, sourceError{err}
 }
 
-// loadCommits returns the commits that write into ranges, restricted to ranges, and the encoding of each.
-func (r *Replica) loadCommits(ctx context.Context, references []feed.Commit, ranges keyspace.RangeSet) ([]object.Commit, [][]byte, error) {
-	if len(references) == 0 {
-		return nil, nil, nil
-	}
-	startTime := time.Now()
-	var missingRefs []object.BundleRef
-	for _, reference := range references {
-		if reference.Content == nil {
-			missingRefs = append(missingRefs, reference.Bundle)
-		}
-	}
-	fetched, err := r.bundles.GetBundles(ctx, missingRefs)
-	if err != nil {
-		return nil, nil, err
-	}
-	bundles := make([][]byte, len(references))
-	for index, reference := range references {
-		if bundles[index] = reference.Content; reference.Content == nil {
-			bundles[index], fetched = fetched[0], fetched[1:]
-		}
-	}
-	commits, encodings, err := decodeCommits(references, bundles, ranges)
-	r.metrics.bundleSeconds.Observe(time.Since(startTime).Seconds())
-	return commits, encodings, err
-}
-
-// decodeCommits is loadCommits for fetched bundles. The journal's limits count only the mutations in
+// decodeCommits returns the commits that write into ranges, restricted to ranges, and the encoding of each.
+// The journal's limits count only the mutations in
 // ranges, so the results must not keep the others reachable.
 func decodeCommits(references []feed.Commit, bundles [][]byte, ranges keyspace.RangeSet) (commits []object.Commit, encodings [][]byte, err error) {
 	commits, encodings = make([]object.Commit, 0, len(references)), make([][]byte, 0, len(references))

@@ -37,7 +37,8 @@ type Feed interface {
 
 // BundleSource returns verified bundles in the order of refs. See blob.Client.
 type BundleSource interface {
-	GetBundles(ctx context.Context, refs []object.BundleRef) ([][]byte, error)
+	// GetBundles returns about maxBytes at most. The bundles that it omits are nil, and the first is never.
+	GetBundles(ctx context.Context, refs []object.BundleRef, maxBytes int) ([][]byte, error)
 }
 
 // Options are the settings of a Replica. The zero value selects the defaults.

@@ -1,0 +1,33 @@
+package blob
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+
+	"github.com/palisade-docs/quire/internal/base/object"
+)
+
+// The batches compress well, so the limit must apply to their decompressed size.
+func TestBundleReadsStopAtTheirLimit(t *testing.T) {
+	const bundleBytes, maxBytes = 3 << 20, 4 << 20
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 5, newFiveNodeGroups()...)
+		var refs []object.BundleRef
+		for index := range 12 {
+			refs = append(refs, f.putBatch(1+uint64(index%5), Batch{Bundles: [][]byte{bytes.Repeat([]byte{byte(index)}, bundleBytes)}}).refs...)
+		}
+		for id, client := range f.clients {
+			for _, limit := range []int{0, maxBytes} {
+				bundles, err := client.GetBundles(t.Context(), refs, limit)
+				requireNoError(t, err)
+				if actual := len(bytes.Join(bundles, nil)); bundles[0] == nil || actual > limit+2*bundleBytes {
+					t.Errorf("node %d omitted the first bundle, or read %d bytes with a limit of %d", id, actual, limit)
+				}
+			}
+			if actual := len(bytes.Join(f.holders[id].FindCachedBundles(refs), nil)); actual > maxRelayedBatchBytes+bundleBytes {
+				t.Errorf("node %d decompressed %d bytes for the feed, expected about %d", id, actual, maxRelayedBatchBytes)
+			}
+		}
+	})
+}
