@@ -36,51 +36,67 @@ func getPrincipalName(token *topologypb.AccessToken) string {
 	return auth.GetPrincipalName(token.AccessKeyId)
 }
 
-// appendOwners adds the id owners among tokens, once for each principal.
-func appendOwners(owners []*topologypb.AccessToken, tokens ...*topologypb.AccessToken) []*topologypb.AccessToken {
-	isListed := make(map[string]bool, len(owners))
-	for _, owner := range owners {
-		isListed[getPrincipalName(owner)] = true
-	}
+func isOwner(token *topologypb.AccessToken) bool { return canWrite(token) && !token.HasNoChosenIds }
+
+// mergePrincipals returns one token for each principal among tokens, with the rights of all of them.
+func mergePrincipals(tokens []*topologypb.AccessToken) (principals []*topologypb.AccessToken) {
+	byName := make(map[string]*topologypb.AccessToken, len(tokens))
 	for _, token := range tokens {
-		if name := getPrincipalName(token); canWrite(token) && !token.HasNoChosenIds && !isListed[name] {
-			isListed[name] = true
-			owners = append(owners, &topologypb.AccessToken{AccessKeyId: token.AccessKeyId, Prefix: token.Prefix, Rights: token.Rights})
+		merged := byName[getPrincipalName(token)]
+		if merged == nil {
+			merged = &topologypb.AccessToken{AccessKeyId: token.AccessKeyId, Prefix: token.Prefix, HasNoChosenIds: true}
+			byName[getPrincipalName(token)], principals = merged, append(principals, merged)
 		}
+		merged.Rights |= token.Rights
+		merged.HasNoChosenIds = merged.HasNoChosenIds && !isOwner(token)
 	}
-	return owners
+	return principals
 }
 
-func listOwners(clusterMap *topologypb.ClusterMap) []*topologypb.AccessToken {
-	return appendOwners(slices.Clone(clusterMap.FormerTokens), clusterMap.AccessTokens...)
+func listPrincipals(clusterMap *topologypb.ClusterMap) []*topologypb.AccessToken {
+	return mergePrincipals(slices.Concat(clusterMap.FormerTokens, clusterMap.AccessTokens))
 }
 
-// addFormerTokens remembers the id owners among tokens. The map keeps the latest MaxTokenCount.
+// addFormerTokens remembers tokens. Beyond MaxTokenCount the map forgets the oldest, and id owners last.
 func addFormerTokens(clusterMap *topologypb.ClusterMap, tokens ...*topologypb.AccessToken) {
-	owners := appendOwners(clusterMap.FormerTokens, tokens...)
-	clusterMap.FormerTokens = owners[max(0, len(owners)-MaxTokenCount):]
+	former := mergePrincipals(slices.Concat(clusterMap.FormerTokens, tokens))
+	for len(former) > MaxTokenCount {
+		index := max(0, slices.IndexFunc(former, (*topologypb.AccessToken).GetHasNoChosenIds))
+		former = slices.Delete(former, index, index+1)
+	}
+	clusterMap.FormerTokens = former
+}
+
+// checkReplacement refuses another prefix than that of the principal known. A caller cannot look a former
+// token up, so its replacement may not gain a right either.
+func checkReplacement(clusterMap *topologypb.ClusterMap, known, request *topologypb.AccessToken) error {
+	isValid := slices.ContainsFunc(clusterMap.AccessTokens, func(token *topologypb.AccessToken) bool { return token.AccessKeyId == request.AccessKeyId })
+	switch knownRights, rights := auth.Rights(known.Rights), auth.Rights(request.Rights); {
+	case known.Prefix != request.Prefix:
+		return errcode.New(errcode.InvalidArgument, "a replacement of token %s must have its prefix %q, not %q", request.AccessKeyId, known.Prefix, request.Prefix)
+	case !isValid && !knownRights.Has(rights):
+		return errcode.New(errcode.InvalidArgument, "a replacement of the former token %s can have its rights %v, not %v", request.AccessKeyId, knownRights.GetNames(), rights.GetNames())
+	}
+	return nil
 }
 
 // checkSuccession refuses a requested token that neither replaces an id owner of its prefix nor is declared
 // separate. The id in request, if any, is that of the token to replace.
 func checkSuccession(clusterMap *topologypb.ClusterMap, request *topologypb.AccessToken, isSeparate bool) error {
-	for _, known := range slices.Concat(clusterMap.AccessTokens, clusterMap.FormerTokens) {
-		if getPrincipalName(known) != getPrincipalName(request) {
-			continue
+	principals := listPrincipals(clusterMap)
+	for _, known := range principals {
+		if getPrincipalName(known) == getPrincipalName(request) {
+			return checkReplacement(clusterMap, known, request)
 		}
-		if known.Prefix != request.Prefix {
-			return errcode.New(errcode.InvalidArgument, "a replacement of token %s must have its prefix %q, not %q", known.AccessKeyId, known.Prefix, request.Prefix)
-		}
-		return nil
 	}
 	if isSeparate || !canWrite(request) {
 		return nil
 	}
-	for _, owner := range slices.Backward(listOwners(clusterMap)) {
+	for _, owner := range slices.Backward(principals) {
 		switch {
-		case owner.Prefix != request.Prefix:
+		case !isOwner(owner) || owner.Prefix != request.Prefix:
 		case request.AccessKeyId != "":
-			return errcode.New(errcode.NotFound, "replaces names token %s, which has no chosen transaction ids here; those of prefix %q belong to token %s",
+			return errcode.New(errcode.NotFound, "replaces names token %s, which is unknown; the chosen transaction ids of prefix %q belong to token %s",
 				request.AccessKeyId, owner.Prefix, owner.AccessKeyId)
 		default:
 			return errcode.New(errcode.AlreadyExists, "token %s with prefix %q may have used chosen transaction ids, which would commit again under an unrelated token; "+
@@ -110,7 +126,7 @@ func (l Leader) listOwners(ctx context.Context, _ *tokenregistrypb.FetchRequest)
 	if err := l.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	return &tokenregistrypb.TokenList{Tokens: listOwners(l.GetMap())}, nil
+	return &tokenregistrypb.TokenList{Tokens: listPrincipals(l.GetMap())}, nil
 }
 
 func (l Leader) importOwners(ctx context.Context, request *tokenregistrypb.TokenList) (*tokenregistrypb.TokenList, error) {
@@ -142,7 +158,7 @@ func (r *Registry) RecordChosenID(ctx context.Context, accessKeyID string) error
 // IsOwnerPage reports whether page has the format of ExportOwners.
 func IsOwnerPage(page []byte) bool { return len(page) > 0 && page[0] == ownerPageFormat }
 
-// ExportOwners returns a page of all id owners for a backup, or nil if there is none.
+// ExportOwners returns a page of all id owners and other principals for a backup, or nil if there is none.
 func (r *Registry) ExportOwners(ctx context.Context) ([]byte, error) {
 	owners, err := sequencer.CallLeader(ctx, r.leader, false, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
 		return listOwnersMethod.Call(ctx, peer, &tokenregistrypb.FetchRequest{})

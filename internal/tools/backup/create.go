@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -19,7 +20,7 @@ import (
 const maxSnapshotCount = 4
 
 // Create writes one version of every object to the directory, or resumes an unfinished backup there.
-// It resumes at the same version if that is still readable, and otherwise at the latest one.
+// It resumes at the same version if that is still readable and CanReplace is not set, and otherwise at the latest one.
 func Create(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
 	files := store{options.FS, options.Directory}
 	lock, err := files.lockForWriting(options.CanReplace)
@@ -32,9 +33,11 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 	}
 	var transferredBytes atomic.Int64
 	var version quire.Version
-	if unfinished := files.readCheckpoint(); unfinished.clusterID == client.GetClusterID() {
+	if unfinished := files.readCheckpoint(); unfinished.clusterID == client.GetClusterID() && !options.CanReplace {
+		options.Warn(fmt.Sprintf("resuming the unfinished backup of version %d, which has no later commit", unfinished.version))
 		version = unfinished.version
 	}
+	isResumed := files.hasFile(files.getPath(checkpointName))
 	for snapshotCount := 1; ; snapshotCount++ {
 		snapshot, err := openSnapshot(ctx, client, version, options.Warn)
 		if err != nil && snapshotCount == 1 {
@@ -51,6 +54,14 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 			summary := w.manifest.buildSummary()
 			summary.TransferredByteCount = transferredBytes.Load()
 			return summary, nil
+		}
+		// A run that has filled the disk by itself keeps its files, so that it can resume once there is space.
+		if errors.Is(err, syscall.ENOSPC) && snapshotCount == 1 && (isResumed || transferredBytes.Load() == 0) {
+			removalErr := files.removeUnnamedFiles(ctx, options.Warn, map[digest]bool{}, map[digest]bool{})
+			if err = errors.Join(err, removalErr); removalErr == nil {
+				version = 0
+				continue
+			}
 		}
 		if !errors.Is(err, quire.ErrSnapshotTooOld) || snapshotCount == maxSnapshotCount {
 			return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
@@ -105,6 +116,9 @@ func (s store) lockForWriting(canReplace bool) (io.Closer, error) {
 
 // writeBackup saves the snapshot, publishes its manifest, and removes the files that no retained version names.
 func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
+	if err := checkNoRestore(ctx, w.snapshot); err != nil {
+		return err
+	}
 	if err := w.retainDamagedManifest(); err != nil {
 		return err
 	}

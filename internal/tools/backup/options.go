@@ -31,6 +31,7 @@ var (
 	ErrBackupExists       = errcode.New(errcode.AlreadyExists, "a complete backup exists")
 	ErrOtherCluster       = errcode.New(errcode.InvalidArgument, "the backup belongs to another cluster or history")
 	ErrVersionNotRetained = errcode.New(errcode.NotFound, "the backup has no version")
+	ErrRestoreInProgress  = errcode.New(errcode.InvalidArgument, "the cluster has an unfinished restore")
 	ErrClusterNotEmpty    = errcode.New(errcode.AlreadyExists, "the cluster is not empty")
 )
 

@@ -41,7 +41,7 @@ func (s store) readOutcomePage(name digest) ([]byte, error) {
 	if actual := sha256.Sum256(page); err == nil && actual != name {
 		return nil, newDamageError(path, "has SHA-256 %x (transaction outcomes)", actual)
 	}
-	return page, err
+	return page, classifyReadError(path, err)
 }
 
 // hasOutcomes is false for a version of release 0.2.0 or earlier.

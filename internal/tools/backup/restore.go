@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -13,9 +14,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 )
-
-// markerPrefix and a hash of the manifest form the marker key, which the backup cannot contain.
-const markerPrefix = ".quire-restore-"
 
 type restorer struct {
 	store
@@ -32,30 +30,23 @@ type restorer struct {
 func Restore(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
 	r := &restorer{store: store{options.FS, options.Directory}, options: options, client: client, streamLimit: options.newStreamLimit()}
 	var err error
-	if r.manifest, err = r.selectManifest(options); err != nil {
+	if r.manifest, err = r.selectRestoredManifest(ctx); err != nil {
 		return Summary{}, err
 	}
-	r.markerKey = fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256(r.manifest.encodeManifest()))
-	// The transaction that puts the marker repeats this check.
+	r.markerKey = r.manifest.formatMarkerKey()
+	// BeginRestore repeats this check.
 	isResumed, err := r.checkDestination(ctx, client)
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := r.verifyFiles(ctx, r.manifest, options); err != nil {
-		return Summary{}, err
+	r.holdVersion()
+	if err = r.verifyFiles(ctx, r.manifest, options); err == nil && !isResumed {
+		err = r.beginRestore(ctx)
 	}
-	if !isResumed {
-		if _, err := client.BeginRestore(ctx, r.manifest.version, r.manifest.hasOutcomes()); err != nil {
-			return Summary{}, err
+	if err != nil {
+		if !isResumed && !errors.Is(err, quire.ErrOutcomeUnknown) {
+			r.releaseVersion()
 		}
-	}
-	if _, err := client.Transact(ctx, func(tx *quire.Tx) error {
-		hasMarker, err := r.checkDestination(ctx, tx)
-		if err == nil && !hasMarker {
-			tx.Put(r.markerKey, fmt.Appendf(nil, "The restore of a backup of version %d is unfinished.\n", r.manifest.version))
-		}
-		return err
-	}); err != nil {
 		return Summary{}, err
 	}
 	var result quire.Result
@@ -66,10 +57,17 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 		err = r.compareListing(ctx)
 	}
 	if err == nil {
+		err = r.deleteReceipts(ctx)
+	}
+	if err == nil {
 		result, err = client.Delete(ctx, r.markerKey)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
+	}
+	r.releaseVersion()
+	if key, _ := findMarkerKey(ctx, client); key != "" {
+		options.Warn(fmt.Sprintf("objects may be missing: key %q shows that the backup was made during an unfinished restore", key))
 	}
 	if !r.manifest.hasOutcomes() {
 		options.Warn("the backup has no transaction outcomes, so the cluster refuses chosen ids and idempotency keys for its outcome retention; " +
@@ -78,6 +76,28 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	summary := r.manifest.buildSummary()
 	summary.Version, summary.BackupVersion, summary.TransferredByteCount = result.Version, r.manifest.version, r.transferredBytes.Load()
 	return summary, nil
+}
+
+// beginRestore begins a history and puts the marker.
+func (r *restorer) beginRestore(ctx context.Context) error {
+	if _, err := r.client.BeginRestore(ctx, r.manifest.version, r.manifest.hasOutcomes()); err != nil {
+		return err
+	}
+	// Only a finished restore ends the refusal of chosen ids, so the marker is put also beside another client's write.
+	_, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
+		markerKey, err := findMarkerKey(ctx, tx)
+		if markerKey == "" {
+			tx.Put(r.markerKey, fmt.Appendf(nil, "The restore of a backup of version %d is unfinished.\n", r.manifest.version))
+		} else if markerKey != r.markerKey {
+			return newOtherRestoreError(markerKey)
+		}
+		return err
+	})
+	return err
+}
+
+func newOtherRestoreError(markerKey string) error {
+	return fmt.Errorf("%w: key %q marks an unfinished restore of another backup", ErrClusterNotEmpty, markerKey)
 }
 
 // checkDestination fails unless the cluster is empty or has the marker.
@@ -91,7 +111,7 @@ func (r *restorer) checkDestination(ctx context.Context, reader quire.Reader) (h
 		case listing.Entries[0].Key == r.markerKey:
 			return true, nil
 		case strings.HasPrefix(listing.Entries[0].Key, markerPrefix):
-			return false, fmt.Errorf("%w: key %q marks an unfinished restore of another backup", ErrClusterNotEmpty, listing.Entries[0].Key)
+			return false, newOtherRestoreError(listing.Entries[0].Key)
 		default:
 			return false, fmt.Errorf("%w: it has key %q", ErrClusterNotEmpty, listing.Entries[0].Key)
 		}
@@ -139,8 +159,8 @@ func (r *restorer) restoreObjects(ctx context.Context) error {
 }
 
 // findMissing returns the objects that the cluster lacks. It fails if the marker is absent or a key
-// has another object, so a transaction that calls it cannot replace another client's write.
-func (r *restorer) findMissing(ctx context.Context, reader quire.Reader, objects ...*quire.ObjectInfo) ([]*quire.ObjectInfo, error) {
+// has another object or was deleted, so a transaction that calls it cannot replace another client's write.
+func (r *restorer) findMissing(ctx context.Context, reader *quire.Tx, objects ...*quire.ObjectInfo) ([]*quire.ObjectInfo, error) {
 	var keys []string
 	for _, info := range objects {
 		keys = append(keys, info.Key)
@@ -154,28 +174,62 @@ func (r *restorer) findMissing(ctx context.Context, reader quire.Reader, objects
 		return nil, fmt.Errorf("another client has deleted the marker key %q, or has finished this restore", r.markerKey)
 	}
 	var missing []*quire.ObjectInfo
+	var overwrittenKey string
 	for index, stored := range results.Stats[:len(keys)] {
 		if stored == nil {
 			missing = append(missing, objects[index])
 		} else if !isSameObject(stored, objects[index]) {
-			return nil, newChangedError(stored.Key, "has another object")
+			overwrittenKey = stored.Key
 		}
+	}
+	receiptKey := r.formatReceiptKey(objects)
+	if len(missing) > 0 {
+		if _, err := reader.Stat(ctx, receiptKey); err == nil {
+			return nil, newChangedError(missing[0].Key, fmt.Sprintf("was deleted by another client; to restore it again, remove key %q", receiptKey))
+		} else if !errors.Is(err, quire.ErrNotFound) {
+			return nil, err
+		}
+	}
+	if overwrittenKey != "" {
+		// An operator who deletes the key after this error expects the backup's object there.
+		_, err := r.client.Delete(ctx, receiptKey)
+		return nil, errors.Join(newChangedError(overwrittenKey, "has another object"), err)
 	}
 	return missing, nil
 }
 
+type writeFunc func(*quire.Tx, *quire.ObjectInfo) error
+
 // writeMissing commits write for each of objects that the cluster lacks.
-func (r *restorer) writeMissing(ctx context.Context, write func(*quire.Tx, *quire.ObjectInfo), objects ...*quire.ObjectInfo) (writtenBytes int64, err error) {
+func (r *restorer) writeMissing(ctx context.Context, write writeFunc, objects ...*quire.ObjectInfo) (writtenBytes int64, err error) {
 	_, err = r.client.Transact(ctx, func(tx *quire.Tx) error {
 		missing, err := r.findMissing(ctx, tx, objects...)
 		writtenBytes = 0
 		for _, info := range missing {
-			write(tx, info)
+			if err := write(tx, info); err != nil {
+				return err
+			}
 			writtenBytes += info.Size
+		}
+		if len(missing) > 0 {
+			tx.Put(r.formatReceiptKey(objects), nil)
 		}
 		return err
 	})
+	if errors.Is(err, quire.ErrTooLarge) && len(objects) > 1 {
+		return r.writeHalves(ctx, write, objects)
+	}
 	return writtenBytes, err
+}
+
+// writeHalves is writeMissing for objects whose metadata exceeds a node's memory for one request.
+func (r *restorer) writeHalves(ctx context.Context, write writeFunc, objects []*quire.ObjectInfo) (int64, error) {
+	firstBytes, err := r.writeMissing(ctx, write, objects[:len(objects)/2]...)
+	if err != nil {
+		return 0, err
+	}
+	secondBytes, err := r.writeMissing(ctx, write, objects[len(objects)/2:]...)
+	return firstBytes + secondBytes, err
 }
 
 func buildPutOptions(info *quire.ObjectInfo) []quire.PutOption {
@@ -195,8 +249,12 @@ func (r *restorer) restorePack(ctx context.Context, name digest) error {
 			packed = append(packed, &objects[index])
 		}
 	}
-	writtenBytes, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) {
+	if len(packed) == 0 {
+		return nil
+	}
+	writtenBytes, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
 		tx.Put(info.Key, bodies[info.SHA256], buildPutOptions(info)...)
+		return nil
 	}, packed...)
 	r.transferredBytes.Add(writtenBytes)
 	r.options.Progress.AddDone(objects.countPacked())
@@ -205,7 +263,11 @@ func (r *restorer) restorePack(ctx context.Context, name digest) error {
 
 func (r *restorer) uploadLargeObject(ctx context.Context, info *quire.ObjectInfo) error {
 	defer r.options.Progress.AddDone(1, 0)
-	if missing, err := r.findMissing(ctx, r.client, info); len(missing) == 0 {
+	var missing []*quire.ObjectInfo
+	if _, err := r.client.Transact(ctx, func(tx *quire.Tx) (err error) {
+		missing, err = r.findMissing(ctx, tx, info)
+		return err
+	}); err != nil || len(missing) == 0 {
 		r.options.Progress.AddDone(0, info.Size)
 		return err
 	}
@@ -224,7 +286,10 @@ func (r *restorer) uploadLargeObject(ctx context.Context, info *quire.ObjectInfo
 	}
 	defer upload.Release()
 	r.transferredBytes.Add(info.Size)
-	_, err = r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) { tx.PutUpload(info.Key, upload, buildPutOptions(info)...) }, info)
+	_, err = r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
+		tx.PutUpload(info.Key, upload, buildPutOptions(info)...)
+		return nil
+	}, info)
 	return err
 }
 
@@ -235,7 +300,14 @@ func (r *restorer) copyLargeObject(ctx context.Context, original largeObject, in
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	_, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) { tx.Copy(original.key, info.Key) }, info)
+	_, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
+		source, err := tx.Stat(ctx, original.key)
+		if source.Key = info.Key; errors.Is(err, quire.ErrNotFound) || err == nil && !isSameObject(&source, info) {
+			return newChangedError(original.key, "was written by another client")
+		}
+		tx.Copy(original.key, info.Key)
+		return err
+	}, info)
 	r.options.Progress.AddDone(1, info.Size)
 	return err
 }
@@ -245,10 +317,11 @@ func (r *restorer) compareListing(ctx context.Context) error {
 	r.options.Progress.StartPhase("Comparing", r.manifest.objectCount, r.manifest.byteCount)
 	pullItem, stop := iter.Pull2(r.client.Scan(ctx, "", quire.Recursive()))
 	defer stop()
+	receiptPrefix := r.getReceiptPrefix()
 	// readStored returns an empty key at the end.
 	readStored := func() (quire.ListItem, error) {
 		item, err, _ := pullItem()
-		if item.Key == r.markerKey {
+		for item.Key == r.markerKey || strings.HasPrefix(item.Key, receiptPrefix) {
 			item, err, _ = pullItem()
 		}
 		return item, err

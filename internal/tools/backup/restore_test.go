@@ -2,7 +2,9 @@ package backup
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 func createBackup(t *testing.T) (*quire.Client, *vfs.MemFS, Summary) {
@@ -96,6 +100,45 @@ func TestRestoreReportsAndKeepsTheWritesOfOtherClients(t *testing.T) {
 		_, err := Restore(t.Context(), destination, newOptions(fs))
 		requireNoError(t, err)
 		requireSameObjects(t, destination, source)
+	})
+}
+
+func TestRestoreReportsAndKeepsTheDeletesOfOtherClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, fs, _ := createBackup(t)
+		destination := startEmptyCluster(t, 1)
+		interruptRestore(t, destination, fs)
+		for _, key := range []string{getNoteKey(0), "media/large"} {
+			_, err := destination.Delete(t.Context(), key)
+			requireNoError(t, err)
+			_, restoreErr := Restore(t.Context(), destination, newOptions(fs))
+			requireError(t, restoreErr, ErrClusterChanged)
+			_, err = destination.Stat(t.Context(), key)
+			requireError(t, err, quire.ErrNotFound)
+			_, err = destination.Delete(t.Context(), regexp.MustCompile(markerPrefix+`[^"]+`).FindString(restoreErr.Error()))
+			requireNoError(t, err)
+		}
+		_, err := Restore(t.Context(), destination, newOptions(fs))
+		requireNoError(t, err)
+		requireSameObjects(t, destination, source)
+	})
+}
+
+func TestRestoreSplitsAPackThatExceedsTheMemoryOfARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, fs, metadata := startEmptyCluster(t, 1), vfs.NewMem(), map[string]string{}
+		for index := range 2000 {
+			metadata[strconv.FormatInt(int64(index), 36)] = ""
+		}
+		for index := range 200 {
+			_, err := source.Put(t.Context(), getNoteKey(index), nil, quire.WithMetadata(metadata))
+			requireNoError(t, err)
+		}
+		_, err := Create(t.Context(), source, newOptions(fs))
+		requireNoError(t, err)
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = 256 << 20 }})
+		_, err = Restore(t.Context(), cluster.Connect(), newOptions(fs))
+		requireNoError(t, err)
 	})
 }
 

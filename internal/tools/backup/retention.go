@@ -51,6 +51,11 @@ func (s store) selectManifest(options Options) (*manifest, error) {
 	}
 	m, err := s.readManifestFile(formatEarlierManifestName(options.Version))
 	if errors.Is(err, fs.ErrNotExist) {
+		for _, recovered := range s.findRecoverableManifests() {
+			if recovered.version == options.Version {
+				return recovered, nil
+			}
+		}
 		m, err = s.readManifest(func(string) {})
 	}
 	if err != nil || m.version == options.Version {
@@ -83,6 +88,31 @@ func (w *writer) retainDamagedManifest() error {
 	return durable.SyncDirectory(w.fs, w.directory)
 }
 
+// findRecoverableManifests returns, by file name, the damaged manifests that are readable again.
+func (s store) findRecoverableManifests() map[string]*manifest {
+	manifests := map[string]*manifest{}
+	names, _ := s.fs.List(s.directory)
+	for _, name := range names {
+		if !strings.HasPrefix(name, damagedManifestPrefix) {
+			continue
+		}
+		if m, err := s.readManifestFile(name); err == nil {
+			manifests[name] = m
+		}
+	}
+	return manifests
+}
+
+// recoverManifests gives each recoverable manifest the name of its version.
+func (w *writer) recoverManifests() (err error) {
+	for name, m := range w.findRecoverableManifests() {
+		if path := w.getPath(formatEarlierManifestName(m.version)); !w.hasFile(path) {
+			err = errors.Join(err, w.fs.Rename(w.getPath(name), path))
+		}
+	}
+	return err
+}
+
 // publishManifest makes w.manifest the latest version, and retains the previous one.
 func (w *writer) publishManifest() error {
 	switch previous, err := w.readManifestFile(manifestName); {
@@ -97,70 +127,83 @@ func (w *writer) publishManifest() error {
 	return w.writeManifestFile(manifestName, &w.manifest)
 }
 
-// removeOldVersions removes the versions beyond Options.KeepCount, and returns the remaining earlier ones.
+// removeOldVersions removes the versions beyond Options.KeepCount.
 // It neither counts nor removes a version that may be of another cluster or history.
-func (w *writer) removeOldVersions() (retained []quire.Version, err error) {
+func (w *writer) removeOldVersions() error {
 	versions, err := w.listEarlierVersions(w.manifest.version)
 	if err != nil || w.options.KeepCount == 0 {
-		return versions, err
-	}
-	ownCount := uint(1)
-	for _, version := range slices.Backward(versions) {
-		path := w.getPath(formatEarlierManifestName(version))
-		switch isOwn, err := w.isOwnVersion(version); {
-		case err != nil:
-			return nil, err
-		case !isOwn:
-			w.options.Warn(fmt.Sprintf("version %d is retained, because it may be of another cluster or history; to remove it, delete %s", version, path))
-			retained = append(retained, version)
-		case ownCount < w.options.KeepCount:
-			retained, ownCount = append(retained, version), ownCount+1
-		default:
-			if err := w.fs.Remove(path); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return retained, nil
-}
-
-// removeUnretained removes the versions beyond Options.KeepCount, and then the files that no version names.
-func (w *writer) removeUnretained(ctx context.Context) error {
-	versions, err := w.removeOldVersions()
-	if err != nil {
-		return err
-	}
-	if err := durable.SyncDirectory(w.fs, w.directory); err != nil {
 		return err
 	}
 	names, err := w.fs.List(w.directory)
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		if strings.HasPrefix(name, damagedManifestPrefix) {
-			w.options.Warn(fmt.Sprintf("the manifest of an earlier version is damaged or lost; no file is removed while %s exists", w.getPath(name)))
-			return nil
+	ownCount := uint(1)
+	for _, version := range slices.Backward(versions) {
+		path := w.getPath(formatEarlierManifestName(version))
+		switch isOwn, err := w.isOwnVersion(version); {
+		case err != nil:
+			return err
+		case !isOwn:
+			w.options.Warn(fmt.Sprintf("version %d is retained, because it may be of another cluster or history; to remove it, delete %s", version, path))
+		case ownCount < w.options.KeepCount:
+			ownCount++
+		case findHoldName(names, version) != "":
+			w.options.Warn(fmt.Sprintf("version %d is retained for an unfinished restore; if that was abandoned, delete %s", version, w.getPath(findHoldName(names, version))))
+		default:
+			if err := w.fs.Remove(path); err != nil {
+				return err
+			}
 		}
+	}
+	return nil
+}
+
+// removeUnretained removes the versions beyond Options.KeepCount, and then the files that no version names.
+func (w *writer) removeUnretained(ctx context.Context) error {
+	if err := w.recoverManifests(); err != nil {
+		return err
+	}
+	if err := w.removeOldVersions(); err != nil {
+		return err
 	}
 	packs := make(map[digest]bool, len(w.manifest.packs))
 	for _, name := range w.manifest.packs {
 		packs[name] = true
 	}
-	for _, version := range versions {
-		if err := w.markFiles(ctx, version, packs, w.largeBodies); errors.Is(err, ErrDamaged) {
-			w.options.Warn(fmt.Sprintf("version %d: %v; no file is removed while %s exists", version, err, w.getPath(formatEarlierManifestName(version))))
+	return w.removeUnnamedFiles(ctx, w.options.Warn, packs, w.largeBodies)
+}
+
+// removeUnnamedFiles removes the packs and bodies that no manifest names, unless a manifest or a table is
+// damaged. The sets are those of markFiles.
+func (s store) removeUnnamedFiles(ctx context.Context, warn func(string), packs, largeBodies map[digest]bool) error {
+	if err := durable.SyncDirectory(s.fs, s.directory); err != nil {
+		return err
+	}
+	names, err := s.fs.List(s.directory)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(names, manifestName) && !slices.Contains(names, checkpointName) {
+		return nil // The latest manifest may be lost.
+	}
+	for _, name := range names {
+		if name != manifestName && !strings.HasPrefix(name, manifestName+".") || strings.HasSuffix(name, temporarySuffix) {
+			continue
+		}
+		if err := s.markFiles(ctx, name, packs, largeBodies); errors.Is(err, ErrDamaged) {
+			warn(fmt.Sprintf("%v; no file is removed while %s exists", err, s.getPath(name)))
 			return nil
 		} else if err != nil {
 			return err
 		}
 	}
-	return errors.Join(w.removeUnreferenced(packsName, packs), w.removeUnreferenced(bodiesName, w.largeBodies))
+	return errors.Join(s.removeUnreferenced(packsName, packs), s.removeUnreferenced(bodiesName, largeBodies))
 }
 
-// markFiles adds the files of an earlier version to the sets. largeBodies has those of every member of packs.
-func (s store) markFiles(ctx context.Context, version quire.Version, packs, largeBodies map[digest]bool) error {
-	m, err := s.readManifestFile(formatEarlierManifestName(version))
+// markFiles adds the files of the named manifest to the sets. largeBodies has those of every member of packs.
+func (s store) markFiles(ctx context.Context, manifestFileName string, packs, largeBodies map[digest]bool) error {
+	m, err := s.readManifestFile(manifestFileName)
 	if err != nil {
 		return err
 	}

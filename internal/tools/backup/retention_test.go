@@ -2,10 +2,14 @@ package backup
 
 import (
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
 )
@@ -119,4 +123,88 @@ func TestUpdateRetainsTheFilesOfADamagedOrLostManifest(t *testing.T) {
 			requireVersions(t, files.fs, version, summary.Version)
 		})
 	}
+}
+
+// failReads returns files on a file system where reads of path fail until the file is written again.
+func failReads(files store, path string) store {
+	var isRewritten atomic.Bool
+	return store{observeOperations(files.fs, func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && op.Path == path+temporarySuffix {
+			isRewritten.Store(true)
+		} else if op.Kind == errorfs.OpFileRead && op.Path == path && !isRewritten.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}), files.directory}
+}
+
+func TestUpdateSurvivesAnyUnreadableFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, version := createSmallBackup(t)
+		for _, path := range listDataFiles(t, files.fs) {
+			_, err := Create(t.Context(), source, newUpdateOptions(failReads(files, path).fs))
+			requireNoError(t, err)
+		}
+		_, err := updateWithoutLargeBody(t, source, failReads(files, files.getPath(manifestName)), 0)
+		requireNoError(t, err)
+		options := newOptions(files.fs)
+		options.Version = version
+		_, err = Verify(t.Context(), options)
+		requireNoError(t, err)
+		summary, err := Create(t.Context(), source, newUpdateOptions(files.fs))
+		requireNoError(t, err)
+		requireVersions(t, files.fs, version, summary.Version)
+	})
+}
+
+func TestUpdateReclaimsTheFilesThatFilledItsDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, version := createSmallBackup(t)
+		_, err := source.Put(t.Context(), "large", generateBody(2, maxPackedBodyBytes+1))
+		requireNoError(t, err)
+		// The disk is full while it has a partial body.
+		limited := store{observeOperations(files.fs, func(op errorfs.Op) error {
+			names, _ := files.fs.List(files.getPath(bodiesName))
+			if op.Kind == errorfs.OpFileSync && strings.Contains(strings.Join(names, " "), temporarySuffix) && strings.HasSuffix(op.Path, temporarySuffix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}), testDirectory}
+		_, err = Create(t.Context(), source, newUpdateOptions(limited.fs))
+		requireError(t, err, syscall.ENOSPC)
+		summary, err := updateWithoutLargeBody(t, source, limited, 0)
+		requireNoError(t, err)
+		requireVersions(t, files.fs, version, summary.Version)
+	})
+}
+
+func TestUnfinishedRestoreRetainsItsVersionAndIsNotSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, fs, created := createBackup(t)
+		destination, files := startEmptyCluster(t, 1), store{fs, testDirectory}
+		interruptRestore(t, destination, fs)
+		if _, err := Create(t.Context(), destination, newOptions(vfs.NewMem())); err == nil || !strings.Contains(err.Error(), "unfinished restore") {
+			t.Errorf("the backup of the destination has the error %v, expected a refusal", err)
+		}
+		_, err := updateWithoutLargeBody(t, source, files, 1)
+		requireNoError(t, err)
+		if restored, err := Restore(t.Context(), destination, newOptions(fs)); restored.BackupVersion != created.Version {
+			t.Fatalf("the resumed restore is %+v with error %v, expected version %d", restored, err, created.Version)
+		}
+		summary, err := updateWithoutLargeBody(t, source, files, 1)
+		requireNoError(t, err)
+		requireVersions(t, fs, summary.Version)
+	})
+}
+
+func TestResumedUpdateSavesTheLatestVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, fs := startEmptyCluster(t, 1), vfs.NewMem()
+		putNotes(t, source, "earlier/", 1)
+		createUnfinishedBackup(t, source, fs)
+		latest := putNotes(t, source, "later/", 1)
+		if summary, err := Create(t.Context(), source, newUpdateOptions(fs)); summary.Version != latest.Version {
+			t.Fatalf("the update is %+v with error %v, expected version %d", summary, err, latest.Version)
+		}
+	})
 }

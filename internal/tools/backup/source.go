@@ -35,6 +35,9 @@ func (s store) checkSource(ctx context.Context, client *quire.Client) error {
 		return err
 	}
 	defer snapshot.Close()
+	if err := checkNoRestore(ctx, snapshot); err != nil {
+		return err
+	}
 	switch {
 	case snapshot.Version() < saved.version:
 		return fmt.Errorf("%w: %s has version %d, and the cluster is only at version %d", ErrOtherCluster, s.directory, saved.version, snapshot.Version())

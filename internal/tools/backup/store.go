@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 const (
@@ -52,13 +53,21 @@ func parseFileName(name string) (parsed digest, isValid bool) {
 	return digest(decoded), true
 }
 
+// classifyReadError reports an unreadable file as damaged, so that an update replaces it.
+func classifyReadError(path string, err error) error {
+	if errors.Is(durable.ClassifyReadError(err, ErrDamaged), ErrDamaged) {
+		return newDamageError(path, "is unreadable: %v", err)
+	}
+	return err
+}
+
 // openFile opens a file that the backup must have.
 func (s store) openFile(path string) (vfs.File, int64, error) {
 	file, err := s.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, newDamageError(path, "is missing")
 	} else if err != nil {
-		return nil, 0, err
+		return nil, 0, classifyReadError(path, err)
 	}
 	info, err := file.Stat()
 	if err != nil {
@@ -92,7 +101,7 @@ func (s store) readPackFile(name digest, withBodies bool) (table, map[digest][]b
 		remainingBytes -= length
 		data := make([]byte, length)
 		_, err := io.ReadFull(file, data)
-		return data, err
+		return data, classifyReadError(path, err)
 	}
 	encoded, err := readBytes(tableLengthBytes)
 	if err == nil {
@@ -176,7 +185,7 @@ func (s store) verifyBody(path string, info *quire.ObjectInfo, observer io.Write
 	}
 	hash := sha256.New()
 	if _, err := io.CopyBuffer(io.MultiWriter(hash, observer), io.LimitReader(file, size), make([]byte, copyBufferBytes)); err != nil {
-		return err
+		return classifyReadError(path, err)
 	}
 	if actual := digest(hash.Sum(nil)); actual != info.SHA256 {
 		return newDamageError(path, "has SHA-256 %x (the body of key %q)", actual, info.Key)

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 )
 
 // Verify reads one whole version of the backup and checks it against its manifest. It needs no cluster and no
@@ -11,7 +12,13 @@ func Verify(ctx context.Context, options Options) (Summary, error) {
 	files := store{options.FS, options.Directory}
 	m, err := files.selectManifest(options)
 	if err == nil {
-		err = files.verifyFiles(ctx, m, options)
+		if err = files.verifyFiles(ctx, m, options); errors.Is(err, ErrDamaged) {
+			// An update may have removed the version meanwhile.
+			options.Version = m.version
+			if _, selectionErr := files.selectManifest(options); errors.Is(selectionErr, ErrVersionNotRetained) {
+				err = selectionErr
+			}
+		}
 	}
 	if err != nil {
 		return Summary{}, err

@@ -140,6 +140,8 @@ func annotateBackupError(err error) error {
 		annotated.hint = "Stop the other clients, remove the key with `quire rm`, and run the same command again."
 	case errors.Is(err, quire.ErrPermissionDenied):
 		annotated.hint = "Use a token without a prefix. A restore also needs the right to write."
+	case errors.Is(err, backup.ErrRestoreInProgress):
+		annotated.hint = "Run `quire restore` again to finish it. To abandon it, remove the keys that start with the marker key."
 	case annotated.hasManyRequests:
 		annotated.hint = strings.TrimSpace(defaultHints[getErrorCode(err)] + " Run the same command again to finish it.")
 	case errors.Is(err, backup.ErrNotBackup):

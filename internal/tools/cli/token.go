@@ -54,7 +54,7 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 		return nil
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
-		if err := inv.inheritTokenOptions(ctx, client, &options, flags.Changed("read-only") || flags.Changed("no-objects") || flags.Changed("allow")); err != nil {
+		if err := inv.inheritTokenOptions(ctx, client, &options, flags.Changed("read-only") || flags.Changed("no-objects"), flags.Changed("allow")); err != nil {
 			return err
 		}
 		token, err := client.CreateToken(ctx, options)
@@ -75,7 +75,7 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 }
 
 // inheritTokenOptions fills the unstated options from the token that options replaces, if that is valid.
-func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Client, options *quire.TokenOptions, hasStatedRights bool) error {
+func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Client, options *quire.TokenOptions, hasObjectRights, hasClusterRights bool) error {
 	if !auth.IsAccessKeyID(options.Replaces) {
 		return nil
 	}
@@ -85,8 +85,11 @@ func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Cl
 		return nil
 	}
 	options.Prefix, options.Description = cmp.Or(options.Prefix, replaced.Prefix), cmp.Or(options.Description, replaced.Description)
-	if !hasStatedRights {
-		options.NoObjects, options.Rights = true, replaced.Rights
+	options.NoObjects = options.NoObjects || !hasObjectRights
+	for _, right := range replaced.Rights {
+		if isObjectRight := right == quire.RightRead || right == quire.RightWrite; !hasObjectRights && (isObjectRight || !hasClusterRights) {
+			options.Rights = append(options.Rights, right)
+		}
 	}
 	return err
 }

@@ -65,6 +65,10 @@ func TestResendUnderAReplacementTokenCommitsOnce(t *testing.T) {
 
 	reader := createToken("--read-only", "--allow", "metrics")
 	requireEqual(t, "inherited rights", fmt.Sprint(createToken("--replaces", reader.AccessKeyID).Rights), fmt.Sprint(reader.Rights))
+	monitor := createToken("--replaces", reader.AccessKeyID, "--allow", "status")
+	requireEqual(t, "rights after --allow", fmt.Sprint(monitor.Rights), "[read status]")
+	runJSON(t, "token", "revoke", reader.AccessKeyID)
+	runCommand(t, "token", "create", "--replaces", reader.AccessKeyID, "--json").requireExitCode(4)
 	runCommand(t, "token", "create", "--replaces", third.AccessKeyID, "--prefix", "other/", "--json").requireError(4, "invalid_argument", prefix)
 	refused := runCommand(t, "token", "create", "--replaces", third.Secret).requireExitCode(4)
 	requireEqual(t, "the error has the secret", strings.Contains(refused.stderr, third.Secret), false)
