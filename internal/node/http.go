@@ -83,6 +83,10 @@ func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, c
 		// This also bounds the wait of net/http for the body of a refused request. A handler extends it.
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transport.GetBodyTimeout(0)))
 	}
+	if request.ContentLength < 0 && request.Trailer == nil {
+		// net/http stores undeclared trailers in this request. The copies that handlers get share the map.
+		request.Trailer = http.Header{}
+	}
 	setBrowserHeaders(writer.Header())
 	key, path := n.config.ClusterKey, request.URL.Path
 	err := checkBrowserRequest(request)

@@ -1,12 +1,15 @@
 package publicapi
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -26,6 +29,27 @@ func formatETag(object *quirev1.ObjectInfo) string {
 		tag += "-" + hex.EncodeToString(digest[:attributeDigestBytes])
 	}
 	return `"` + tag + `"`
+}
+
+// resolveDeclaredType returns the object of the only get of response, or nil, ready for formatETag. Releases up to
+// 0.2.0 did not record whether a caller stated the type, so one that the body does not imply counts as stated.
+func (o *objectServer) resolveDeclaredType(ctx context.Context, response *quirev1.ReadResponse) (*quirev1.ObjectInfo, error) {
+	object, head := response.Gets[0].Object, response.Gets[0].Body
+	if object == nil || object.ContentTypeDeclared {
+		return object, nil
+	}
+	if headBytes := min(object.Size, contenttype.HeadBytes); uint64(len(head)) < headBytes {
+		read, err := callWithRetry(ctx, o.readBody, &quirev1.ReadBodyRequest{Snapshot: response.Snapshot, Key: object.Key, Length: headBytes})
+		if err != nil {
+			return nil, err
+		}
+		head = read.Data
+	}
+	if contenttype.DetectType(head) != object.ContentType {
+		object = object.CloneVT()
+		object.ContentTypeDeclared = true
+	}
+	return object, nil
 }
 
 // matchesIfRange reports whether an If-Range header is absent or names the body of object. The
@@ -59,6 +83,11 @@ func parseETags(header http.Header, name string) (tags []string, err error) {
 }
 
 func (c conditions) isEmpty() bool { return c.ifMatch == nil && c.ifNoneMatch == nil }
+
+// hasETag reports whether a condition depends on more than the existence of the object.
+func (c conditions) hasETag() bool {
+	return slices.ContainsFunc(slices.Concat(c.ifMatch, c.ifNoneMatch), func(tag string) bool { return tag != "*" })
+}
 
 // matchesAnyTag reports whether object, which may be nil, exists and has one of tags.
 func matchesAnyTag(object *quirev1.ObjectInfo, tags []string, allowsWeak bool) bool {

@@ -59,3 +59,19 @@ func TestIneffectiveHeadersAreRefused(t *testing.T) {
 		f.expectStored("acme/a", "shared word")
 	})
 }
+
+// Releases up to 0.2.0 stored a stated type like a detected one.
+func TestETagCoversAStatedTypeThatIsNotMarkedAsDeclared(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		f.putText("key", "body")
+		previousETag := computeETag("body")
+		for _, contentType := range []string{"text/x-draft", "application/pdf", "application/octet-stream"} {
+			f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/Commit",
+				`{"writes": [{"put": {"key": "key", "body": "Ym9keQ==", "content_type_detected": true, "content_type": "`+contentType+`"}}]}`, "Content-Type: application/json")
+			f.expectStatus(http.StatusPreconditionFailed, http.MethodPut, objects+"key", "body", "If-Match: "+previousETag)
+			previousETag = f.expectStatus(http.StatusOK, http.MethodGet, objects+"key", "").header.Get("Etag")
+			f.expectStatus(http.StatusNotModified, http.MethodHead, objects+"key", "", "If-None-Match: "+previousETag)
+		}
+		f.expectStatus(http.StatusOK, http.MethodDelete, objects+"key", "", "If-Match: "+previousETag)
+	})
+}

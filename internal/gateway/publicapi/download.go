@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -56,6 +57,9 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 	if object == nil {
 		return errcode.New(errcode.NotFound, "key %q does not exist at version %d", key, response.Snapshot)
 	}
+	if object, err = o.resolveDeclaredType(request.Context(), response); err != nil {
+		return err
+	}
 	if err := expected.checkIfMatch(key, object); err != nil {
 		return err
 	}
@@ -90,7 +94,7 @@ func describeObject(header http.Header, object *quirev1.ObjectInfo) {
 	header.Set("Etag", formatETag(object))
 	header.Set(sha256Header, hex.EncodeToString(object.Sha256))
 	header.Set(versionHeader, strconv.FormatUint(object.Version, 10))
-	header.Set("Content-Type", object.ContentType)
+	header.Set("Content-Type", contenttype.EncodeHeaderValue(object.ContentType))
 	header.Set("Accept-Ranges", "bytes")
 	header.Set("Cache-Control", "private, no-cache")
 	header.Set("Content-Disposition", "attachment")

@@ -75,11 +75,14 @@ func (o *objectServer) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 func (o *objectServer) routeRequest(writer http.ResponseWriter, request *http.Request) error {
 	key, isObject := strings.CutPrefix(request.URL.Path, objectsPath)
 	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
-	query, err := parseQuery(request.URL.RawQuery, isObject && key == "", isObject && isRead)
+	query, err := parseQuery(request.URL, isObject && key == "", isObject && isRead)
 	if err != nil {
 		return err
 	}
 	if err := validateHeaders(request); err != nil {
+		return err
+	}
+	if err := validateFraming(request); err != nil {
 		return err
 	}
 	if key == "" {
@@ -101,10 +104,13 @@ func (o *objectServer) routeRequest(writer http.ResponseWriter, request *http.Re
 }
 
 // parseQuery refuses an unknown parameter, which is usually the rest of a key with an unescaped "?".
-func parseQuery(rawQuery string, allowsKey, allowsSnapshot bool) (url.Values, error) {
-	query, err := url.ParseQuery(rawQuery)
+func parseQuery(target *url.URL, allowsKey, allowsSnapshot bool) (url.Values, error) {
+	query, err := url.ParseQuery(target.RawQuery)
 	if err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "the query string is malformed: %v", err)
+	}
+	if len(query) == 0 && (target.ForceQuery || target.RawQuery != "") {
+		return nil, errcode.New(errcode.InvalidArgument, `the query string has no parameter; write a "?" in a key as %%3F`)
 	}
 	for name, values := range query {
 		if isAllowed := name == "key" && allowsKey || name == "snapshot" && allowsSnapshot; !isAllowed || len(values) > 1 {

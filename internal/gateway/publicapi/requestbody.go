@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -28,6 +29,8 @@ type requestBody struct {
 	reader         io.Reader
 	controller     *http.ResponseController
 	expectedSHA256 []byte
+	// trailer is filled when reader ends.
+	trailer http.Header
 	// size is the declared size, or -1.
 	size, receivedBytes int64
 	isEnd               bool
@@ -43,7 +46,7 @@ type requestBody struct {
 
 func (o *objectServer) openRequestBody(writer http.ResponseWriter, request *http.Request, key string) (*requestBody, error) {
 	body := &requestBody{
-		reader: request.Body, controller: http.NewResponseController(writer), size: request.ContentLength,
+		reader: request.Body, controller: http.NewResponseController(writer), size: request.ContentLength, trailer: request.Trailer,
 		buffers: o.buffers, flow: admission.NewFlow(getPrincipalName(request.Context()), key),
 	}
 	if values := request.Header.Values(sha256Header); values != nil {
@@ -104,7 +107,7 @@ func (b *requestBody) readPart(ctx context.Context) (bufferedPart, error) {
 	if b.isFast = len(part.data) == chunkBytes && time.Since(startTime) < fastPartTime; len(part.data) < chunkBytes {
 		b.shortPartCount++
 	}
-	if err := checkBodySize(b.receivedBytes); err != nil {
+	if err := cmp.Or(checkBodySize(b.receivedBytes), validateTrailer(b.trailer)); err != nil {
 		b.buffers.Release(part.ticket)
 		return bufferedPart{}, err
 	}

@@ -129,7 +129,11 @@ func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) 
 	if err != nil {
 		return 0, nil, err
 	}
-	current = response.Gets[0].Object
+	if current = response.Gets[0].Object; write.expected.hasETag() {
+		if current, err = o.resolveDeclaredType(ctx, response); err != nil {
+			return 0, nil, err
+		}
+	}
 	return response.Snapshot, current, write.expected.checkWrite(write.key, current)
 }
 
@@ -137,7 +141,7 @@ func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) 
 // because the body of a key that was read is taken for a manifest and stored inline.
 func (w *objectWrite) buildDependency() *quirev1.ReadDependency {
 	if w.expected.isEmpty() {
-		return &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Range{Range: &quirev1.KeyRange{Start: []byte(w.key), End: []byte(w.key + "\x00")}}}
+		return &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Range{Range: &quirev1.KeyRange{Start: []byte(w.key), End: []byte(keyspace.GetSuccessor(w.key))}}}
 	}
 	return &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Key{Key: w.key}}
 }

@@ -62,11 +62,13 @@ func (inv *invocation) newPutCommand() *cobra.Command {
 
 // uploadBody commits body at key, and shows progress unless the user may be typing the body.
 func (inv *invocation) uploadBody(ctx context.Context, client *quire.Client, key string, body io.Reader, options []quire.PutOption) (quire.Result, error) {
-	if totalBytes, isRegular := getRegularFileSize(body); isRegular || !isTerminal(inv.stdin) {
+	totalBytes, isRegular := getRegularFileSize(body)
+	body = filetree.DetectModification(ctx, body)
+	if isRegular || !isTerminal(inv.stdin) {
 		display, _ := inv.startProgress()
 		defer display.Stop()
 		display.StartPhase("Uploading", 0, totalBytes)
-		body = io.TeeReader(filetree.DetectModification(body), display.NewWriter(ctx))
+		body = io.TeeReader(body, display.NewWriter(ctx))
 	}
 	return client.PutStream(ctx, key, body, options...)
 }
@@ -86,6 +88,9 @@ func (f *putFlags) buildOptions() ([]quire.PutOption, error) {
 		name, value, hasValue := strings.Cut(pair, "=")
 		if name == "" || !hasValue {
 			return nil, newUsageError("invalid value for --metadata: %q is not NAME=VALUE", pair)
+		}
+		if previous, isRepeated := metadata[name]; isRepeated && previous != value {
+			return nil, newUsageError("invalid value for --metadata: the name %q has the values %q and %q", name, previous, value)
 		}
 		metadata[name] = value
 	}

@@ -165,7 +165,7 @@ func (inv *invocation) openStdin(ctx context.Context) io.ReadCloser {
 	stop := context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
 	go func() {
 		defer stop()
-		_, err := io.Copy(writer, filetree.DetectModification(inv.stdin))
+		_, err := io.Copy(writer, filetree.DetectModification(ctx, inv.stdin))
 		writer.CloseWithError(err)
 	}()
 	return reader

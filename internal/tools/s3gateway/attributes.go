@@ -5,10 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"mime"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/utils"
@@ -16,6 +14,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/contenttype"
 )
 
 // Names of the metadata that S3 needs. No header name has a colon, so a caller cannot set them.
@@ -99,14 +98,14 @@ func removeChunkedEncoding(encodings string) string {
 
 // setAttributeHeaders describes info, whose metadata may be any text that a native put has stored.
 func (r *request) setAttributeHeaders(info *quire.ObjectInfo) {
-	r.setHeader("Content-Type", encodeHeaderValue(cmp.Or(r.getQuery("response-content-type"), info.ContentType)))
+	r.setHeader("Content-Type", contenttype.EncodeHeaderValue(cmp.Or(r.getQuery("response-content-type"), info.ContentType)))
 	for _, content := range contentHeaders {
-		r.setHeader(content.header, encodeHeaderValue(cmp.Or(r.getQuery(content.parameter), info.Metadata[content.metadataName])))
+		r.setHeader(content.header, contenttype.EncodeHeaderValue(cmp.Or(r.getQuery(content.parameter), info.Metadata[content.metadataName])))
 	}
 	omittedCount := 0
 	for name, value := range info.Metadata {
 		if httpguts.ValidHeaderFieldName(name) {
-			r.exchange.Response().Header.Add("x-amz-meta-"+strings.ToLower(name), encodeHeaderValue(value))
+			r.exchange.Response().Header.Add("x-amz-meta-"+strings.ToLower(name), contenttype.EncodeHeaderValue(value))
 		} else if !strings.HasPrefix(name, internalNamePrefix) {
 			omittedCount++
 		}
@@ -114,14 +113,6 @@ func (r *request) setAttributeHeaders(info *quire.ObjectInfo) {
 	if omittedCount > 0 {
 		r.setHeader("x-amz-missing-meta", strconv.Itoa(omittedCount))
 	}
-}
-
-// encodeHeaderValue applies RFC 2047 to a value with control characters.
-func encodeHeaderValue(value string) string {
-	if strings.ContainsFunc(value, unicode.IsControl) {
-		return mime.BEncoding.Encode("UTF-8", value)
-	}
-	return value
 }
 
 // digests holds what S3 clients compare a body with.

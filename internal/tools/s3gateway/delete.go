@@ -32,7 +32,10 @@ func (r *request) deleteObjects() error {
 	}
 	var document struct {
 		Quiet   bool
-		Objects []deletedObject `xml:"Object"`
+		Objects []struct {
+			Elements []element `xml:",any"`
+		} `xml:"Object"`
+		UnknownElements []element `xml:",any"`
 	}
 	if err := r.readDocument(source, &document); err != nil {
 		return err
@@ -40,19 +43,21 @@ func (r *request) deleteObjects() error {
 	if len(document.Objects) == 0 || len(document.Objects) > maxDeleteCount {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
-	for index := range document.Objects {
-		object := &document.Objects[index]
-		if len(object.UnknownElements) > 0 {
-			return newError(http.StatusBadRequest, "MalformedXML", "An Object has the unknown element %s.", object.UnknownElements[0].XMLName.Local)
-		}
-		object.conditions.ifMatch = object.ETag
+	if len(document.UnknownElements) > 0 {
+		return newMalformedXMLError("The Delete has the unknown element %s.", document.UnknownElements[0].XMLName.Local)
 	}
-	failures, err := r.deleteBatch(document.Objects)
+	objects := make([]deletedObject, len(document.Objects))
+	for index, object := range document.Objects {
+		if objects[index], err = parseDeletedObject(object.Elements); err != nil {
+			return err
+		}
+	}
+	failures, err := r.deleteBatch(objects)
 	if err != nil {
 		return err
 	}
 	var result deleteResult
-	for index, object := range document.Objects {
+	for index, object := range objects {
 		entry := deletedObject{Key: object.Key, VersionID: object.VersionID}
 		if failures[index] != nil {
 			failure := r.convertError(failures[index]).BaseError()
@@ -63,6 +68,26 @@ func (r *request) deleteObjects() error {
 		}
 	}
 	return r.sendXML(result)
+}
+
+// parseDeletedObject refuses every element that a delete would ignore.
+func parseDeletedObject(elements []element) (object deletedObject, err error) {
+	unsetFields := map[string]*string{
+		"Key": &object.Key, "VersionId": &object.VersionID, "ETag": &object.conditions.ifMatch, "Size": &object.Size, "LastModifiedTime": &object.LastModifiedTime,
+	}
+	for _, child := range elements {
+		name := child.XMLName.Local
+		switch field := unsetFields[name]; {
+		case field == nil:
+			return object, newMalformedXMLError("An Object has the unknown or repeated element %s.", name)
+		case child.Value == "" && name != "Key" && name != "VersionId":
+			return object, newInvalidArgumentError("The condition %s of an Object is empty.", name)
+		default:
+			*field = child.Value
+			delete(unsetFields, name)
+		}
+	}
+	return object, nil
 }
 
 // deleteBatch deletes, in one transaction, each of objects whose element of failures is nil.

@@ -77,12 +77,9 @@ type completedPart struct {
 type deletedObject struct {
 	Key       string
 	VersionID string `xml:"VersionId,omitempty"`
-	// ETag, Size and LastModifiedTime are the conditions of a request.
-	ETag             string    `xml:",omitempty"`
-	Size             string    `xml:",omitempty"`
-	LastModifiedTime string    `xml:",omitempty"`
-	UnknownElements  []element `xml:",any"`
-	// conditions holds ETag, or the headers of a single delete.
+	// Size and LastModifiedTime are conditions of a request.
+	Size, LastModifiedTime string `xml:"-"`
+	// conditions holds the element ETag, or the headers of a single delete.
 	conditions conditions
 	// Code and Message describe an error.
 	Code    string `xml:",omitempty"`

@@ -18,6 +18,10 @@ func newInvalidArgumentError(format string, arguments ...any) error {
 	return newError(http.StatusBadRequest, "InvalidArgument", format, arguments...)
 }
 
+func newMalformedXMLError(format string, arguments ...any) error {
+	return newError(http.StatusBadRequest, "MalformedXML", format, arguments...)
+}
+
 func newNotImplementedError(format string, arguments ...any) error {
 	return newError(http.StatusNotImplemented, "NotImplemented", "Quire does not implement "+format+".", arguments...)
 }

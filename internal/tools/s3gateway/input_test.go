@@ -210,3 +210,27 @@ func TestWritesSeeABucketDeletionOnAnotherGateway(t *testing.T) {
 	f.requireCode(discardResult(first.PutObject(f.ctx, newPutInput("key", nil))), "NoSuchBucket")
 	f.requireNativeKeys("other/key")
 }
+
+func TestBatchDeleteIgnoresNoElement(t *testing.T) {
+	f := startFixture(t)
+	f.putObject("key", []byte("body"))
+	for elements, expected := range map[string]string{
+		"<ETag></ETag></Object>":                 "InvalidArgument",
+		"<ETag><Value>0</Value></ETag></Object>": "InvalidArgument",
+		"<Size/></Object>":                       "InvalidArgument",
+		"<LastModifiedTime/></Object>":           "InvalidArgument",
+		"<ETag>0</ETag><ETag>*</ETag></Object>":  "MalformedXML",
+		"<Key>other</Key></Object>":              "MalformedXML",
+		"</Object><ETag>0</ETag>":                "MalformedXML",
+	} {
+		code, _ := f.sendSigned("POST /acme?delete", "<Delete><Object><Key>key</Key>"+elements+"</Delete>")
+		f.requireEqual("the error for "+elements, code, expected)
+	}
+	f.requireBody(newGetInput("key"), []byte("body"))
+}
+
+func TestStreamingPayloadHasTheSizeLimit(t *testing.T) {
+	f := startFixture(t)
+	request := f.signPut(unsignedChunks, http.Header{"X-Amz-Decoded-Content-Length": {"5368709121"}, "X-Amz-Trailer": {"x-amz-checksum-crc32"}})
+	f.requireEqual("the error", f.sendPut(request, []byte("1\r\na\r\n"), 0), "EntityTooLarge")
+}

@@ -68,3 +68,23 @@ func TestImportRefusesAFileRewrittenWithTheSameSize(t *testing.T) {
 		}
 	})
 }
+
+func TestExportTurnsFolderMarkersIntoDirectories(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, client, outputDirectory := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect(), t.TempDir()
+		for _, key := range []string{"acme/", "acme/empty/nested/", "acme/reports/", "acme/reports/a"} {
+			_, err := client.Put(ctx, key, nil)
+			requireNoError(t, err)
+		}
+		snapshot, err := client.Snapshot(ctx)
+		requireNoError(t, err)
+		defer snapshot.Close()
+		_, err = Export(ctx, snapshot, "acme", outputDirectory, Options{Progress: &progress.Counters{}})
+		requireNoError(t, err)
+		for path, isDirectory := range map[string]bool{"empty/nested": true, "reports/a": false} {
+			if info, err := os.Stat(filepath.Join(outputDirectory, path)); err != nil || info.IsDir() != isDirectory {
+				t.Errorf("%q is %v with error %v, expected a directory: %v", path, info, err, isDirectory)
+			}
+		}
+	})
+}

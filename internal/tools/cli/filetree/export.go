@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/tools/progress"
@@ -67,8 +68,12 @@ func scanSnapshot(ctx context.Context, snapshot *quire.Snapshot, prefix string, 
 		if err != nil {
 			return err
 		}
-		path, problem := mapper.mapKey(item.Key)
-		if err := visit(entry{key: item.Key, path: path, size: item.Size, problem: problem}); err != nil {
+		e, mapKey := entry{key: item.Key, size: item.Size}, mapper.mapKey
+		if e.isFolderMarker() {
+			mapKey = mapper.mapFolderMarker
+		}
+		e.path, e.problem = mapKey(e.key)
+		if err := visit(e); err != nil {
 			return err
 		}
 	}
@@ -76,6 +81,16 @@ func scanSnapshot(ctx context.Context, snapshot *quire.Snapshot, prefix string, 
 }
 
 func (x exporter) exportBatch(ctx context.Context, batch []entry) (Summary, error) {
+	for _, e := range batch {
+		if e.isFolderMarker() {
+			if err := x.root.MkdirAll(e.path, 0o777); err != nil {
+				return Summary{}, x.describeFailure(e, err)
+			}
+		}
+	}
+	if batch = slices.DeleteFunc(slices.Clone(batch), entry.isFolderMarker); len(batch) == 0 {
+		return Summary{}, nil
+	}
 	if batch[0].size > maxBatchedBodyBytes {
 		body, err := x.snapshot.Open(ctx, batch[0].key)
 		if err != nil {

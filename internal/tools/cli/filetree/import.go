@@ -34,16 +34,16 @@ func Import(ctx context.Context, client *quire.Client, directory, prefix string,
 	if err != nil {
 		return Summary{}, err
 	}
-	scan := func(ctx context.Context, visit func(entry) error) error {
+	scans := newScanComparison(func(ctx context.Context, visit func(entry) error) error {
 		return walkDirectory(ctx, directory, prefix, visit)
-	}
-	skippedCount, err := validateEntries(ctx, scan, options)
+	}, options)
+	skippedCount, err := validateEntries(ctx, scans.scanFirstPass, options)
 	if err != nil {
 		return Summary{}, err
 	}
 	i := importer{client: client, progress: options.Progress}
-	summary, err := transferEntries(ctx, "Importing", scan, i.importBatch, options)
-	summary.Version, summary.SkippedCount = max(summary.Version, start.Version), skippedCount
+	summary, err := transferEntries(ctx, "Importing", scans.scanSecondPass, i.importBatch, options)
+	summary.Version, summary.SkippedCount = max(summary.Version, start.Version), skippedCount+scans.addedSkipCount
 	return summary, err
 }
 
@@ -62,7 +62,7 @@ func (i importer) importSmallFiles(ctx context.Context, batch []entry, stored *q
 	changedBodies := make(map[string][]byte, len(batch))
 	var batchBytes int64
 	for index, e := range batch {
-		body, err := readSmallFile(e)
+		body, err := readSmallFile(ctx, e)
 		if err != nil {
 			return Summary{}, err
 		}
@@ -90,21 +90,21 @@ func (i importer) importSmallFiles(ctx context.Context, batch []entry, stored *q
 	return summary, nil
 }
 
-func readSmallFile(e entry) ([]byte, error) {
+func readSmallFile(ctx context.Context, e entry) ([]byte, error) {
 	file, err := os.Open(e.path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	body := make([]byte, e.size+1) // The extra byte detects growth.
-	readBytes, err := io.ReadFull(file, body)
+	readBytes, err := io.ReadFull(&checkedReader{ctx: ctx, file: file, inspected: e}, body)
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, err
 	}
 	if int64(readBytes) != e.size {
 		return nil, fmt.Errorf("%q changed while it was read: its size is no longer %d bytes", e.path, e.size)
 	}
-	return body[:readBytes], checkUnmodified(file, e)
+	return body[:readBytes], nil
 }
 
 func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.ReadResults) (Summary, error) {
@@ -126,14 +126,12 @@ func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.Re
 			return Summary{}, err
 		}
 	}
-	upload, err := i.client.Upload(ctx, io.TeeReader(file, i.progress.NewWriter(ctx)), quire.ExpectSize(e.size))
+	source := &checkedReader{ctx: ctx, file: file, inspected: e}
+	upload, err := i.client.Upload(ctx, io.TeeReader(source, i.progress.NewWriter(ctx)), quire.ExpectSize(e.size))
 	if err != nil {
 		return Summary{}, fmt.Errorf("upload %q: %w", e.path, err)
 	}
 	defer upload.Release()
-	if err := checkUnmodified(file, e); err != nil {
-		return Summary{}, err
-	}
 	result, err := i.client.Transact(ctx, func(tx *quire.Tx) error {
 		tx.PutUpload(e.key, upload, quire.WithKeyDependency())
 		return nil

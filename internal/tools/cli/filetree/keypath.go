@@ -20,7 +20,14 @@ type pathMapper struct {
 
 // mapKey returns the path of key below the export directory, or why key has none.
 func (m *pathMapper) mapKey(key string) (string, error) {
-	relativeKey := key[len(m.prefix):]
+	path, err := m.mapRelativeKey(key, key[len(m.prefix):])
+	if err == nil {
+		m.fileKeys = append(m.fileKeys, key)
+	}
+	return path, err
+}
+
+func (m *pathMapper) mapRelativeKey(key, relativeKey string) (string, error) {
 	if err := validateSegments(relativeKey); err != nil {
 		return "", fmt.Errorf("key %q: %w", key, err)
 	}
@@ -36,8 +43,15 @@ func (m *pathMapper) mapKey(key string) (string, error) {
 			return "", fmt.Errorf("key %q: the object %q would be both a file and a directory", key, fileKey)
 		}
 	}
-	m.fileKeys = append(m.fileKeys, key)
 	return path, nil
+}
+
+// mapFolderMarker returns the directory for which an empty object stands whose key ends with a slash.
+func (m *pathMapper) mapFolderMarker(key string) (string, error) {
+	if key == m.prefix {
+		return ".", nil
+	}
+	return m.mapRelativeKey(key, strings.TrimSuffix(key[len(m.prefix):], "/"))
 }
 
 func validateSegments(relativeKey string) error {

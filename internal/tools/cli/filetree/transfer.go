@@ -80,6 +80,9 @@ type entry struct {
 	isIgnored bool
 }
 
+// isFolderMarker reports whether e is the object with which S3 tools represent a directory.
+func (e entry) isFolderMarker() bool { return e.size == 0 && strings.HasSuffix(e.key, "/") }
+
 // scanFunc visits every entry of a source, and stops at the first error.
 type scanFunc func(ctx context.Context, visit func(entry) error) error
 

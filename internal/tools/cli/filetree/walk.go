@@ -36,7 +36,7 @@ func walkChildren(ctx context.Context, directory, prefix string, children []fs.D
 		if !child.IsDir() {
 			err = visit(inspectFile(path, prefix+child.Name(), child.Type()))
 		} else if grandchildren, readErr := os.ReadDir(path); readErr != nil {
-			err = visit(entry{problem: describeUnreadable(path, readErr)})
+			err = visit(entry{path: path, problem: describeUnreadable(path, readErr)})
 		} else {
 			err = walkChildren(ctx, path, prefix+child.Name()+"/", grandchildren, visit)
 		}

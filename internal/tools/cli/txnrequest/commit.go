@@ -91,7 +91,7 @@ func uploadFile(ctx context.Context, upload uploadFunc, path string) (*quire.Upl
 		return nil, err
 	}
 	defer file.Close()
-	return upload(ctx, filetree.DetectModification(file))
+	return upload(ctx, filetree.DetectModification(ctx, file))
 }
 
 func (w Write) addTo(tx *quire.Tx, upload *quire.Upload) {
