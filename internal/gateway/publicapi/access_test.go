@@ -89,7 +89,11 @@ func TestEachRightAllowsOnlyItsCalls(t *testing.T) {
 				if strings.Contains(call.allowedTokens, name) {
 					expected = http.StatusOK
 				}
-				f.expectStatus(expected, call.method, call.path, "{}", "Content-Type: application/json", formatAuthorization(token))
+				body := "{}"
+				if call.method == http.MethodDelete {
+					body = ""
+				}
+				f.expectStatus(expected, call.method, call.path, body, "Content-Type: application/json", formatAuthorization(token))
 			}
 		}
 		for _, options := range []quire.TokenOptions{

@@ -16,7 +16,7 @@ func validateFraming(request *http.Request) error {
 		if !request.ProtoAtLeast(1, 1) && request.Header.Get("Content-Length") == "" {
 			return errcode.New(errcode.InvalidArgument, "a %s of %s requires the header Content-Length", request.Method, request.Proto)
 		}
-	case http.MethodGet, http.MethodHead, http.MethodDelete:
+	case http.MethodDelete:
 		// A body of an unknown length may be empty.
 		if request.ContentLength > 0 || request.ContentLength < 0 && !isAtEnd(request.Body) {
 			return errcode.New(errcode.InvalidArgument, "the request has a body, and %s takes none; conditions belong in If-Match and If-None-Match", request.Method)

@@ -82,9 +82,6 @@ func (o *objectServer) routeRequest(writer http.ResponseWriter, request *http.Re
 	if err := validateHeaders(request); err != nil {
 		return err
 	}
-	if err := validateFraming(request); err != nil {
-		return err
-	}
 	if key == "" {
 		key = query.Get("key")
 	}

@@ -58,7 +58,7 @@ func (o *objectServer) openRequestBody(writer http.ResponseWriter, request *http
 	if contentEncoding := request.Header.Get("Content-Encoding"); contentEncoding != "" && contentEncoding != "identity" {
 		return nil, errcode.New(errcode.InvalidArgument, "Content-Encoding %.40q is not supported; a body is stored as it is sent", contentEncoding)
 	}
-	return body, checkBodySize(body.size)
+	return body, cmp.Or(validateFraming(request), checkBodySize(body.size))
 }
 
 func checkBodySize(size int64) error {

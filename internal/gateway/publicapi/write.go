@@ -50,6 +50,9 @@ func (o *objectServer) deleteObject(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	if err := validateFraming(request); err != nil {
+		return err
+	}
 	outcome, err := o.commitWrite(request.Context(), writer.Header(), write)
 	if err == nil {
 		writeOutcome(writer, outcome)

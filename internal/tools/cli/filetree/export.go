@@ -24,6 +24,9 @@ type exporter struct {
 	rootInfo fs.FileInfo
 	files    *exportedFiles
 	progress *progress.Counters
+
+	directories       *changedDirectories
+	canSyncFileSystem bool
 }
 
 // Export writes each object NormalizePrefix(prefix) + path of snapshot to the file directory/path.
@@ -49,12 +52,16 @@ func Export(ctx context.Context, snapshot *quire.Snapshot, prefix, directory str
 		return Summary{}, err
 	}
 	x := exporter{snapshot: snapshot, root: root, rootInfo: rootInfo, files: &exportedFiles{}, progress: options.Progress}
+	x.directories, x.canSyncFileSystem = &changedDirectories{}, canSyncFileSystem(directory)
 	if options.ShouldSkipInvalid {
 		x.files.warn = options.Warn
 	}
 	summary, err := transferEntries(ctx, "Exporting", scan, x.exportBatch, options)
 	if err != nil {
 		return Summary{}, err
+	}
+	if err := x.syncDirectories(); err != nil {
+		return Summary{}, fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
 	summary.Version, summary.SkippedCount = snapshot.Version(), skippedCount+x.files.skippedCount
 	summary.ObjectCount -= x.files.skippedCount
@@ -82,6 +89,7 @@ func scanSnapshot(ctx context.Context, snapshot *quire.Snapshot, prefix string, 
 
 func (x exporter) exportBatch(ctx context.Context, batch []entry) (Summary, error) {
 	for _, e := range batch {
+		x.directories.addAncestors(e.path)
 		if e.isFolderMarker() {
 			if err := x.root.MkdirAll(e.path, 0o777); err != nil {
 				return Summary{}, x.describeFailure(e, err)
@@ -117,7 +125,7 @@ func (x exporter) exportBatch(ctx context.Context, batch []entry) (Summary, erro
 // link at the final path is replaced and not followed. The entries before a failed one are kept.
 func (x exporter) writeEntries(ctx context.Context, batch []entry, bodies []io.Reader) error {
 	// One sync of the file system costs about as much as a few syncs of files.
-	isSyncShared := canSyncFileSystem && len(batch) >= minSharedSyncCount
+	isSyncShared := x.canSyncFileSystem && len(batch) >= minSharedSyncCount
 	var temporaryPaths []string
 	var writeErr, err error
 	for index, e := range batch {

@@ -8,7 +8,7 @@ import (
 	"os"
 )
 
-const canSyncFileSystem = false
+func canSyncFileSystem(string) bool { return false }
 
 func syncFileSystem(*os.Root) error { return errors.ErrUnsupported }
 
