@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 )
@@ -45,4 +46,28 @@ func syncDirectory(directory *os.File) error {
 		return err
 	}
 	return nil
+}
+
+// createDirectory is os.MkdirAll, and syncs the parent of each directory that it creates.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || path == "" {
+		return os.MkdirAll(path, 0o777)
+	}
+	// filepath.Dir would resolve ".." lexically, which is wrong after a symbolic link.
+	parentPath, _ := filepath.Split(strings.TrimRight(path, "/"))
+	if parentPath != "" {
+		if err := createDirectory(parentPath); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, 0o777); err != nil {
+		return err
+	}
+	parent, err := os.Open(parentPath + ".")
+	if errors.Is(err, os.ErrPermission) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(syncDirectory(parent), parent.Close())
 }

@@ -39,7 +39,7 @@ func Export(ctx context.Context, snapshot *quire.Snapshot, prefix, directory str
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := os.MkdirAll(directory, 0o777); err != nil {
+	if err := createDirectory(directory); err != nil {
 		return Summary{}, err
 	}
 	root, err := os.OpenRoot(directory)
