@@ -135,6 +135,9 @@ func (c *Client) Close() error {
 	return nil
 }
 
+// GetEndpoints returns the addresses of the discovered and the configured nodes, for the Config of another Client.
+func (c *Client) GetEndpoints() []string { return c.router.GetAddresses() }
+
 func (c *Client) openSession(context.Context) (*session, error) {
 	return &session{client: c, gateway: c.router.PickCommitGateway(nil)}, nil
 }

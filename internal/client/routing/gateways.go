@@ -204,3 +204,11 @@ func probeGateway(ctx context.Context, target *Gateway) (isUsable bool) {
 	_, err := api.Read.Call(ctx, target.peer, &quirev1.ReadRequest{})
 	return err == nil
 }
+
+// GetAddresses returns the addresses of the discovered and the configured gateways.
+func (r *Router) GetAddresses() (addresses []string) {
+	for _, target := range r.list.Load().all {
+		addresses = append(addresses, target.address)
+	}
+	return addresses
+}

@@ -58,7 +58,7 @@ func (r *request) parseAttributes() (attributes, error) {
 			metadata[content.metadataName] = value
 		}
 	}
-	return attributes{contentType: r.getHeader("Content-Type"), metadata: metadata}, nil
+	return attributes{contentType: r.getHeader("Content-Type"), metadata: metadata}, r.validateObjectType(r.getHeader("Content-Type"))
 }
 
 // parseUserMetadata joins the values of a repeated name with commas, as S3 does. Unlike versitygw's

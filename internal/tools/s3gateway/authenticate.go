@@ -2,7 +2,9 @@ package s3gateway
 
 import (
 	"cmp"
+	"net/http"
 	"strings"
+	"time"
 
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api/middlewares"
@@ -11,7 +13,8 @@ import (
 )
 
 const (
-	defaultRegion = "us-east-1"
+	signingTimeLayout = "20060102T150405Z"
+	defaultRegion     = "us-east-1"
 	// emptyCRC32 is the CRC-32 of no bytes.
 	emptyCRC32 = "AAAAAA=="
 )
@@ -43,6 +46,7 @@ func (r *request) authenticateCaller() (err error) {
 	case utils.IsPresignedURLAuth(r.exchange):
 		r.region = parseRegion(r.getQuery("X-Amz-Credential"))
 		err = middlewares.VerifyPresignedV4Signature(root, accounts, r.region, hasBody)(r.exchange)
+		err = cmp.Or(err, validateSigningTime(r.getQuery("X-Amz-Date")))
 	case authorization != "":
 		r.region = parseRegion(authorization)
 		r.framing.wire = &r.wire
@@ -60,6 +64,14 @@ func (r *request) authenticateCaller() (err error) {
 	r.tokenPrefix = r.resources.caller.token.Prefix
 	r.client, err = r.server.callers.getClient(r.ctx, r.resources.caller)
 	return err
+}
+
+// validateSigningTime refuses a presigned URL from the future, which would outlast the limit of X-Amz-Expires.
+func validateSigningTime(text string) error {
+	if signingTime, err := time.Parse(signingTimeLayout, text); err != nil || time.Until(signingTime) > maxClockSkew {
+		return newError(http.StatusForbidden, "AccessDenied", "The request is not yet valid: X-Amz-Date %q is over %v ahead of the gateway's clock.", text, maxClockSkew)
+	}
+	return nil
 }
 
 // parseRegion returns the region of a credential scope, ACCESS_KEY/DATE/REGION/..., which may be

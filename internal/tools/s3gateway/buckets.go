@@ -2,12 +2,11 @@ package s3gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/xml"
 	"errors"
 	"net/http"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
@@ -17,14 +16,18 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
-// A bucket exists while any key starts with "NAME/". An empty bucket is held by a marker at the key
+// A bucket exists while it has a record, or any key starts with "NAME/". The record is the hidden key
+// "NAME/", which CreateBucket or the first S3 put writes, and only DeleteBucket removes.
+//
+// Backups and native listings lack hidden keys. For them an empty bucket has a marker at the key
 // "NAME/" itself, which the transaction that writes its first object deletes, and the one that
 // deletes its last object writes again. A bucket with objects therefore consists of only those.
 const markerContentType = "application/x-quire-s3-bucket"
 
 const (
-	bucketCacheDuration  = time.Second
-	maxCachedBucketCount = 10_000
+	// bucketIDName is the metadata of a record that tells the bucket from earlier ones of its name.
+	// A bucket that CreateBucket did not record has none.
+	bucketIDName = internalNamePrefix + "bucket-id"
 	// witnessOffset is how far into a bucket a delete looks for a key that outlives it. Tools delete
 	// in key order, so a delete that depended on the first key would conflict with most others.
 	witnessOffset = 64
@@ -32,40 +35,17 @@ const (
 
 var errWitnessDeleted = errors.New("the key that keeps the bucket is deleted")
 
-// bucketCache holds a key of each bucket that recently had keys and no marker, which spares a put one read.
-type bucketCache struct {
-	mutex     sync.Mutex
-	witnesses map[string]bucketWitness
-}
+func (r *request) getBucketRecordKey() string { return keyspace.HiddenPrefix + r.getBucketPrefix() }
 
-type bucketWitness struct {
-	key      string
-	readTime time.Time
-}
+// canHaveBucketRecord is false for a native prefix that is too long for a record.
+func (r *request) canHaveBucketRecord() bool { return len(r.getBucketRecordKey()) <= quire.MaxKeyBytes }
 
-// getWitnessKey returns "" for a bucket without a recent entry.
-func (c *bucketCache) getWitnessKey(bucket string) string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if witness := c.witnesses[bucket]; time.Since(witness.readTime) < bucketCacheDuration {
-		return witness.key
+// getBucketID takes nil for an absent record.
+func getBucketID(record *quire.ObjectInfo) string {
+	if record == nil {
+		return ""
 	}
-	return ""
-}
-
-func (c *bucketCache) addBucket(bucket, witnessKey string, readTime time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.witnesses == nil || len(c.witnesses) >= maxCachedBucketCount {
-		c.witnesses = map[string]bucketWitness{}
-	}
-	c.witnesses[strings.Clone(bucket)] = bucketWitness{key: strings.Clone(witnessKey), readTime: readTime}
-}
-
-func (c *bucketCache) removeBucket(bucket string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.witnesses, bucket)
+	return record.Metadata[bucketIDName]
 }
 
 // isInsideBucket reports whether the token's prefix is a part of the bucket. Such a token cannot
@@ -99,20 +79,25 @@ func isNoSuchBucket(err error) bool {
 	return isConverted && failure.BaseError().Code == "NoSuchBucket"
 }
 
-// findBucket returns NoSuchBucket, or the first key of the bucket if the token may read it.
-func (r *request) findBucket() (witnessKey string, err error) {
+// findBucket returns the id of the bucket, which may be empty, or NoSuchBucket.
+func (r *request) findBucket() (bucketID string, err error) {
 	if r.isInsideBucket() {
 		return "", nil
 	}
-	readTime := time.Now()
-	entries, err := r.listFirstKeys(r.ctx, r.client, 1)
-	if err != nil {
-		return "", err
+	tx := r.client.Begin()
+	defer tx.Rollback()
+	return r.readBucket(r.ctx, tx)
+}
+
+// readBucket is findBucket in a transaction, for a token that covers the bucket.
+func (r *request) readBucket(ctx context.Context, tx *quire.Tx) (bucketID string, err error) {
+	if r.canHaveBucketRecord() {
+		if record, err := tx.Stat(ctx, r.getBucketRecordKey()); !errors.Is(err, quire.ErrNotFound) {
+			return getBucketID(&record), err
+		}
 	}
-	if !r.isMarker(&entries[0]) {
-		r.server.occupiedBuckets.addBucket(r.bucket, entries[0].Key, readTime)
-	}
-	return entries[0].Key, nil
+	_, err = r.listFirstKeys(ctx, tx, 1)
+	return "", err
 }
 
 func (r *request) requireBucket() error {
@@ -120,21 +105,9 @@ func (r *request) requireBucket() error {
 	return err
 }
 
-// findTargetBucket is findBucket for a write of r.key, with an answer that may be a second old.
-func (r *request) findTargetBucket() (witnessKey string, err error) {
-	if !strings.HasPrefix(r.getObjectKey(), r.tokenPrefix) {
-		// The cluster would refuse only the commit, after the whole upload.
-		return "", s3err.GetAPIError(s3err.ErrAccessDenied)
-	}
-	if witnessKey = r.server.occupiedBuckets.getWitnessKey(r.bucket); witnessKey != "" && !r.isInsideBucket() {
-		return witnessKey, nil
-	}
-	return r.findBucket()
-}
-
 // explainAbsence turns the absence of an object into NoSuchBucket if that is the cause.
 func (r *request) explainAbsence(err error) error {
-	if errors.Is(err, quire.ErrNotFound) && r.server.occupiedBuckets.getWitnessKey(r.bucket) == "" {
+	if errors.Is(err, quire.ErrNotFound) {
 		if bucketErr := r.requireBucket(); bucketErr != nil {
 			return bucketErr
 		}
@@ -148,6 +121,15 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 		return r.runTransaction(deleteKeys)
 	}
 	entries, err := r.listFirstKeys(r.ctx, r.client, witnessOffset)
+	if isNoSuchBucket(err) {
+		// Only its record can hold the bucket.
+		return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
+			if _, err := r.readBucket(ctx, tx); err != nil {
+				return err
+			}
+			return deleteKeys(ctx, tx)
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -164,25 +146,23 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 	if !errors.Is(err, errWitnessDeleted) {
 		return err
 	}
-	defer r.server.occupiedBuckets.removeBucket(r.bucket)
 	return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
-		if _, err := r.listFirstKeys(ctx, tx, 1); err != nil {
+		if _, err := r.readBucket(ctx, tx); err != nil {
 			return err
 		}
 		if err := deleteKeys(ctx, tx); err != nil {
 			return err
 		}
-		_, err := r.putMarkerIfEmpty(ctx, tx)
-		return err
+		return r.putMarkerIfEmpty(ctx, tx)
 	})
 }
 
-func (r *request) putMarkerIfEmpty(ctx context.Context, tx *quire.Tx) (isEmpty bool, err error) {
-	if _, err = r.listFirstKeys(ctx, tx, 1); !isNoSuchBucket(err) {
-		return false, err
+func (r *request) putMarkerIfEmpty(ctx context.Context, tx *quire.Tx) error {
+	if _, err := r.listFirstKeys(ctx, tx, 1); !isNoSuchBucket(err) {
+		return err
 	}
 	tx.Put(r.getBucketPrefix(), nil, quire.WithContentType(markerContentType))
-	return true, nil
+	return nil
 }
 
 // validateBucketConfiguration accepts only a LocationConstraint, since the cluster serves every region.
@@ -210,27 +190,29 @@ func (r *request) createBucket() error {
 	if r.isInsideBucket() {
 		return errExists
 	}
-	defer r.server.occupiedBuckets.removeBucket(r.bucket)
 	r.setHeader("Location", "/"+escapeURLText(r.bucket))
 	return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
-		switch isEmpty, err := r.putMarkerIfEmpty(ctx, tx); {
-		case err != nil:
-			return err
-		case !isEmpty:
+		switch _, err := r.readBucket(ctx, tx); {
+		case err == nil:
 			return errExists
+		case !isNoSuchBucket(err):
+			return err
 		case !utils.IsValidBucketName(r.bucket):
 			return s3err.GetBucketErr(s3err.ErrInvalidBucketName, r.bucket)
 		}
+		tx.Put(r.getBucketPrefix(), nil, quire.WithContentType(markerContentType))
+		tx.Put(r.getBucketRecordKey(), nil, quire.WithContentType(markerContentType), quire.WithMetadata(map[string]string{bucketIDName: rand.Text()}))
 		return nil
 	})
 }
 
 // deleteBucket also aborts the bucket's multipart uploads.
 func (r *request) deleteBucket() error {
-	defer r.server.occupiedBuckets.removeBucket(r.bucket)
 	r.exchange.Status(http.StatusNoContent)
 	return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
-		isFound := false
+		if _, err := r.readBucket(ctx, tx); err != nil {
+			return err
+		}
 		for item, err := range tx.Scan(ctx, r.getBucketPrefix(), quire.Recursive()) {
 			if err != nil {
 				return err
@@ -238,10 +220,6 @@ func (r *request) deleteBucket() error {
 			if !r.isMarker(&item.ObjectInfo) && !isUploadState(&item.ObjectInfo) {
 				return s3err.GetBucketErr(s3err.ErrBucketNotEmpty, r.bucket)
 			}
-			isFound = true
-		}
-		if !isFound {
-			return r.newNoSuchBucketError()
 		}
 		// Writes in flight depend on the marker's key, also if it is absent.
 		tx.Delete(r.getBucketPrefix())
@@ -273,52 +251,4 @@ func (r *request) getBucketVersioning() error {
 		return err
 	}
 	return r.sendXML(s3response.GetBucketVersioningOutput{})
-}
-
-func (r *request) listBuckets() error {
-	limit, err := utils.ParseMaxLimiter(r.getQuery("max-buckets"), utils.LimiterTypeMaxBuckets)
-	if err != nil {
-		return err
-	}
-	result := s3response.ListAllMyBucketsResult{Prefix: r.getQuery("prefix"), Owner: s3response.CanonicalUser{ID: ownerID}}
-	if region := r.getQuery("bucket-region"); region != "" && region != r.region {
-		return r.sendXML(result)
-	}
-	buckets := &result.Buckets.Bucket
-	addBucket := func(name string) {
-		if omitUnlessXMLText(name) != "" && strings.HasPrefix(name, result.Prefix) {
-			// A bucket is only a prefix, which has no creation time.
-			*buckets = append(*buckets, s3response.ListAllMyBucketsEntry{Name: name, BucketRegion: r.region, CreationDate: time.Unix(0, 0)})
-		}
-	}
-	var isOneBucket bool
-	if r.bucket, _, isOneBucket = strings.Cut(r.tokenPrefix, "/"); isOneBucket {
-		if err := r.requireBucket(); err == nil {
-			addBucket(r.bucket)
-		} else if !isNoSuchBucket(err) {
-			return err
-		}
-		return r.sendXML(result)
-	}
-	start := ""
-	if previous := r.getQuery("continuation-token"); previous != "" {
-		start = getPrefixEnd(previous + "/")
-	}
-	for item, err := range r.client.Scan(r.ctx, r.tokenPrefix, quire.StartingAt(max(start, result.Prefix))) {
-		if err != nil {
-			return err
-		}
-		if !strings.HasPrefix(item.Key, result.Prefix) {
-			break
-		}
-		if !item.IsPrefix {
-			continue
-		}
-		if len(*buckets) == int(limit) {
-			result.ContinuationToken = (*buckets)[limit-1].Name
-			break
-		}
-		addBucket(strings.TrimSuffix(item.Key, "/"))
-	}
-	return r.sendXML(result)
 }

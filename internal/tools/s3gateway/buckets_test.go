@@ -92,3 +92,47 @@ func TestConcurrentDeletesKeepTheBucket(t *testing.T) {
 	f.requireNoError(deletes.Wait())
 	f.requireNativeKeys("acme/", "native/")
 }
+
+func TestBucketOutlivesANativeDeleteOfItsLastObject(t *testing.T) {
+	f := startFixture(t)
+	f.putNativeObjects("acme-2/key", "beta/key", "zeta/key")
+	// The bucket "beta" has no record until its first S3 put, like one of an earlier release.
+	for _, name := range []string{"acme", "beta", "acme"} {
+		f.requireNoError(discardResult(f.client.PutObject(f.ctx, &s3.PutObjectInput{Bucket: &name, Key: new("key")})))
+		f.requireNoError(discardResult(f.native.DeletePrefix(f.ctx, name+"/")))
+		f.requireBuckets(f.client, "acme-2", "acme", "beta", "zeta")
+	}
+	f.requireCode(discardResult(f.client.GetObject(f.ctx, newGetInput("key"))), "NoSuchKey")
+	f.requireNoError(discardResult(f.client.ListObjectsV2(f.ctx, &s3.ListObjectsV2Input{Bucket: new(bucket)})))
+	f.requireNoError(deleteKey(f.ctx, f.client, nil))
+	f.requireCode(newBucketCreation(bucket)(f.ctx, f.client, nil), "BucketAlreadyOwnedByYou")
+	f.requireNoError(newBucketDeletion(bucket)(f.ctx, f.client, nil))
+	f.requireBuckets(f.client, "acme-2", "beta", "zeta")
+}
+
+func TestPutFailsIfItsBucketIsDeletedAndCreatedAgain(t *testing.T) {
+	f := startFixture(t, withCommitDelays)
+	stalledClient := f.client
+	f.startGateway()
+	delay, result := f.commits.DelayNextCommit(f.ctx), make(chan error, 1)
+	go func() { result <- newPutWrite("body")(f.ctx, stalledClient, nil) }()
+	delay.WaitForCommit()
+	f.requireNoError(newBucketDeletion(bucket)(f.ctx, f.client, nil))
+	f.requireNoError(newBucketCreation(bucket)(f.ctx, f.client, nil))
+	delay.ReleaseCommit()
+	f.requireCode(<-result, "NoSuchBucket")
+}
+
+func TestObjectsThatResembleUploadsAreListed(t *testing.T) {
+	f := startFixture(t)
+	const header = "Content-Type: application/x-quire-s3-upload"
+	for _, key := range []string{"mirror/.quire-s3/notes", ".quire-s3/uploads/notes", ".quire-s3/parts/a/b"} {
+		code, _ := f.sendSigned("PUT /acme/"+key, "body", header)
+		f.requireEqual("the error of the put", code, "")
+		_, listing := f.sendSigned("GET /acme", "")
+		f.requireSubstring(listing, "<Key>"+key+"</Key>")
+		f.requireCode(newBucketDeletion(bucket)(f.ctx, f.client, nil), "BucketNotEmpty")
+	}
+	code, _ := f.sendSigned("PUT /acme/.quire-s3/parts/a/00001", "body", header)
+	f.requireEqual("the error of a put with the key of a part", code, "InvalidArgument")
+}

@@ -101,7 +101,8 @@ func (c *callerCache) getClient(ctx context.Context, acquired *caller) (*quire.C
 			return nil, nil
 		}
 		config := c.config
-		config.Token = acquired.token.GetCredential()
+		// The configured endpoints may be down, or gone for good.
+		config.Token, config.Endpoints = acquired.token.GetCredential(), c.root.GetEndpoints()
 		client, err := quire.Connect(ctx, config)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

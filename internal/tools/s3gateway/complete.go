@@ -70,11 +70,8 @@ func (r *request) completeUpload() error {
 	location := r.exchange.BaseURL() + "/" + escapeURLText(c.target.key)
 	return r.sendSlowResult(func() (any, error) {
 		written, err := c.assembleObject()
-		if _, isGone := errors.AsType[s3err.NoSuchUploadError](err); isGone {
-			// This may be a resend of a completion whose response was lost.
-			if info, statErr := r.client.Stat(r.ctx, c.target.key); statErr == nil && info.Metadata[uploadIDName] == c.computeIdentity() {
-				written, err = getDigests(&info), nil
-			}
+		if err != nil {
+			written, err = c.findEarlierResult(err)
 		}
 		result := newWriteResult("CompleteMultipartUploadResult", written)
 		result.Location, result.Bucket, result.Key, result.ChecksumType = location, omitUnlessXMLText(r.bucket), omitUnlessXMLText(r.key), written.getChecksumType()
@@ -137,6 +134,7 @@ func (c *completion) assembleObject() (digests, error) {
 			return err
 		}
 		body.addPut(tx, c.target.key, stored)
+		c.addReceipt(tx, written)
 		return nil
 	})
 }
@@ -174,14 +172,19 @@ func (p completedPart) matchesDigests(stored digests) bool {
 	})
 }
 
-// combineDigests returns the digests of the object, after comparing them with those of the request.
-func (c *completion) combineDigests(parts []quire.ObjectInfo) (combined digests, err error) {
+// computeETag returns the ETag of the object, without quotes, from those of the parts in the request.
+func (c *completion) computeETag() string {
 	etags := md5.New()
-	for index := range parts {
-		partMD5, _ := hex.DecodeString(getDigests(&parts[index]).etag)
+	for _, part := range c.parts {
+		partMD5, _ := hex.DecodeString(strings.Trim(part.ETag, `"`))
 		etags.Write(partMD5)
 	}
-	combined = digests{etag: fmt.Sprintf("%x-%d", etags.Sum(nil), len(parts)), algorithm: c.upload.getAlgorithm()}
+	return fmt.Sprintf("%x-%d", etags.Sum(nil), len(c.parts))
+}
+
+// combineDigests returns the digests of the object, after comparing them with those of the request.
+func (c *completion) combineDigests(parts []quire.ObjectInfo) (combined digests, err error) {
+	combined = digests{etag: c.computeETag(), algorithm: c.upload.getAlgorithm()}
 	checksumType := c.upload.getChecksumType()
 	if combined.algorithm == "" && len(c.expectedChecksums) > 0 {
 		// The upload was created without an algorithm, but its parts may all have this one.

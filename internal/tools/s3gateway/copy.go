@@ -1,6 +1,7 @@
 package s3gateway
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/url"
@@ -57,7 +58,7 @@ func (r *request) copyObject() error {
 		if source, err = tx.Stat(ctx, sourceKey); err != nil {
 			return err
 		}
-		if err := r.validateCopy(&source); err != nil {
+		if err := cmp.Or(r.validateObjectType(cmp.Or(replacement.contentType, source.ContentType)), r.validateCopy(&source)); err != nil {
 			return err
 		}
 		metadata := buildCopyMetadata(&source, replacement)
@@ -87,6 +88,7 @@ func buildCopyMetadata(source *quire.ObjectInfo, replacement attributes) map[str
 	metadata := map[string]string{}
 	if replacement.metadata == nil {
 		maps.Copy(metadata, source.Metadata)
+		delete(metadata, recordKeyName)
 	} else if value, hasDigests := source.Metadata[digestsName]; hasDigests {
 		metadata[digestsName] = value
 	}

@@ -3,6 +3,7 @@ package s3gateway
 import (
 	"context"
 	"errors"
+	"maps"
 	"strconv"
 	"strings"
 	"time"
@@ -28,14 +29,30 @@ const (
 type expiryPass struct {
 	server *Server
 	status *quire.ClusterStatus
+	// unsavedStamps, by stamp key, is shared by all passes of a gateway.
+	unsavedStamps map[string]unsavedStamp
+}
+
+// unsavedStamp stands for a stamp that full disks have refused.
+type unsavedStamp struct {
+	version   quire.Version
+	logTimeMs uint64
+}
+
+func (p expiryPass) isExpired(stampTimeMs uint64) bool {
+	return p.status.LogTimeMs >= stampTimeMs+uint64(p.server.uploadExpiry.Milliseconds())
 }
 
 func (s *Server) expireUploadsPeriodically(ctx context.Context) {
-	mayHaveOrdinaryRecords := true
+	mayHaveOrdinaryRecords, unsavedStamps := true, map[string]unsavedStamp{}
 	for isRunning := true; isRunning; isRunning = lifetime.Sleep(ctx, min(s.uploadExpiry/minPassesPerExpiry, maxExpiryInterval)) {
 		status, err := s.callers.root.GetClusterStatus(ctx)
 		if err == nil {
-			pass := expiryPass{server: s, status: status}
+			pass := expiryPass{server: s, status: status, unsavedStamps: unsavedStamps}
+			// The upload of a stamp of twice the expiry has been removed.
+			maps.DeleteFunc(unsavedStamps, func(_ string, stamp unsavedStamp) bool {
+				return pass.isExpired(stamp.logTimeMs + uint64(s.uploadExpiry.Milliseconds()))
+			})
 			if err = pass.examineHiddenUploads(ctx); err == nil && mayHaveOrdinaryRecords {
 				var recordCount int
 				recordCount, err = pass.examineOrdinaryUploads(ctx)
@@ -59,9 +76,21 @@ func parseStateKey(key, directory string) (scope, id string, isMatch bool) {
 // examineHiddenUploads also visits the stamps of ordinary uploads, whose records a native write may
 // have removed.
 func (p expiryPass) examineHiddenUploads(ctx context.Context) error {
+	var receiptKeys []string
 	for item, err := range p.server.callers.root.Scan(ctx, keyspace.HiddenPrefix, quire.Recursive()) {
 		if err != nil {
 			return err
+		}
+		if _, _, isReceipt := parseStateKey(item.Key, receiptsDirectory); isReceipt {
+			if needsStamp, isExpired := p.getReceiptState(&item.ObjectInfo); needsStamp || isExpired {
+				receiptKeys = append(receiptKeys, strings.Clone(item.Key))
+			}
+		}
+		if len(receiptKeys) == maxReceiptBatchCount {
+			if err := p.examineReceipts(ctx, receiptKeys); err != nil {
+				return err
+			}
+			receiptKeys = nil
 		}
 		scope, id, isMatch := parseStateKey(item.Key, recordsDirectory)
 		if !isMatch {
@@ -74,7 +103,7 @@ func (p expiryPass) examineHiddenUploads(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	return p.examineReceipts(ctx, receiptKeys)
 }
 
 func (p expiryPass) examineOrdinaryUploads(ctx context.Context) (recordCount int, err error) {
@@ -107,10 +136,16 @@ func (p expiryPass) examineUpload(ctx context.Context, scope, id string) error {
 		}
 		if upload.addDeletes(tx); !keyspace.IsHidden(upload.recordKey) {
 			// The upload may have been all that its bucket contained.
-			_, err = r.putMarkerIfEmpty(ctx, tx)
+			err = r.putMarkerIfEmpty(ctx, tx)
 		}
 		return err
 	})
+	if errors.Is(err, quire.ErrNoSpace) {
+		if !isExpired {
+			p.unsavedStamps[upload.stampKey] = unsavedStamp{version: p.status.Version, logTimeMs: p.status.LogTimeMs}
+		}
+		return nil
+	}
 	if errors.Is(err, quire.ErrInvalidArgument) || errors.Is(err, quire.ErrTooLarge) {
 		// Native writes can produce such keys, which must not keep other uploads from expiring.
 		p.server.logger.Warn("skipped a malformed multipart upload", "scope", scope, "upload_id", id, "error", err)
@@ -145,7 +180,10 @@ func (p expiryPass) updateStamp(ctx context.Context, tx *quire.Tx, upload *multi
 		return false, err
 	}
 	if stampTimeMs, err := strconv.ParseUint(stamp.Metadata[stampTimeName], 10, 63); err == nil && stamp.Version > lastWrite {
-		return p.status.LogTimeMs >= stampTimeMs+uint64(p.server.uploadExpiry.Milliseconds()), nil
+		return p.isExpired(stampTimeMs), nil
+	}
+	if unsaved := p.unsavedStamps[upload.stampKey]; unsaved.version >= lastWrite {
+		return p.isExpired(unsaved.logTimeMs), nil
 	}
 	// The log time of the pass would be too early for a write after its version.
 	if lastWrite <= p.status.Version {

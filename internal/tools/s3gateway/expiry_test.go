@@ -35,7 +35,8 @@ func TestIdleUploadsExpireInLogTime(t *testing.T) {
 		putState := func(keys ...string) {
 			for _, key := range keys {
 				// The write time is that of a node whose wall clock is far behind.
-				if _, err := client.Put(t.Context(), key, nil, quire.WithContentType(uploadContentType), quire.WithWriteTime(time.Unix(1, 0))); err != nil {
+				if _, err := client.Put(t.Context(), key, nil, quire.WithContentType(uploadContentType), quire.WithWriteTime(time.Unix(1, 0)),
+					quire.WithMetadata(map[string]string{recordKeyName: "key"})); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -58,7 +59,7 @@ func TestIdleUploadsExpireInLogTime(t *testing.T) {
 			}
 		}
 		idle, active, ordinary := newMultipartUpload("a/", "1-h"), newMultipartUpload("a/team/", "2-h"), newMultipartUpload("b/te", "3")
-		stateKeys := []string{idle.recordKey, idle.getPartKey(1), active.recordKey, active.getPartKey(1), ordinary.recordKey, ordinary.getPartKey(1)}
+		stateKeys := []string{idle.receiptKey, idle.recordKey, idle.getPartKey(1), active.recordKey, active.getPartKey(1), ordinary.recordKey, ordinary.getPartKey(1)}
 		putState(stateKeys...)
 		const userKey = "c/" + recordsDirectory + "4"
 		if _, err := client.Put(t.Context(), userKey, []byte("not an upload")); err != nil {
@@ -111,4 +112,30 @@ func FuzzParseStateKey(f *testing.F) {
 			t.Fatalf("key %q has scope %q and id %q", key, scope, id)
 		}
 	})
+}
+
+func TestNewCallerConnectsWhileTheConfiguredNodeIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})
+		config := cluster.GetClientConfig(0)
+		config.DisableDiscovery = false
+		server, err := Connect(t.Context(), Config{Cluster: config})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer server.Close()
+		token, err := server.callers.root.CreateToken(t.Context(), quire.TokenOptions{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		cluster.Kill(0)
+		if _, err := server.callers.getClient(t.Context(), server.callers.addTestCaller(token)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func (c *callerCache) addTestCaller(token quire.Token) *caller {
+	c.callers[token.AccessKeyID] = &caller{token: token}
+	return c.callers[token.AccessKeyID]
 }

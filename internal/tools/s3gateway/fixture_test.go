@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -132,10 +134,21 @@ func (f *fixture) createToken(options quire.TokenOptions) quire.Token {
 	return token
 }
 
+// plainBodyClient hides the WriteTo method of the SDK's request bodies. The SDK closes a body once the response
+// header has arrived. WriteTo then fails, and net/http closes the connection under a response that still streams.
+type plainBodyClient struct{ client *http.Client }
+
+func (c plainBodyClient) Do(request *http.Request) (*http.Response, error) {
+	if request.Body != nil && request.Body != http.NoBody {
+		request.Body = struct{ io.ReadCloser }{request.Body}
+	}
+	return c.client.Do(request)
+}
+
 // newClient reads no configuration file, environment variable or instance metadata.
 func (f *fixture) newClient(token quire.Token) *s3.Client {
 	return s3.New(s3.Options{
-		BaseEndpoint: new(f.url), UsePathStyle: true, Region: "eu-central-1", HTTPClient: f.httpClient, Retryer: aws.NopRetryer{},
+		BaseEndpoint: new(f.url), UsePathStyle: true, Region: "eu-central-1", HTTPClient: plainBodyClient{f.httpClient}, Retryer: aws.NopRetryer{},
 		Credentials:                credentials.NewStaticCredentialsProvider(token.AccessKeyID, token.Secret, ""),
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
@@ -226,10 +239,19 @@ func (f *fixture) listNativeKeys(prefix string) (keys []string) {
 	return keys
 }
 
-// requireNativeKeys checks every key in the cluster, hidden or not.
+// requireNativeKeys checks every key in the cluster, hidden or not, apart from the records and receipts
+// of the buckets that have an expected key.
 func (f *fixture) requireNativeKeys(expected ...string) {
 	f.Helper()
-	f.requireEqual("the set of native keys", append(f.listNativeKeys(""), f.listNativeKeys(keyspace.HiddenPrefix)...), expected)
+	hiddenKeys := f.listNativeKeys(keyspace.HiddenPrefix)
+	for _, key := range expected {
+		name, _, _ := strings.Cut(key, "/")
+		recordKey := keyspace.HiddenPrefix + name + "/"
+		hiddenKeys = slices.DeleteFunc(hiddenKeys, func(key string) bool {
+			return key == recordKey || strings.HasPrefix(key, recordKey) && strings.Contains(key, ".quire-s3/done/")
+		})
+	}
+	f.requireEqual("the set of native keys", append(f.listNativeKeys(""), hiddenKeys...), expected)
 }
 
 func createRandomBody(size int) []byte {

@@ -234,3 +234,16 @@ func TestStreamingPayloadHasTheSizeLimit(t *testing.T) {
 	request := f.signPut(unsignedChunks, http.Header{"X-Amz-Decoded-Content-Length": {"5368709121"}, "X-Amz-Trailer": {"x-amz-checksum-crc32"}})
 	f.requireEqual("the error", f.sendPut(request, []byte("1\r\na\r\n"), 0), "EntityTooLarge")
 }
+
+func TestPresignedURLFromTheFutureIsRefused(t *testing.T) {
+	f := startFixture(t)
+	f.putObject("key", nil)
+	for skew, expected := range map[time.Duration]int{10 * time.Minute: http.StatusOK, 24 * time.Hour: http.StatusForbidden} {
+		request, err := http.NewRequest(http.MethodGet, f.url+"/acme/key?X-Amz-Expires=3600", nil)
+		f.requireNoError(err)
+		signedURL, _, err := v4.NewSigner().PresignHTTP(f.ctx, f.getCredentials(), request, unsignedPayload, "s3", signingRegion, time.Now().Add(skew))
+		f.requireNoError(err)
+		response, _ := f.sendRequest(http.MethodGet, signedURL, http.Header{}, "")
+		f.requireEqual("the status with a skew of "+skew.String(), response.StatusCode, expected)
+	}
+}

@@ -113,8 +113,7 @@ func (r *request) sendListing(query listQuery, rootName, objectName, objectSuffi
 // sendListWriter ends the rootName element, and answers with the document.
 func (r *request) sendListWriter(writer *listWriter, rootName string) {
 	writer.writeMarkup("</", rootName, ">")
-	r.exchange.Response().Header.SetContentType(xmlContentType)
-	r.exchange.Response().SetBodyRaw(writer.buffer)
+	r.sendDocument(writer.buffer)
 }
 
 // listWriter encodes a listing. encoding/xml would replace the control characters of a key, and its

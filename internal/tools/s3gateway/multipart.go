@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -25,6 +26,7 @@ import (
 //	.quire-s3/uploads/ID        an empty record whose metadata describes the future object
 //	.quire-s3/parts/ID/NUMBER   the body of one part
 //	.quire-s3/age/ID            an empty stamp with the log time at which the upload was found idle
+//	.quire-s3/done/ID           an empty receipt with the result of the completion, which replaces the rest
 //
 // Release 0.1.0 stored records and parts as ordinary keys, directly under the scope. The ids of
 // those uploads lack hiddenIDSuffix.
@@ -33,6 +35,7 @@ const (
 	recordsDirectory  = internalDirectory + "uploads/"
 	partsDirectory    = internalDirectory + "parts/"
 	stampsDirectory   = internalDirectory + "age/"
+	receiptsDirectory = internalDirectory + "done/"
 	hiddenIDSuffix    = "-h"
 	uploadContentType = "application/x-quire-s3-upload"
 )
@@ -55,15 +58,35 @@ const (
 
 // multipartUpload is an upload in progress.
 type multipartUpload struct {
-	id, recordKey, partsPrefix, stampKey string
+	id, recordKey, partsPrefix, stampKey, receiptKey string
 	// objectKey is relative to the bucket.
 	objectKey string
 	// metadata is that of the record.
 	metadata map[string]string
 }
 
+// ordinaryPartPattern matches the key of a part of release 0.1.0.
+var ordinaryPartPattern = regexp.MustCompile(regexp.QuoteMeta(partsDirectory) + `[^/]+/[0-9]{5}$`)
+
+func isOrdinaryPart(key, contentType string) bool {
+	return contentType == uploadContentType && ordinaryPartPattern.MatchString(key)
+}
+
+// isUploadState reports whether info is a record or a part. No S3 caller can write such an object.
 func isUploadState(info *quire.ObjectInfo) bool {
-	return info.ContentType == uploadContentType && strings.Contains(info.Key, internalDirectory)
+	if info.ContentType != uploadContentType {
+		return false
+	}
+	_, _, isRecord := parseStateKey(info.Key, recordsDirectory)
+	return isRecord && info.Metadata[recordKeyName] != "" || isOrdinaryPart(info.Key, info.ContentType) && info.Metadata[digestsName] != ""
+}
+
+// validateObjectType refuses an object that listings would take for a part.
+func (r *request) validateObjectType(contentType string) error {
+	if isOrdinaryPart(r.getObjectKey(), contentType) {
+		return newInvalidArgumentError("The Content-Type %s is reserved for the parts of multipart uploads under %s.", contentType, partsDirectory)
+	}
+	return nil
 }
 
 // getUploadScope returns the scope of the uploads that the caller can see.
@@ -75,11 +98,11 @@ func (r *request) getUploadScope() string {
 }
 
 func newMultipartUpload(scope, id string) *multipartUpload {
-	stampKey := keyspace.HiddenPrefix + scope + stampsDirectory + id
+	stampKey, receiptKey := keyspace.HiddenPrefix+scope+stampsDirectory+id, keyspace.HiddenPrefix+scope+receiptsDirectory+id
 	if strings.HasSuffix(id, hiddenIDSuffix) {
 		scope = keyspace.HiddenPrefix + scope
 	}
-	return &multipartUpload{id: id, recordKey: scope + recordsDirectory + id, partsPrefix: scope + partsDirectory + id + "/", stampKey: stampKey}
+	return &multipartUpload{id: id, recordKey: scope + recordsDirectory + id, partsPrefix: scope + partsDirectory + id + "/", stampKey: stampKey, receiptKey: receiptKey}
 }
 
 func (r *request) locateUpload(id string) *multipartUpload {
@@ -89,9 +112,9 @@ func (r *request) locateUpload(id string) *multipartUpload {
 }
 
 // findUpload returns the upload that the request names, or NoSuchUpload.
-func (r *request) findUpload() (*multipartUpload, error) {
+func (r *request) findUpload(reader quire.Reader) (*multipartUpload, error) {
 	upload := r.locateUpload(r.getQuery("uploadId"))
-	return upload, upload.readRecord(r.ctx, r.client)
+	return upload, upload.readRecord(r.ctx, reader)
 }
 
 // readRecord sets u.metadata, or returns NoSuchUpload. In a transaction, it makes the commit depend
@@ -203,7 +226,7 @@ func newPartAttributes() attributes {
 // findPart returns the upload and the part number that the request names.
 func (r *request) findPart() (upload *multipartUpload, partNumber int, err error) {
 	if partNumber, err = r.parsePartNumber(); err == nil {
-		upload, err = r.findUpload()
+		upload, err = r.findUpload(r.client)
 	}
 	return upload, partNumber, err
 }

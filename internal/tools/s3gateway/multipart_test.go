@@ -13,6 +13,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -217,4 +218,54 @@ func TestUploadOfRelease010IsListedAndCompleted(t *testing.T) {
 	f.completeUpload(completion)
 	f.requireBody(newGetInput("key"), []byte("part"))
 	f.requireNativeKeys("acme/key")
+}
+
+func TestResentCompletionGetsItsResultAfterTheObjectHasMoved(t *testing.T) {
+	f := startFixture(t)
+	completion := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key"), ChecksumAlgorithm: "CRC32"}, []byte("part"))
+	first := f.completeUpload(completion)
+	f.requireNoError(discardResult(f.native.Move(f.ctx, "acme/key", "acme/moved")))
+	second := f.completeUpload(completion)
+	f.requireEqual("the digests of the resend", []*string{second.ETag, second.ChecksumCRC32}, []*string{first.ETag, first.ChecksumCRC32})
+	f.requireNativeKeys("acme/moved")
+	completion.Key = new("moved")
+	f.requireCode(completeKey(f.ctx, f.client, completion), "NoSuchUpload")
+}
+
+func TestCompletionOfRelease020IsResent(t *testing.T) {
+	f := startFixture(t)
+	completion := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key")}, []byte("part"))
+	etag := f.completeUpload(completion).ETag
+	info, err := f.native.Stat(f.ctx, "acme/key")
+	f.requireNoError(err)
+	info.Metadata["s3:upload-id"] = *completion.UploadId
+	f.requireNoError(discardResult(f.native.Put(f.ctx, info.Key, []byte("part"), quire.WithMetadata(info.Metadata))))
+	f.requireNoError(discardResult(f.native.DeletePrefix(f.ctx, keyspace.HiddenPrefix)))
+	f.requireEqual("the ETag of the resend", f.completeUpload(completion).ETag, etag)
+	completion.MultipartUpload.Parts[0].ETag = new(strings.Repeat("0", 32))
+	f.requireCode(completeKey(f.ctx, f.client, completion), "NoSuchUpload")
+}
+
+func TestRequestsThatOverlapACompletionSeeOneState(t *testing.T) {
+	f := startFixture(t)
+	for index := range 30 {
+		completion := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new(fmt.Sprint(index))}, []byte("part"))
+		completion.IfNoneMatch = new("*")
+		var requests errgroup.Group
+		for offset := range 8 {
+			requests.Go(func() error {
+				time.Sleep(time.Duration(offset*index) * 100 * time.Microsecond)
+				return completeKey(f.ctx, f.client, completion)
+			})
+		}
+		for {
+			listing, err := f.client.ListParts(f.ctx, &s3.ListPartsInput{Bucket: completion.Bucket, Key: completion.Key, UploadId: completion.UploadId})
+			if err != nil {
+				f.requireCode(err, "NoSuchUpload")
+				break
+			}
+			f.requireEqual("the part count", len(listing.Parts), 1)
+		}
+		f.requireNoError(requests.Wait())
+	}
 }

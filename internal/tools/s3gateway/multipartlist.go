@@ -25,12 +25,14 @@ func (r *request) listParts() error {
 	if err != nil || marker < 0 {
 		return newInvalidArgumentError("The part-number-marker %q is not a non-negative integer.", markerText)
 	}
-	upload, err := r.findUpload()
+	tx := r.client.Begin()
+	defer tx.Rollback()
+	upload, err := r.findUpload(tx)
 	if err != nil {
 		return err
 	}
 	start := upload.getPartKey(min(marker, maxPartNumber) + 1)
-	listing, err := r.client.List(r.ctx, upload.partsPrefix, quire.StartingAt(start), quire.WithLimit(int(limit)+1))
+	listing, err := tx.List(r.ctx, upload.partsPrefix, quire.StartingAt(start), quire.WithLimit(int(limit)+1))
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
@@ -91,15 +90,19 @@ func (r *request) sendXML(document any) error {
 	if err != nil {
 		return err
 	}
+	r.sendDocument(append([]byte(xml.Header), encoded...))
+	return nil
+}
+
+// sendDocument takes ownership of the XML document encoded.
+func (r *request) sendDocument(encoded []byte) {
 	r.exchange.Response().Header.SetContentType(xmlContentType)
 	if len(encoded) > maxUnreservedResponseBytes {
 		// A caller that reads slowly keeps its reservation.
-		r.sendStream(io.NopCloser(io.MultiReader(strings.NewReader(xml.Header), bytes.NewReader(encoded))), int64(len(xml.Header)+len(encoded)))
-		return nil
+		r.sendStream(io.NopCloser(bytes.NewReader(encoded)), int64(len(encoded)))
+	} else {
+		r.exchange.Response().SetBody(encoded)
 	}
-	r.exchange.Response().SetBodyString(xml.Header)
-	r.exchange.Response().AppendBody(encoded)
-	return nil
 }
 
 // runTransaction commits function, which may run several times. function must read each key that it

@@ -56,7 +56,6 @@ type Server struct {
 	uploadExpiry      time.Duration
 	stallThreshold    time.Duration
 	callers           *callerCache
-	occupiedBuckets   bucketCache
 	queues
 	// unusedRoot is the built-in account that versitygw requires. Nobody knows its keys.
 	unusedRoot middlewares.RootUserConfig

@@ -3,7 +3,9 @@ package s3gateway
 import (
 	"cmp"
 	"context"
-	"slices"
+	"strings"
+
+	"github.com/versity/versitygw/s3err"
 
 	"github.com/palisade-docs/quire"
 )
@@ -13,37 +15,48 @@ type writeTarget struct {
 	request    *request
 	key        string
 	conditions conditions
-	// witnessKey is a key that the bucket recently had, or empty for a token inside the bucket.
-	witnessKey string
+	// bucketID is that of the bucket when the request began.
+	bucketID string
 }
 
 func (r *request) findTarget() (writeTarget, error) {
-	witnessKey, err := r.findTargetBucket()
-	return writeTarget{request: r, key: r.getObjectKey(), conditions: r.parseConditions(""), witnessKey: witnessKey}, err
+	if !strings.HasPrefix(r.getObjectKey(), r.tokenPrefix) {
+		// The cluster would refuse only the commit, after the whole upload.
+		return writeTarget{}, s3err.GetAPIError(s3err.ErrAccessDenied)
+	}
+	bucketID, err := r.findBucket()
+	return writeTarget{request: r, key: r.getObjectKey(), conditions: r.parseConditions(""), bucketID: bucketID}, err
 }
 
 // readState returns the target and the bucket's marker, each nil if absent, or NoSuchBucket. It
-// makes tx depend on the marker's key, which every DeleteBucket writes.
+// makes tx depend on the marker's key, which every DeleteBucket writes, and adds a missing bucket record.
 func (t *writeTarget) readState(ctx context.Context, tx *quire.Tx) (current, marker *quire.ObjectInfo, err error) {
 	r, keys := t.request, []string{t.key}
 	if !r.isInsideBucket() {
-		keys = append(keys, r.getBucketPrefix())
-	}
-	if t.witnessKey != "" && !slices.Contains(keys, t.witnessKey) {
-		// A retry does without the witness, whose writes may have caused the conflict.
-		keys, t.witnessKey = append(keys, t.witnessKey), ""
+		if keys = append(keys, r.getBucketPrefix()); r.canHaveBucketRecord() {
+			keys = append(keys, r.getBucketRecordKey())
+		}
 	}
 	results, err := tx.Read(ctx, quire.Reads{Stats: keys})
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, nil, err
+	}
+	var infos [3]*quire.ObjectInfo
+	copy(infos[:], results.Stats)
+	current, marker, record := infos[0], infos[1], infos[2]
+	switch {
 	case r.isInsideBucket():
-		return results.Stats[0], nil, nil
-	case cmp.Or(results.Stats...) == nil:
+		return current, nil, nil
+	case getBucketID(record) != t.bucketID:
+		return nil, nil, r.newNoSuchBucketError()
+	case cmp.Or(current, marker, record) == nil:
 		// This read is outside tx, so that the writes of other keys cause no conflict.
 		err = r.requireBucket()
 	}
-	return results.Stats[0], results.Stats[1], err
+	if record == nil && r.canHaveBucketRecord() {
+		tx.Put(r.getBucketRecordKey(), nil, quire.WithContentType(markerContentType))
+	}
+	return current, marker, err
 }
 
 // prepareWrite makes the bucket and the conditions part of tx, and completes the new object's metadata.

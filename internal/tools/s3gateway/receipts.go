@@ -1,0 +1,82 @@
+package s3gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"strconv"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/palisade-docs/quire"
+)
+
+// maxReceiptBatchCount bounds the receipts that one transaction of the expiry stamps or deletes.
+const maxReceiptBatchCount = 500
+
+// addReceipt records the result of the completion, so that a resend gets it whatever has become of the object.
+func (c *completion) addReceipt(tx *quire.Tx, written digests) {
+	tx.Put(c.upload.receiptKey, nil, quire.WithContentType(uploadContentType), quire.WithMetadata(map[string]string{
+		recordKeyName: c.upload.objectKey, uploadIDName: c.computeIdentity(), digestsName: written.encodeValue(sha256.Sum256(nil)),
+	}))
+}
+
+// findEarlierResult is called after the completion has failed with cause. It returns the result of an
+// earlier or concurrent send, whose effect may be that cause.
+func (c *completion) findEarlierResult(cause error) (digests, error) {
+	if len(c.upload.id) > maxUploadIDBytes || errors.Is(cause, quire.ErrUnavailable) || errors.Is(cause, quire.ErrOutcomeUnknown) {
+		return digests{}, cause
+	}
+	results, err := c.client.Read(c.ctx, quire.Reads{Stats: []string{c.upload.receiptKey, c.target.key}})
+	if err != nil {
+		return digests{}, err
+	}
+	switch receipt, object := results.Stats[0], results.Stats[1]; {
+	case receipt != nil && receipt.Metadata[recordKeyName] == c.upload.objectKey && receipt.Metadata[uploadIDName] == c.computeIdentity():
+		return getDigests(receipt), nil
+	case receipt != nil:
+		return digests{}, s3err.GetNoSuchUploadErr(c.upload.id)
+	case object != nil && c.hasWritten(object):
+		return getDigests(object), nil
+	}
+	return digests{}, cause
+}
+
+// hasWritten reports whether an earlier send wrote object. Releases up to 0.2.0 stored only the upload's id.
+func (c *completion) hasWritten(object *quire.ObjectInfo) bool {
+	identity := object.Metadata[uploadIDName]
+	return identity == c.computeIdentity() || identity != "" && identity == c.upload.id && getDigests(object).etag == c.computeETag()
+}
+
+// getReceiptState reports whether the pass must write its log time to receipt, or delete it.
+func (p expiryPass) getReceiptState(receipt *quire.ObjectInfo) (needsStamp, isExpired bool) {
+	stampTimeMs, err := strconv.ParseUint(receipt.Metadata[stampTimeName], 10, 63)
+	return err != nil && receipt.Metadata != nil && receipt.Version <= p.status.Version, err == nil && p.isExpired(stampTimeMs)
+}
+
+// examineReceipts stamps or deletes the receipts at keys.
+func (p expiryPass) examineReceipts(ctx context.Context, keys []string) error {
+	_, err := p.server.callers.root.Transact(ctx, func(tx *quire.Tx) error {
+		results, err := tx.Read(ctx, quire.Reads{Stats: keys})
+		if err != nil {
+			return err
+		}
+		for _, receipt := range results.Stats {
+			if receipt == nil {
+				continue
+			}
+			if needsStamp, isExpired := p.getReceiptState(receipt); needsStamp {
+				receipt.Metadata[stampTimeName] = strconv.FormatUint(p.status.LogTimeMs, 10)
+				tx.Put(receipt.Key, nil, quire.WithContentType(uploadContentType), quire.WithMetadata(receipt.Metadata))
+			} else if isExpired {
+				tx.Delete(receipt.Key)
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, quire.ErrNoSpace) || errors.Is(err, quire.ErrTooLarge) {
+		p.server.logger.Warn("skipped the receipts of completed uploads", "first_key", keys[0], "error", err)
+		return nil
+	}
+	return err
+}
