@@ -17,6 +17,8 @@ const (
 	TextEncrypted   TextStatus = "encrypted"
 	TextDamaged     TextStatus = "damaged"
 	TextTooLarge    TextStatus = "too_large"
+	// TextPartial is for a document with an unreadable part, such as a scanned page or a damaged attachment. Its other text is searchable.
+	TextPartial TextStatus = "partial"
 )
 
 // GetTextStatus returns the status of key at the newest version for which its text has been examined. It

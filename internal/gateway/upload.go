@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding"
+	"encoding/binary"
 	"hash"
 	"time"
 
@@ -83,8 +84,11 @@ func (g *Gateway) beginPart(ctx context.Context, request *quirev1.UploadPartRequ
 	if len(request.PreviousPart) == 0 {
 		epoch, err := g.getLeaseEpoch(ctx)
 		initialState, _ := newResumableHash().MarshalBinary()
-		legacyTypes := writedigest.DetectLegacyTypes(request.Data)
-		return &gatewaypb.UploadToken{LeaseEpoch: epoch, StartState: initialState, DetectedType: contenttype.DetectType(request.Data), LegacyTypes: legacyTypes[:]}, err
+		part := &gatewaypb.UploadToken{LeaseEpoch: epoch, StartState: initialState}
+		if setDetectedTypes(part, request.Data); len(request.Data) < contenttype.HeadBytes {
+			part.Head = request.Data
+		}
+		return part, err
 	}
 	previous, err := g.openToken(ctx, "previous_part", request.PreviousPart)
 	if err != nil {
@@ -97,7 +101,24 @@ func (g *Gateway) beginPart(ctx context.Context, request *quirev1.UploadPartRequ
 	if len(request.Sha256State) > 0 {
 		part.StartState = request.Sha256State
 	}
+	if offset := getHashedByteCount(part.StartState); offset < contenttype.HeadBytes {
+		part.Head = request.Data[:min(len(request.Data), contenttype.HeadBytes-int(offset))]
+	}
 	return part, nil
+}
+
+// getHashedByteCount returns the input length with which a marshaled SHA-256 state ends, or 0 if state is too short.
+func getHashedByteCount(state []byte) uint64 {
+	const lengthBytes = 8
+	if len(state) < lengthBytes {
+		return 0
+	}
+	return binary.BigEndian.Uint64(state[len(state)-lengthBytes:])
+}
+
+func setDetectedTypes(token *gatewaypb.UploadToken, head []byte) {
+	legacyTypes := writedigest.DetectLegacyTypes(head)
+	token.DetectedType, token.LegacyTypes = contenttype.DetectType(head), legacyTypes[:]
 }
 
 // FinishUpload verifies that parts form one body, and returns its handle.
@@ -108,6 +129,7 @@ func (g *Gateway) FinishUpload(ctx context.Context, request *quirev1.FinishUploa
 	digest := newResumableHash()
 	state, _ := digest.MarshalBinary()
 	handle := &gatewaypb.UploadToken{DetectedType: contenttype.DetectType(nil)}
+	var head []byte
 	for index, sealed := range request.Parts {
 		part, err := g.openToken(ctx, "a part", sealed)
 		if err != nil {
@@ -121,6 +143,10 @@ func (g *Gateway) FinishUpload(ctx context.Context, request *quirev1.FinishUploa
 		}
 		state = part.EndState
 		handle.Chunks = append(handle.Chunks, part.Chunks...)
+		head = append(head, part.Head...)
+	}
+	if len(head) > 0 {
+		setDetectedTypes(handle, head)
 	}
 	if err := digest.UnmarshalBinary(state); err != nil {
 		return nil, err

@@ -156,7 +156,7 @@ func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, er
 	descriptor.ContentType, descriptor.Metadata = cmp.Or(put.ContentType, detectedType), put.Metadata
 	descriptor.IsTypeDeclared, descriptor.ChangeTimeMs = put.ContentType != "", uint64(time.Now().UnixMilli())
 	descriptor.WriteTimeMs = cmp.Or(put.WriteTimeMs, descriptor.ChangeTimeMs)
-	setTextFlags(descriptor, put.ContentType, detectedType)
+	setTextFlags(descriptor, detectedType)
 	return body, checkExpectedHash(put.ExpectedSha256, descriptor.SHA256[:])
 }
 
@@ -170,7 +170,6 @@ func replaceAttributes(source value, attributes *quirev1.Attributes) (value, err
 	}
 	body.descriptor.ContentType = cmp.Or(attributes.ContentType, body.descriptor.ContentType)
 	body.descriptor.IsTypeDeclared = body.descriptor.IsTypeDeclared || attributes.ContentType != ""
-	applyDeclaredType(&body.descriptor, attributes.ContentType)
 	body.descriptor.Metadata = attributes.Metadata
 	if source.body != nil {
 		return value{body: &body}, nil

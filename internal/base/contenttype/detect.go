@@ -2,10 +2,12 @@ package contenttype
 
 import (
 	"bytes"
-	"mime"
 	"net/http"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // HeadBytes is the length of the start of a body that decides its type.
@@ -30,65 +32,54 @@ const Opaque = "application/x-binary"
 
 // DetectType is http.DetectContentType with more document formats. It also takes text for text if it
 // starts like the signature of a binary format, as "BMW" does, or has a vertical tab or a Ctrl-Z.
+// The text index never reads a body that this function once took for binary: see object.Descriptor.IsBinary.
 func DetectType(body []byte) string {
 	head := body[:min(len(body), HeadBytes)]
-	switch detected := http.DetectContentType(head); {
-	case bytes.HasPrefix(bytes.TrimLeft(head, "\ufeff \t\r\n"), []byte("%PDF-")): // PDF readers accept such leading bytes.
+	detected, text := http.DetectContentType(head), head
+	if HasUTF16Mark(head) {
+		text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), head) // The decoder substitutes U+FFFD for invalid input.
+	}
+	switch text = TrimLeadingSpace(text); {
+	case bytes.HasPrefix(text, []byte("%PDF-")):
 		return PDF
-	case detected == "application/postscript", detected != PlainText && strings.HasPrefix(detected, "text/"):
+	case bytes.HasPrefix(text, []byte(`{\rtf`)):
+		return RTF
+	case detected == "application/postscript", detected == HTML, detected == XML:
 		return detected
 	case bytes.HasPrefix(head, []byte("\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1")):
 		return CompoundFile
-	case bytes.HasPrefix(head, []byte(`{\rtf`)):
-		return RTF
-	case hasMailHeader(head):
+	case hasMailHeader(text, len(head) == HeadBytes):
 		return Mail
+	case strings.HasPrefix(detected, "text/"):
+		return detected
 	case detected != PlainText && slices.ContainsFunc(head, isBinaryByte):
 		return detected
 	}
 	return PlainText
 }
 
+// HasUTF16Mark reports whether body starts with a byte order mark of UTF-16.
+func HasUTF16Mark(body []byte) bool {
+	return bytes.HasPrefix(body, []byte("\xff\xfe")) || bytes.HasPrefix(body, []byte("\xfe\xff"))
+}
+
+// TrimLeadingSpace removes the UTF-8 byte order mark and the white space that may precede a document.
+func TrimLeadingSpace(body []byte) []byte { return bytes.TrimLeft(body, "\ufeff \t\r\n") }
+
 // isBinaryByte accepts the control characters other than BEL through CR, Ctrl-Z and ESC.
 func isBinaryByte(value byte) bool {
 	return value < ' ' && (value < '\a' || value > '\r') && value != 0x1a && value != 0x1b
 }
 
-var mailFieldNames = []string{"from", "received", "return-path", "delivered-to", "mime-version", "message-id", "dkim-signature", "arc-seal", "x-mozilla-status"}
-
-// hasMailHeader reports whether head starts with at least two header fields, one of them specific to mail.
-// If the header continues beyond head, a recipient field is sufficient.
-func hasMailHeader(head []byte) bool {
-	isTruncated := len(head) == HeadBytes
-	head = bytes.TrimPrefix(head, []byte("\ufeff"))
-	if bytes.HasPrefix(head, []byte("From ")) {
-		_, head, _ = bytes.Cut(head, []byte("\n"))
-	}
-	fieldCount, hasMailField, hasRecipientField := 0, false, false
-	for line := range bytes.Lines(head) {
-		if isContinuation := fieldCount > 0 && (line[0] == ' ' || line[0] == '\t'); isContinuation {
-			continue
-		}
-		nameBytes := slices.IndexFunc(line, func(value byte) bool { return value <= ' ' || value > '~' || value == ':' })
-		if nameBytes < 0 {
-			break
-		}
-		if nameBytes == 0 || line[nameBytes] != ':' {
-			return hasMailField && fieldCount > 1 && len(bytes.TrimSpace(line)) == 0
-		}
-		fieldCount++
-		hasRecipientField = hasRecipientField || bytes.HasPrefix(line, []byte("To:")) || bytes.HasPrefix(line, []byte("Cc:"))
-		hasMailField = hasMailField || slices.ContainsFunc(mailFieldNames, func(name string) bool { return bytes.EqualFold(line[:nameBytes], []byte(name)) })
-	}
-	return hasMailField && fieldCount > 1 || isTruncated && (hasMailField || hasRecipientField)
+// GetMediaType returns contentType in lower case and without its parameters, which may be malformed.
+func GetMediaType(contentType string) string {
+	mediaType, _, _ := strings.Cut(contentType, ";")
+	return strings.ToLower(strings.TrimSpace(mediaType))
 }
 
 // IsTextType reports whether contentType declares text, whatever the bytes of the body.
 func IsTextType(contentType string) bool {
-	if strings.HasPrefix(contentType, "text/") {
-		return true
-	}
-	mediaType, _, _ := mime.ParseMediaType(contentType)
+	mediaType := GetMediaType(contentType)
 	switch strings.TrimPrefix(mediaType[strings.LastIndexAny(mediaType, "/+")+1:], "x-") {
 	case "json", "ndjson", "xml", "javascript", "yaml", "toml", "sql", "sh":
 		return true

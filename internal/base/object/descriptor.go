@@ -23,6 +23,7 @@ const (
 	flagChangeTime
 	flagDeclaredType
 	flagDocument
+	flagBinary
 )
 
 // commonContentTypes are encoded as their index plus one. The list is part of the stored format:
@@ -56,11 +57,11 @@ type Descriptor struct {
 	ContentType string
 	// IsTypeDeclared is set if a caller stated ContentType, which is otherwise detected from the body.
 	IsTypeDeclared bool
-	// IsText is set with the content type, and selects the body for the full-text index.
-	IsText bool
-	// IsDocument selects a body whose text must be extracted from a container, such as PDF or ZIP.
-	IsDocument bool
-	Metadata   map[string]string
+	// IsText, IsDocument and IsBinary record whether the gateway detected text, a container such as PDF or ZIP,
+	// or neither. Releases through 0.3.0 never set IsBinary, and let the declared type change the other two, so
+	// those only estimate the cost of indexing the body.
+	IsText, IsDocument, IsBinary bool
+	Metadata                     map[string]string
 	// WriteTimeMs is the Unix time that the put stated, or that of its gateway's clock. No decision depends on it.
 	WriteTimeMs uint64
 	// ChangeTimeMs is the Unix time, by the gateway's clock, of the put, move or copy that last wrote
@@ -78,6 +79,9 @@ func (d *Descriptor) Append(buffer []byte) []byte {
 	}
 	if d.IsDocument {
 		flags |= flagDocument
+	}
+	if d.IsBinary {
+		flags |= flagBinary
 	}
 	if len(d.Chunks) == 0 {
 		flags |= flagInline
@@ -159,7 +163,10 @@ func (d *Descriptor) readScalarFields(reader *codec.Reader) (flags byte, err err
 		return 0, fmt.Errorf("descriptor has format version %d, expected %d: %w", version, descriptorFormatVersion, codec.ErrMalformed)
 	}
 	flags = reader.ReadUint8()
-	*d = Descriptor{IsText: flags&flagText != 0, IsDocument: flags&flagDocument != 0, IsTypeDeclared: flags&flagDeclaredType != 0, Size: reader.ReadUvarint()}
+	*d = Descriptor{
+		IsText: flags&flagText != 0, IsDocument: flags&flagDocument != 0, IsBinary: flags&flagBinary != 0,
+		IsTypeDeclared: flags&flagDeclaredType != 0, Size: reader.ReadUvarint(),
+	}
 	copy(d.SHA256[:], reader.ReadFixed(sha256.Size))
 	switch typeCode := int(reader.ReadUint8()); {
 	case typeCode == 0:

@@ -15,6 +15,7 @@ func drawDescriptor(t *rapid.T) Descriptor {
 		SHA256:         HashBundle([]byte(rapid.String().Draw(t, "content"))),
 		ContentType:    rapid.OneOf(rapid.SampledFrom(commonContentTypes), rapid.String()).Draw(t, "type"),
 		IsText:         rapid.Bool().Draw(t, "isText"),
+		IsBinary:       rapid.Bool().Draw(t, "isBinary"),
 		IsDocument:     rapid.Bool().Draw(t, "isDocument"),
 		WriteTimeMs:    rapid.Uint64().Draw(t, "writeTimeMs"),
 		ChangeTimeMs:   rapid.Uint64().Draw(t, "changeTimeMs"),

@@ -35,6 +35,8 @@ type UploadToken struct {
 	EndState   []byte `protobuf:"bytes,5,opt,name=end_state,json=endState,proto3" json:"end_state,omitempty"`
 	// For a handle.
 	Sha256 []byte `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// For a part: its share of the bytes that decide the type, unless it has all of them.
+	Head []byte `protobuf:"bytes,14,opt,name=head,proto3" json:"head,omitempty"`
 	// The types that earlier releases detect, which are part of their write digests. See package writedigest.
 	LegacyTypes   []string `protobuf:"bytes,15,rep,name=legacy_types,json=legacyTypes,proto3" json:"legacy_types,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -109,6 +111,13 @@ func (x *UploadToken) GetEndState() []byte {
 func (x *UploadToken) GetSha256() []byte {
 	if x != nil {
 		return x.Sha256
+	}
+	return nil
+}
+
+func (x *UploadToken) GetHead() []byte {
+	if x != nil {
+		return x.Head
 	}
 	return nil
 }
@@ -480,7 +489,7 @@ var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\n" +
-	"(internal/gateway/gatewaypb/gateway.proto\x12\x16quire.internal.gateway\"\xe4\x01\n" +
+	"(internal/gateway/gatewaypb/gateway.proto\x12\x16quire.internal.gateway\"\xf8\x01\n" +
 	"\vUploadToken\x12\x1f\n" +
 	"\vlease_epoch\x18\x01 \x01(\x04R\n" +
 	"leaseEpoch\x12\x16\n" +
@@ -489,7 +498,8 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\vstart_state\x18\x04 \x01(\fR\n" +
 	"startState\x12\x1b\n" +
 	"\tend_state\x18\x05 \x01(\fR\bendState\x12\x16\n" +
-	"\x06sha256\x18\x06 \x01(\fR\x06sha256\x12!\n" +
+	"\x06sha256\x18\x06 \x01(\fR\x06sha256\x12\x12\n" +
+	"\x04head\x18\x0e \x01(\fR\x04head\x12!\n" +
 	"\flegacy_types\x18\x0f \x03(\tR\vlegacyTypes\"\xb6\x01\n" +
 	"\x11BeginWriteRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +

@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"mime"
 	"strings"
@@ -18,22 +19,28 @@ const DefaultCharset = "utf-8"
 // GetCharset returns the canonical name of the encoding that decodes a body without a byte order
 // mark. It is "utf-8" unless contentType declares another charset of the WHATWG Encoding Standard.
 // It is the only part of contentType that affects the terms.
-func GetCharset(contentType string) string {
+func GetCharset(contentType string) string { return cmp.Or(FindCharset(contentType), DefaultCharset) }
+
+// FindCharset returns the canonical name of the charset of contentType, or "" if it has none with a decoder.
+func FindCharset(contentType string) string {
 	_, suffix, hasParameters := strings.Cut(contentType, ";")
-	if !hasParameters || suffix == " charset=utf-8" {
+	if !hasParameters {
+		return ""
+	}
+	if suffix == " charset=utf-8" {
 		return DefaultCharset
 	}
 	_, parameters, err := mime.ParseMediaType(contentType)
 	if err != nil {
-		return DefaultCharset
+		return ""
 	}
 	declared, err := htmlindex.Get(parameters["charset"])
 	if err != nil {
-		return DefaultCharset
+		return ""
 	}
 	name, err := htmlindex.Name(declared)
 	if err != nil || name == "replacement" { // That decoder discards the whole body.
-		return DefaultCharset
+		return ""
 	}
 	return name
 }

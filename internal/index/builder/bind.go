@@ -60,7 +60,7 @@ func (b *changeBinder) addChange(key string, version uint64, encodedDescriptor [
 		change.Size = descriptor.Size
 	}
 	b.changes = append(b.changes, change)
-	if !extraction.IsCandidate(&descriptor) || b.err != nil {
+	if change.IsDelete || !extraction.IsCandidate(&descriptor) || b.err != nil {
 		return
 	}
 	index := b.pendingCount

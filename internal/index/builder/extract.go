@@ -23,15 +23,25 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document 
 		if !extraction.IsPlainText(body.content, variant) {
 			return l.addExtractedText(ctx, writer, document, body.content, variant)
 		}
-		writer.AddBytes(document, body.content, extraction.GetPlainTextType(body.content, descriptor.ContentType))
+		writer.AddBytes(document, body.content, extraction.GetBufferedTextType(body.content, descriptor.ContentType))
 		return nil
 	}
-	reader := bufio.NewReader(&chunkReader{ctx: ctx, blobs: l.host.config.Blobs, limiter: limiter, chunks: descriptor.Chunks})
+	openBody := func() io.Reader {
+		return &chunkReader{ctx: ctx, blobs: l.host.config.Blobs, limiter: limiter, chunks: descriptor.Chunks}
+	}
+	reader := bufio.NewReader(openBody())
 	switch head, err := reader.Peek(contenttype.HeadBytes); {
 	case err != nil:
 		return err
 	case extraction.IsPlainText(head, variant):
-		return l.addLongText(writer, document, reader, extraction.GetPlainTextType(head, descriptor.ContentType))
+		textType, err := extraction.GetPlainTextType(head, descriptor.ContentType, openBody)
+		if err != nil {
+			return err
+		}
+		return l.addLongText(writer, document, reader, textType)
+	case extraction.IsBinary(head, variant):
+		writer.AddSkipped(document, string(extraction.NotText))
+		return nil
 	case descriptor.Size > extraction.MaxDocumentBytes:
 		writer.AddSkipped(document, string(extraction.TooLarge))
 		return nil
@@ -47,14 +57,19 @@ func (l *lineage) addExtractedText(ctx context.Context, writer *segment.Writer, 
 	var text bytes.Buffer
 	var reason extraction.SkipReason
 	switch err := l.host.config.Extractor.WriteText(ctx, &text, content, variant); {
-	case errors.As(err, &reason):
-		writer.AddSkipped(document, string(reason))
-	case err != nil:
+	case err != nil && !errors.As(err, &reason):
 		return err
+	case err != nil && reason != extraction.Partial:
+		writer.AddSkipped(document, string(reason))
 	case text.Len() > maxBufferedBodyBytes:
-		return l.addLongText(writer, document, &text, "")
+		if err := l.addLongText(writer, document, &text, ""); err != nil {
+			return err
+		}
 	default:
 		writer.AddBytes(document, text.Bytes(), "")
+	}
+	if reason == extraction.Partial {
+		writer.MarkPartial()
 	}
 	return nil
 }

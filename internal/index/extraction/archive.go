@@ -26,6 +26,8 @@ const (
 type archive struct {
 	*extractor
 	files []*zip.File
+	// patternsByName maps the lower-case name of a part to its entry in patternsByPartType.
+	patternsByName map[string]string
 	// reason is set by the first part that fails.
 	reason SkipReason
 }
@@ -39,7 +41,8 @@ func (e *extractor) extractArchive(body []byte) SkipReason {
 	if reader == nil {
 		return Damaged
 	}
-	switch a := (&archive{extractor: e, files: reader.File}); {
+	a := &archive{extractor: e, files: reader.File}
+	switch a.readPartTypes(); {
 	case a.hasPart("word/document*.xml"):
 		return a.writeParts(getOfficeRole, "word/document*.xml", "word/footnotes.xml", "word/endnotes.xml", "word/comments.xml",
 			"word/header*.xml", "word/footer*.xml", "word/diagrams/data*.xml", "word/charts/chart*.xml")
@@ -60,10 +63,11 @@ func (e *extractor) extractArchive(body []byte) SkipReason {
 
 func (a *archive) hasPart(pattern string) bool { return len(a.findParts(pattern)) > 0 }
 
-// findParts returns the files that match pattern, with slide2.xml before slide10.xml.
+// findParts returns the files that match pattern by name or by type, with slide2.xml before slide10.xml.
 func (a *archive) findParts(pattern string) (parts []*zip.File) {
 	for _, file := range a.files {
-		if isMatch, _ := path.Match(pattern, strings.ReplaceAll(file.Name, `\`, "/")); isMatch {
+		name := strings.ReplaceAll(file.Name, `\`, "/")
+		if isMatch, _ := path.Match(pattern, name); isMatch || a.patternsByName[strings.ToLower(name)] == pattern {
 			parts = append(parts, file)
 		}
 	}

@@ -69,7 +69,6 @@ func listExamples() []example {
 		{"mail with a long recipient list first", []byte("To: " + strings.Repeat(",\n ", 200) + "b\nFrom: a\nContent-Transfer-Encoding: base64\n\ndHdv"), "to b from a two"},
 		{"attached mail without a sender", []byte("From: a\nContent-Type: message/rfc822\n\nContent-Transfer-Encoding: base64\n\ndHdv"), "from a two"},
 		{"mail without a final boundary", []byte(multipartHeader + "--b\n\none\n"), "from a one"},
-		{"mail with a footer after base64", []byte("From: a\nContent-Transfer-Encoding: base64\n\ndHdv\n____\n"), "from a two"},
 		{"xhtml with an encoding", []byte("<?xml version='1.0' encoding='ISO-8859-1'?><html>K\xfcndigung"), "kundigung"},
 		{"text that starts like mail", []byte("from: a\nto: b"), "from a to b"},
 	}
@@ -81,7 +80,7 @@ func TestTextOfExamples(t *testing.T) {
 		example{"pdf after a byte order mark and a line break", append([]byte("\ufeff\r\n"), extractiontest.BuildPDF("text")...), "text"},
 		example{"pdf with character spacing", extractiontest.BuildPDFFromStream(
 			"BT /F1 10 Tf 72 700 Td (An) Tj 2.5 Tc (yw) Tj 0 Tc [250 (ord)] TJ 0 -14 Td 2 Tc (TITLE) Tj ET", "", ""), "any word title"},
-		example{"pdf with a hyphen", extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td (the fore-) Tj 0 -14 Td (cast is) Tj ET", "", ""), "the forecast is fore cast"},
+		example{"pdf with a hyphen", extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td (the fore-) Tj 0 -14 Td (cast is) Tj ET", "", ""), "the forecast is the fore cast is"},
 	) {
 		t.Run(test.name, func(t *testing.T) {
 			expectTerms(t, test.body, Variant{}, test.expected)

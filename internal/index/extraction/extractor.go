@@ -32,12 +32,15 @@ type extractor struct {
 	budget budget
 	// nestingDepth counts the enclosing parts of mail.
 	nestingDepth int
+	// isPartial is set once the text of a part of the document has been omitted.
+	isPartial bool
+	asides    asideStack
 	// err ends the extraction, also from within an attachment. It is TooLarge or transient.
 	err error
 }
 
 // WriteText writes the text of body to output as UTF-8. The error is a SkipReason if body has no
-// text to index, in which case the caller must discard what was written.
+// text to index, in which case the caller must discard what was written, or Partial if the text is incomplete.
 func WriteText(ctx context.Context, output io.Writer, body []byte, variant Variant) error {
 	return writeTextWithBudget(ctx, output, body, variant, defaultBudget)
 }
@@ -54,6 +57,9 @@ func writeTextWithBudget(ctx context.Context, output io.Writer, body []byte, var
 	}()
 	e := extractor{ctx: ctx, output: bufio.NewWriter(output), budget: limits}
 	reason := e.extractBody(body, variant)
+	if e.isPartial {
+		reason = cmp.Or(reason, Partial)
+	}
 	if err = cmp.Or(e.err, e.output.Flush()); err == nil && reason != "" {
 		return reason
 	}
@@ -66,11 +72,11 @@ func (e *extractor) extractBody(body []byte, variant Variant) SkipReason {
 	case contenttype.PlainText:
 		e.writeBytes(decodeText(body, variant.Charset))
 	case contenttype.HTML:
-		e.extractHTML(body, variant.Charset)
+		e.extractHTML(body, variant)
 	case contenttype.Mail:
 		return e.extractMailbox(body, variant.Charset)
 	case contenttype.RTF:
-		return e.extractRTF(body)
+		return e.extractRTF(body, variant.Charset)
 	case contenttype.PDF:
 		return e.extractPDF(body)
 	case contenttype.Zip:
@@ -99,13 +105,13 @@ func (e *extractor) chargeBytes(remainingBytes *int, byteCount int) bool {
 
 func (e *extractor) writeBytes(text []byte) {
 	if e.chargeBytes(&e.budget.textBytes, len(text)) {
-		_, e.err = e.output.Write(text)
+		_, e.err = e.getWriter().Write(text)
 	}
 }
 
 func (e *extractor) writeString(text string) {
 	if e.chargeBytes(&e.budget.textBytes, len(text)) {
-		_, e.err = e.output.WriteString(text)
+		_, e.err = io.WriteString(e.getWriter(), text)
 	}
 }
 
@@ -117,4 +123,16 @@ func decodeText(body []byte, charset string) []byte {
 	// A bytes.Reader does not fail, and the decoders substitute U+FFFD for invalid input.
 	text, _ := io.ReadAll(analysis.NewDecodingReader(bytes.NewReader(body), charset))
 	return text
+}
+
+// applyByteOrderMark returns body in an encoding that extends ASCII, without a byte order mark and leading
+// white space, and its charset. A mark overrides declaredCharset.
+func applyByteOrderMark(body []byte, declaredCharset string) (content []byte, charset string) {
+	switch charset = declaredCharset; {
+	case contenttype.HasUTF16Mark(body):
+		body, charset = decodeText(body, ""), analysis.DefaultCharset
+	case bytes.HasPrefix(body, []byte("\ufeff")):
+		charset = analysis.DefaultCharset
+	}
+	return contenttype.TrimLeadingSpace(body), charset
 }

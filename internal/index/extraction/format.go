@@ -2,7 +2,6 @@ package extraction
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
@@ -10,23 +9,17 @@ import (
 	"github.com/palisade-docs/quire/internal/index/analysis"
 )
 
-// legacyTypePrefixes select the objects of releases up to 0.2.0 that may have text although their
-// descriptors have no flag for it.
-var legacyTypePrefixes = []string{
-	contenttype.PDF, contenttype.Zip, contenttype.Mail, "application/vnd.openxmlformats-officedocument.", "application/vnd.oasis.opendocument.",
-	"application/vnd.ms-", "application/msword", "application/rtf", "application/mbox", "application/x-subrip", "application/x-shellscript",
-}
-
 // IsCandidate reports whether the body of descriptor must be read to index it. Others are NotText.
 func IsCandidate(descriptor *object.Descriptor) bool {
-	return descriptor.IsText || descriptor.IsDocument ||
-		slices.ContainsFunc(legacyTypePrefixes, func(prefix string) bool { return strings.HasPrefix(descriptor.ContentType, prefix) })
+	return contenttype.GetMediaType(descriptor.ContentType) != contenttype.Opaque && (!descriptor.IsBinary || contenttype.IsTextType(descriptor.ContentType))
 }
 
 // Variant is all that affects the text of a body besides its bytes. It is comparable.
 type Variant struct {
 	// Charset is empty unless the content type declares one other than UTF-8.
 	Charset string
+	// HasUTF8Label is set if the charset of the content type is UTF-8.
+	HasUTF8Label bool
 	// IsHTML is set if the content type declares HTML.
 	IsHTML bool
 	// IsText makes a body plain text even if it has binary bytes.
@@ -36,14 +29,21 @@ type Variant struct {
 // PlainVariant is the Variant of most text.
 var PlainVariant = Variant{IsText: true}
 
-// GetVariant returns the Variant of the body of descriptor.
+// GetVariant returns the Variant of the body of descriptor. It depends only on the content type.
 func GetVariant(descriptor *object.Descriptor) Variant {
-	mediaType, _, _ := strings.Cut(descriptor.ContentType, ";")
-	variant := Variant{IsText: descriptor.IsText, IsHTML: strings.EqualFold(mediaType, "text/html") || strings.EqualFold(mediaType, "application/xhtml+xml")}
-	if charset := analysis.GetCharset(descriptor.ContentType); charset != analysis.DefaultCharset {
+	mediaType := contenttype.GetMediaType(descriptor.ContentType)
+	variant := Variant{IsText: contenttype.IsTextType(mediaType), IsHTML: mediaType == "text/html" || mediaType == "application/xhtml+xml"}
+	if charset := analysis.FindCharset(descriptor.ContentType); charset == analysis.DefaultCharset {
+		variant.HasUTF8Label = true
+	} else {
 		variant.Charset = charset
 	}
 	return variant
+}
+
+// IsBinary reports whether a body is NotText whatever follows head, its first contenttype.HeadBytes.
+func IsBinary(head []byte, variant Variant) bool {
+	return detectFormat(head, variant) == contenttype.Binary
 }
 
 // IsPlainText reports whether a body is its own text, and needs no WriteText. head is the body or at
@@ -57,12 +57,12 @@ func detectFormat(body []byte, variant Variant) string {
 	switch detected := contenttype.DetectType(body); {
 	case contenttype.IsDocumentType(detected), detected == contenttype.RTF:
 		return detected
+	case !variant.IsText && !variant.IsHTML && !strings.HasPrefix(detected, "text/"):
+		return contenttype.Binary
 	case variant.IsHTML, detected == contenttype.HTML, hasHTMLRoot(body, detected):
 		return contenttype.HTML
-	case variant.IsText, strings.HasPrefix(detected, "text/"):
-		return contenttype.PlainText
 	}
-	return contenttype.Binary
+	return contenttype.PlainText
 }
 
 // hasHTMLRoot recognizes the HTML that DetectType misses: after a byte order mark or an XML

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"mime"
+	"slices"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -14,13 +15,50 @@ import (
 // maxMetaOffset bounds the search for a charset declaration. Word writes long markup before it.
 const maxMetaOffset = 8 << 10
 
-// extractHTML uses a tokenizer and builds no tree, so that its memory is independent of the nesting.
-func (e *extractor) extractHTML(body []byte, charset string) {
+// extractHTML writes the visible text. It adds the source if that text may lack what the author wrote: after an
+// unclosed script, and in Markdown, XML or code that only starts like HTML. The content type of an object cannot
+// decide this, since a detected type becomes a declared one in a copy by another tool. That of a mail part can.
+func (e *extractor) extractHTML(body []byte, variant Variant) {
+	charset := variant.Charset
 	if charset == "" {
 		charset = cmp.Or(findMetaCharset(body[:min(len(body), maxMetaOffset)]), findXMLEncoding(body))
+		if charset != "" && variant.HasUTF8Label {
+			if isConfirmed, _ := confirmUTF8Label(bytes.NewReader(body)); isConfirmed { // A bytes.Reader does not fail.
+				charset = analysis.DefaultCharset
+			}
+		}
 	}
-	tokenizer := html.NewTokenizer(analysis.NewDecodingReader(bytes.NewReader(body), charset))
-	isHidden := false
+	newTokenizer := func() *html.Tokenizer {
+		return html.NewTokenizer(analysis.NewDecodingReader(bytes.NewReader(body), charset))
+	}
+	isMailPart := e.nestingDepth > 0 && variant.IsHTML
+	if isHidden := e.writeVisibleText(newTokenizer()); isHidden || !isMailPart && startsWithFragment(newTokenizer()) {
+		e.writeBreak()
+		e.writeBytes(decodeText(body, charset))
+	}
+}
+
+// startsWithFragment reports whether the input starts with markup other than the start of an HTML document.
+func startsWithFragment(tokenizer *html.Tokenizer) bool {
+	for hasComment := false; ; {
+		switch kind := tokenizer.Next(); kind {
+		case html.CommentToken: // An XML declaration is one too.
+			hasComment = true
+		case html.TextToken, html.ErrorToken:
+			if kind == html.ErrorToken || len(bytes.TrimSpace(tokenizer.Raw())) > 0 {
+				return hasComment
+			}
+		case html.DoctypeToken:
+			return !bytes.HasPrefix(bytes.ToLower(tokenizer.Text()), []byte("html"))
+		default:
+			return !slices.Contains([]atom.Atom{atom.Html, atom.Head, atom.Meta, atom.Body}, tokenizer.Token().DataAtom)
+		}
+	}
+}
+
+// writeVisibleText builds no tree, so that its memory is independent of the nesting. isHidden is set if
+// the input ends within a script or a style.
+func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer) (isHidden bool) {
 	for kind := tokenizer.Next(); kind != html.ErrorToken && e.err == nil; kind = tokenizer.Next() {
 		switch kind {
 		case html.TextToken:
@@ -40,6 +78,7 @@ func (e *extractor) extractHTML(body []byte, charset string) {
 		default:
 		}
 	}
+	return isHidden
 }
 
 // findMetaCharset returns the charset that a meta element declares, or "". The function for this in

@@ -3,10 +3,10 @@ package extraction
 import (
 	"bytes"
 	"cmp"
-	"encoding/base64"
 	"errors"
 	"io"
 	"mime"
+	"slices"
 	"strings"
 
 	"github.com/emersion/go-message"
@@ -34,30 +34,13 @@ var transportFieldPrefixes = []string{
 	"x-", "arc-", "content-", "dkim-", "list-", "thread-", "received", "return-path", "authentication-results", "mime-version", "references", "in-reply-to",
 }
 
-// extractMailbox extracts one message, or each message of an mbox file.
-func (e *extractor) extractMailbox(body []byte, charset string) SkipReason {
-	if body = bytes.TrimPrefix(body, []byte("\ufeff")); !bytes.HasPrefix(body, []byte("From ")) {
-		return e.extractMessage(body, charset)
-	}
-	for entry := range bytes.SplitSeq(body, []byte("\nFrom ")) {
-		if _, encoded, _ := bytes.Cut(entry, []byte("\n")); e.err == nil && contenttype.DetectType(encoded) == contenttype.Mail {
-			_ = e.extractMessage(encoded, charset) // A damaged message does not exclude the others.
-		} else {
-			e.writeString("\nFrom ")
-			e.writeBytes(entry)
-			e.writeBreak()
-		}
-	}
-	return ""
-}
-
 // extractMessage applies charset to the header fields, and to the text parts that declare none.
 func (e *extractor) extractMessage(encoded []byte, charset string) SkipReason {
 	// An unknown transfer encoding is an error with a usable entity.
-	if entity, _ := message.Read(bytes.NewReader(encoded)); entity != nil {
+	if entity, _ := message.Read(bytes.NewReader(normalizeMessage(encoded))); entity != nil {
 		return e.extractEntity(entity, charset)
 	}
-	e.writeBytes(decodeText(encoded, charset)) // The body is plain text that only starts like a header.
+	e.writeUnparsedMail(encoded, charset) // The header is malformed, or the body is plain text that only starts like one.
 	return ""
 }
 
@@ -82,8 +65,8 @@ nextField:
 	e.writeString(fileName + "\n")
 }
 
-// extractEntity returns Damaged if malformed MIME makes text of the message unreadable. It skips the
-// attachments that have no text or are damaged.
+// extractEntity returns Damaged if malformed MIME makes text of the message unreadable. It sets isPartial
+// for an unreadable attachment.
 func (e *extractor) extractEntity(entity *message.Entity, charset string) SkipReason {
 	e.nestingDepth++
 	defer func() { e.nestingDepth-- }()
@@ -94,30 +77,50 @@ func (e *extractor) extractEntity(entity *message.Entity, charset string) SkipRe
 		return ""
 	}
 	e.writeHeader(entity.Header, charset)
-	if parts := entity.MultipartReader(); parts != nil {
-		return e.extractMultipart(parts, charset)
-	}
-	if encoding := strings.ToLower(entity.Header.Get("Content-Transfer-Encoding")); encoding == "base64" || encoding == "quoted-printable" {
-		charset = "" // It describes the stored bytes, not the decoded ones.
-	}
 	content, err := io.ReadAll(&chargingReader{extractor: e, source: entity.Body})
 	mediaType, parameters, _ := entity.Header.ContentType()
+	entity.Body = bytes.NewReader(content)
+	if parts := entity.MultipartReader(); parts != nil {
+		e.isPartial = e.isPartial || mediaType == "multipart/encrypted"
+		reason := e.extractMultipart(parts, charset)
+		e.writeTextOutsideParts(content, parameters["boundary"], charset)
+		return reason
+	}
+	encoding := strings.ToLower(entity.Header.Get("Content-Transfer-Encoding"))
+	if encoding == "base64" || encoding == "quoted-printable" {
+		charset = "" // It describes the stored bytes, not the decoded ones.
+	}
 	variant := Variant{Charset: charset, IsText: strings.HasPrefix(mediaType, "text/"), IsHTML: mediaType == "text/html"}
 	if variant.IsText && parameters["charset"] != "" {
 		variant.Charset = analysis.DefaultCharset // go-message has decoded the part.
 	}
-	if mediaType == contenttype.Mail {
-		_ = e.extractMailbox(content, charset)
-	} else {
-		_ = e.extractBody(content, variant)
-	}
-	e.writeBreak()
-	// The text is complete without a final boundary, and before a footer that a mailing list appended to base64.
-	_, hasFooter := errors.AsType[base64.CorruptInputError](err)
-	if variant.IsText && err != nil && !errors.Is(err, io.ErrUnexpectedEOF) && !hasFooter {
+	e.extractPart(content, mediaType, variant)
+	// Without a final boundary the text is complete, unless it ends within a group of base64 digits.
+	isComplete := err == nil || errors.Is(err, io.ErrUnexpectedEOF) && encoding != "base64"
+	e.isPartial = e.isPartial || !isComplete || !slices.Contains(supportedEncodings, encoding)
+	// Invalid base64 is common, since mailing lists append a footer to it.
+	if variant.IsText && !isComplete && encoding != "base64" {
 		return Damaged
 	}
 	return ""
+}
+
+// extractPart writes the text of the decoded content of a part, and sets isPartial if some is unreadable.
+func (e *extractor) extractPart(content []byte, mediaType string, variant Variant) {
+	defer e.writeBreak()
+	format := detectFormat(content, variant)
+	if mediaType == contenttype.Mail || format == contenttype.Mail {
+		_ = e.extractMailbox(content, variant.Charset) // An enclosed message has no reason of its own.
+		return
+	}
+	switch e.extractBody(content, variant) {
+	case "":
+		e.isPartial = e.isPartial || (format == contenttype.PlainText || format == contenttype.HTML) && hasEncodedPart(content)
+	case NotText:
+		e.isPartial = e.isPartial || !isMediaOrSignature(mediaType, content)
+	default:
+		e.isPartial = true
+	}
 }
 
 func (e *extractor) extractMultipart(parts message.MultipartReader, charset string) (reason SkipReason) {

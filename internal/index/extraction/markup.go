@@ -14,6 +14,10 @@ const (
 	roleBreak
 	// roleHidden omits everything in the element.
 	roleHidden
+	// roleAside moves the text of the element behind the text that surrounds it.
+	roleAside
+	// roleUnreadable stands for text in another format, which is not extracted.
+	roleUnreadable
 )
 
 // getOfficeRole covers WordprocessingML and DrawingML, which split words over runs at will.
@@ -25,6 +29,10 @@ func getOfficeRole(localName string) elementRole {
 		return roleText | roleBreak
 	case "p", "br", "cr", "tab", "ptab", "noBreakHyphen", "sym", "footnoteReference", "endnoteReference":
 		return roleBreak
+	case "txbxContent":
+		return roleAside
+	case "altChunk", "OLEObject", "oleObj":
+		return roleUnreadable
 	case "Fallback", "moveFrom", "rt", "rPh": // Repeated content, and phonetic guides.
 		return roleHidden
 	}
@@ -35,8 +43,14 @@ func getOpenDocumentRole(localName string) elementRole {
 	switch localName {
 	case "p", "h":
 		return roleText | roleBreak
-	case "s", "tab", "line-break", "note", "annotation", "frame", "title", "desc", "creator":
+	case "s", "tab", "line-break", "title", "desc", "creator":
 		return roleBreak
+	case "annotation":
+		return roleAside
+	case "note", "frame", "custom-shape":
+		return roleAside | roleBreak
+	case "object-ole":
+		return roleUnreadable
 	case "tracked-changes", "binary-data", "ruby-text":
 		return roleHidden
 	}
@@ -59,6 +73,13 @@ func (a *archive) writeParts(getRole func(localName string) elementRole, pattern
 				a.writeBreak()
 				hasText = false
 			}
+			if role&roleAside != 0 && depthChange > 0 {
+				a.openAside()
+			} else if role&roleAside != 0 {
+				a.closeAside()
+				hasText = true // The surrounding text may end within a word.
+			}
+			a.isPartial = a.isPartial || role&roleUnreadable != 0
 		}
 		a.visitTokens(pattern, func(token xml.Token) {
 			switch token := token.(type) {
@@ -73,6 +94,7 @@ func (a *archive) writeParts(getRole func(localName string) elementRole, pattern
 				}
 			}
 		})
+		a.flushAsides()
 	}
 	return a.reason
 }

@@ -3,11 +3,10 @@ package extraction
 import (
 	"fmt"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
+	"unicode/utf8"
 )
 
 const (
@@ -15,6 +14,8 @@ const (
 	// These are day numbers in the 1900 date system.
 	unixEpochDay, epoch1904Day, lastDay = 25569, 1462, 2958465
 	maxFormatDigitCount                 = 30
+	// minDecimalMagnitude is the smallest number that the General format shows without an exponent.
+	minDecimalMagnitude = 1e-9
 )
 
 // numberFormat is the part of a spreadsheet's number format that decides the words of a cell. Digit
@@ -25,8 +26,25 @@ type numberFormat struct {
 	integerDigitCount, decimalDigitCount int
 }
 
-// getLiteralPattern matches the literals, colors and locales of a format code, and its sections after the first.
-var getLiteralPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`"[^"]*"|\[[^]]*]|[\\_*].|;.*|general`) })
+// removeFormatLiterals returns the first section of code without its literals, colors and locales, in linear time.
+func removeFormatLiterals(code string) string {
+	var symbols strings.Builder
+	for code != "" && code[0] != ';' {
+		symbol := code[0]
+		switch code = code[1:]; symbol {
+		case '"':
+			_, code, _ = strings.Cut(code, `"`)
+		case '[':
+			_, code, _ = strings.Cut(code, "]")
+		case '\\', '_', '*':
+			_, byteCount := utf8.DecodeRuneInString(code)
+			code = code[byteCount:]
+		default:
+			symbols.WriteByte(symbol)
+		}
+	}
+	return strings.ReplaceAll(symbols.String(), "general", "")
+}
 
 func getBuiltInFormatCode(id int) string {
 	switch {
@@ -49,7 +67,7 @@ func getBuiltInFormatCode(id int) string {
 }
 
 func parseNumberFormat(code string) numberFormat {
-	code = getLiteralPattern().ReplaceAllString(strings.ToLower(code), "")
+	code = removeFormatLiterals(strings.ToLower(code))
 	switch hasDate, hasTime := strings.ContainsAny(code, "yd"), strings.ContainsAny(code, "hs"); {
 	case hasDate && hasTime:
 		return numberFormat{timeLayout: time.DateTime}
@@ -89,5 +107,9 @@ func (f numberFormat) formatNumber(stored string, hasEpoch1904 bool) string {
 		return stored
 	}
 	// Spreadsheets show 15 significant digits and store 17.
-	return strconv.FormatFloat(number, 'g', 15, 64) + suffix
+	text := strconv.FormatFloat(number, 'g', 15, 64)
+	if rounded, _ := strconv.ParseFloat(text, 64); math.Abs(rounded) >= minDecimalMagnitude && math.Abs(rounded) < 1 {
+		text = strconv.FormatFloat(rounded, 'f', -1, 64)
+	}
+	return text + suffix
 }

@@ -2,18 +2,20 @@ package extraction
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/index/extraction/pdfium"
 )
 
 func (e *extractor) extractPDF(body []byte) SkipReason {
-	hasText := false
-	err := pdfium.VisitPages(e.ctx, body, &e.budget.pdf, func(text string) bool {
-		hasText = hasText || strings.TrimSpace(text) != ""
-		e.writePage(text)
+	hasText, hasOmission := false, false
+	err := pdfium.VisitPages(e.ctx, body, &e.budget.pdf, func(page pdfium.Page) bool {
+		hasText, hasOmission = hasText || strings.TrimSpace(page.Text+page.Annotations) != "", hasOmission || page.HasOmission
+		e.writePage(page)
 		return e.err == nil
 	})
+	e.flushAsides()
 	switch {
 	case errors.Is(err, pdfium.ErrEncrypted):
 		return Encrypted
@@ -25,20 +27,42 @@ func (e *extractor) extractPDF(body []byte) SkipReason {
 		e.err = err
 	case !hasText:
 		return NoTextLayer
+	case hasOmission:
+		e.isPartial = true
 	}
 	return ""
 }
 
-// writePage joins the words that are hyphenated at the end of a line. The file does not say whether such
-// a hyphen belongs to the word, as in "well-known", so the form with the hyphen follows the page.
-func (e *extractor) writePage(text string) {
-	const marker = string(pdfium.LineEndHyphen)
-	e.writeString(strings.ReplaceAll(text, marker, ""))
+const (
+	lineEndHyphen = string(pdfium.LineEndHyphen)
+	// hyphenContextCount is the number of words on each side of a hyphen that writeHyphenatedReadings repeats.
+	hyphenContextCount = 12
+)
+
+// writePage joins the words that are hyphenated at the end of a line.
+func (e *extractor) writePage(page pdfium.Page) {
+	e.writeString(strings.ReplaceAll(page.Text, lineEndHyphen, ""))
 	e.writeBreak()
-	for word := range strings.FieldsSeq(text) {
-		if strings.Contains(word, marker) {
-			e.writeString(strings.ReplaceAll(word, marker, "-"))
+	e.openAside()
+	defer e.closeAside()
+	e.writeString(page.Annotations)
+	if strings.Contains(page.Text, lineEndHyphen) {
+		e.writeHyphenatedReadings(page.Text)
+	}
+}
+
+// writeHyphenatedReadings repeats text with its hyphens, since the file does not say whether one belongs to
+// the word, as in "well-known". Where two are close, it also writes the passage of each with only that hyphen.
+func (e *extractor) writeHyphenatedReadings(text string) {
+	e.writeString(strings.ReplaceAll(text, lineEndHyphen, "-"))
+	hasHyphen := func(word string) bool { return strings.Contains(word, lineEndHyphen) }
+	words := strings.Fields(text)
+	for index, word := range words {
+		before, after := words[max(0, index-hyphenContextCount):index], words[index+1:min(len(words), index+1+hyphenContextCount)]
+		if e.err == nil && hasHyphen(word) && (slices.ContainsFunc(before, hasHyphen) || slices.ContainsFunc(after, hasHyphen)) {
+			passage := slices.Concat(before, []string{strings.ReplaceAll(word, lineEndHyphen, "-")}, after)
 			e.writeBreak()
+			e.writeString(strings.ReplaceAll(strings.Join(passage, " "), lineEndHyphen, ""))
 		}
 	}
 }

@@ -3,20 +3,31 @@ package extraction
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 	"strconv"
 	"unicode/utf16"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
+
+	"github.com/palisade-docs/quire/internal/index/analysis"
 )
 
-const maxFontCount = 1 << 16
+const (
+	maxFontCount = 1 << 16
+	utf8CodePage = 65001
+)
 
 // rtfGroup is the state that a closing brace restores.
 type rtfGroup struct {
 	isHidden bool
-	font     int
+	// isDeleted is set within a deleted revision.
+	isDeleted bool
+	// asideCount is the number of open asides.
+	asideCount int
+	font       int
 	// fallbackCount is the number of characters after a \u that repeat it in the code page.
 	fallbackCount int
 }
@@ -28,29 +39,59 @@ type rtfParser struct {
 	outerGroups []rtfGroup
 
 	documentEncoding encoding.Encoding
-	fontEncodings    map[int]encoding.Encoding
-	defaultFont      int
+	// hasDeclaredEncoding applies documentEncoding to the fonts of the ANSI character set.
+	hasDeclaredEncoding bool
+	fontEncodings       map[int]encoding.Encoding
+	defaultFont         int
 	// undecoded holds text in the encoding of the current font.
 	undecoded     []byte
 	skippedCount  int
 	highSurrogate rune
 }
 
-func (e *extractor) extractRTF(body []byte) SkipReason {
+// extractRTF takes charset as the default code page, or if it is UTF-8, as the encoding of the unescaped bytes above 0x7f.
+// If it is empty, a body with such bytes is written in two readings:
+// the code page, as the format specifies, and UTF-8, which editors and templates insert.
+func (e *extractor) extractRTF(body []byte, charset string) SkipReason {
+	body, charset = applyByteOrderMark(body, charset)
+	reason, hasUnescapedText := e.parseRTF(body, charset)
+	if reason == "" && hasUnescapedText && charset == "" {
+		reason, _ = e.parseRTF(body, analysis.DefaultCharset)
+	}
+	return reason
+}
+
+func (e *extractor) parseRTF(body []byte, charset string) (reason SkipReason, hasUnescapedText bool) {
 	p := rtfParser{extractor: e, input: body, rtfGroup: rtfGroup{fallbackCount: 1}, documentEncoding: charmap.Windows1252, fontEncodings: map[int]encoding.Encoding{}}
-	for len(p.input) > 0 && e.err == nil {
+	isUTF8 := charset == analysis.DefaultCharset
+	if declared, err := htmlindex.Get(charset); err == nil && !isUTF8 {
+		p.documentEncoding, p.hasDeclaredEncoding = declared, true
+	}
+	for reason = Damaged; len(p.input) > 0 && e.err == nil; {
+		if p.input[0] >= utf8.RuneSelf && p.skippedCount <= 0 && !p.isHidden {
+			if hasUnescapedText = true; isUTF8 {
+				p.addText(string(bytes.ToValidUTF8(p.takeWhile(func(_ int, value byte) bool { return value >= utf8.RuneSelf }), []byte("\ufffd"))))
+				continue
+			}
+		}
 		switch value := p.takeBytes(1)[0]; value {
 		case '{':
 			if p.outerGroups = append(p.outerGroups, p.rtfGroup); len(p.outerGroups) > maxNestingDepth {
-				return TooLarge
+				return TooLarge, false
 			}
 		case '}':
 			p.flushText()
-			last := len(p.outerGroups) - 1
-			if last <= 0 {
-				return ""
+			if last := len(p.outerGroups) - 1; last >= 0 {
+				p.rtfGroup, p.outerGroups, p.skippedCount = p.outerGroups[last], p.outerGroups[:last], 0
 			}
-			p.rtfGroup, p.outerGroups, p.skippedCount = p.outerGroups[last], p.outerGroups[:last], 0
+			for len(p.asides.open) > p.asideCount {
+				p.closeAside()
+			}
+			// Text continues after the outermost group in concatenated files, and after an unescaped brace.
+			if len(p.outerGroups) == 0 {
+				reason = ""
+				e.writeBreak()
+			}
 		case '\\':
 			p.parseControl()
 		case '\r', '\n':
@@ -58,7 +99,10 @@ func (e *extractor) extractRTF(body []byte) SkipReason {
 			p.addByte(value)
 		}
 	}
-	return Damaged
+	p.flushText()
+	p.writeBreak()
+	p.flushAsides()
+	return reason, hasUnescapedText
 }
 
 // takeBytes consumes count bytes, or as many as remain.
@@ -79,13 +123,13 @@ func (p *rtfParser) takeWhile(isAccepted func(index int, value byte) bool) []byt
 func (p *rtfParser) addByte(value byte) {
 	if p.skippedCount > 0 {
 		p.skippedCount--
-	} else if !p.isHidden {
+	} else if !p.isHidden && !p.isDeleted {
 		p.undecoded = append(p.undecoded, value)
 	}
 }
 
 func (p *rtfParser) addText(text string) {
-	if p.flushText(); !p.isHidden {
+	if p.flushText(); !p.isHidden && !p.isDeleted {
 		p.writeString(text)
 	}
 }
@@ -103,12 +147,17 @@ func (p *rtfParser) flushText() {
 	p.undecoded = p.undecoded[:0]
 }
 
+// textDestinations are the optional destinations that hold text of the document.
+var textDestinations = [][]byte{[]byte(`\footnote`), []byte(`\shpinst`), []byte(`\annotation`)}
+
 // parseControl consumes what follows a backslash.
 func (p *rtfParser) parseControl() {
 	if word := p.takeWhile(func(_ int, value byte) bool { return (value|0x20)-'a' < 26 }); len(word) > 0 {
 		var parameter int
 		if digits := p.takeWhile(func(index int, value byte) bool { return value-'0' < 10 || index == 0 && value == '-' }); len(digits) > 0 {
 			parameter, _ = strconv.Atoi(string(digits))
+		} else if string(word) == "deleted" {
+			parameter = 1
 		}
 		p.input = bytes.TrimPrefix(p.input, []byte(" "))
 		p.applyControlWord(word, parameter)
@@ -123,8 +172,7 @@ func (p *rtfParser) parseControl() {
 	case `\`, "{", "}":
 		p.addByte(symbol[0])
 	case "*":
-		// Footnotes and text boxes are the optional destinations that hold text of the document.
-		p.isHidden = p.isHidden || !bytes.HasPrefix(p.input, []byte(`\footnote`)) && !bytes.HasPrefix(p.input, []byte(`\shpinst`))
+		p.isHidden = p.isHidden || !slices.ContainsFunc(textDestinations, func(word []byte) bool { return bytes.HasPrefix(p.input, word) })
 	case "~", "\r", "\n":
 		p.addText(" ")
 	case "_":
@@ -134,8 +182,14 @@ func (p *rtfParser) parseControl() {
 
 func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 	switch string(word) {
-	case "par", "line", "tab", "cell", "nestcell", "row", "page", "sect", "column", "emspace", "enspace", "bullet", "footnote", "shptxt", "header", "footer":
+	case "par", "line", "tab", "cell", "nestcell", "row", "page", "sect", "column", "emspace", "enspace", "bullet", "qmspace":
 		p.addText("\n")
+	case "footnote", "annotation", "shptxt", "header", "headerl", "headerr", "headerf", "footer", "footerl", "footerr", "footerf":
+		p.flushText()
+		p.openAside()
+		p.asideCount = len(p.asides.open)
+	case "deleted":
+		p.isDeleted = parameter != 0
 	case "emdash", "endash":
 		p.addText("–")
 	case "lquote", "rquote":
@@ -152,17 +206,17 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		p.addCodeUnit(rune(uint16(parameter)))
 	case "ansicpg":
 		if declared := findEncoding(parameter); declared != nil {
-			p.documentEncoding = declared
+			p.documentEncoding, p.hasDeclaredEncoding = declared, parameter == utf8CodePage
 		}
 	case "fcharset":
-		if len(p.fontEncodings) < maxFontCount {
+		if len(p.fontEncodings) < maxFontCount && (parameter != 0 || !p.hasDeclaredEncoding) {
 			p.fontEncodings[p.font] = findEncoding(codePagesByFontCharset[parameter])
 		}
 	case "deff":
 		p.defaultFont, p.font = parameter, parameter
 	case "plain":
 		p.flushText()
-		p.font = p.defaultFont
+		p.font, p.isDeleted = p.defaultFont, false
 	case "f":
 		p.flushText()
 		p.font = parameter
@@ -183,9 +237,9 @@ func (p *rtfParser) addCodeUnit(unit rune) {
 
 var (
 	codePagesByFontCharset = map[int]int{
-		77: 10000, 128: 932, 129: 949, 134: 936, 136: 950, 161: 1253, 162: 1254, 163: 1258, 177: 1255, 178: 1256, 186: 1257, 204: 1251, 222: 874, 238: 1250,
+		0: 1252, 77: 10000, 128: 932, 129: 949, 134: 936, 136: 950, 161: 1253, 162: 1254, 163: 1258, 177: 1255, 178: 1256, 186: 1257, 204: 1251, 222: 874, 238: 1250,
 	}
-	charsetsByCodePage = map[int]string{866: "ibm866", 932: "shift_jis", 936: "gbk", 949: "euc-kr", 950: "big5", 10000: "macintosh", 65001: "utf-8"}
+	charsetsByCodePage = map[int]string{866: "ibm866", 932: "shift_jis", 936: "gbk", 949: "euc-kr", 950: "big5", 10000: "macintosh", utf8CodePage: "utf-8"}
 )
 
 // findEncoding returns nil for an unknown Windows code page.

@@ -14,6 +14,8 @@ const (
 	Encrypted   SkipReason = "encrypted"
 	Damaged     SkipReason = "damaged"
 	TooLarge    SkipReason = "too_large"
+	// Partial is for a document with a part whose text is unreadable. It is the only reason with which the other text is indexed.
+	Partial SkipReason = "partial"
 )
 
 func (r SkipReason) Error() string { return "the text of the body is not indexed: " + string(r) }

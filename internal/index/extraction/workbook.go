@@ -88,7 +88,7 @@ func (w *workbook) visitValues(pattern, localName string, visit func(element xml
 			isInValue, isInPhoneticGuide = false, isInPhoneticGuide && token.Name.Local != "rPh"
 			if token.Name.Local == localName {
 				visit(element, value)
-				value = value[:0]
+				element, value = xml.StartElement{}, value[:0] // An unmatched end tag must not search the attributes again.
 			}
 		}
 	})

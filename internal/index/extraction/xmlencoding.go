@@ -1,22 +1,63 @@
 package extraction
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/xml"
 	"io"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/index/analysis"
 )
 
 // GetPlainTextType returns the content type with which to tokenize a body for which IsPlainText holds:
-// contentType, unless only an XML declaration in head names an encoding other than UTF-8.
-func GetPlainTextType(head []byte, contentType string) string {
-	if charset := findXMLEncoding(head); charset != "" && analysis.GetCharset(contentType) == analysis.DefaultCharset {
-		return "text/xml; charset=" + charset
+// contentType, unless the encoding in an XML declaration in head applies. openBody returns a reader of the whole body.
+func GetPlainTextType(head []byte, contentType string, openBody func() io.Reader) (string, error) {
+	declared := findXMLEncoding(head)
+	if declared == "" {
+		return contentType, nil
 	}
-	return contentType
+	switch analysis.FindCharset(contentType) {
+	case "":
+	case analysis.DefaultCharset:
+		if isConfirmed, err := confirmUTF8Label(openBody()); isConfirmed || err != nil {
+			return contentType, err
+		}
+	default:
+		return contentType, nil
+	}
+	return "text/xml; charset=" + declared, nil
+}
+
+// GetBufferedTextType is GetPlainTextType for a body in memory.
+func GetBufferedTextType(body []byte, contentType string) string {
+	textType, _ := GetPlainTextType(body, contentType, func() io.Reader { return bytes.NewReader(body) }) // A bytes.Reader does not fail.
+	return textType
+}
+
+// confirmUTF8Label decides between "charset=utf-8" in a content type and another encoding that body declares. The
+// label alone cannot: every detected HTML or XML type has it, and tools declare a detected type when they copy an object.
+// It holds if body has non-ASCII characters, and at least half of the first maxSampleCount are valid UTF-8.
+func confirmUTF8Label(body io.Reader) (bool, error) {
+	const maxSampleCount = 1024
+	validCount, invalidCount := 0, 0
+	for reader := bufio.NewReader(body); validCount+invalidCount < maxSampleCount; {
+		character, byteCount, err := reader.ReadRune()
+		if err == io.EOF { //nolint:errorlint // A failed read of a chunk may wrap io.EOF.
+			break
+		}
+		switch {
+		case err != nil:
+			return false, err
+		case byteCount > 1:
+			validCount++
+		case character == utf8.RuneError:
+			invalidCount++
+		}
+	}
+	return validCount >= max(1, invalidCount), nil
 }
 
 // findXMLEncoding returns the encoding in the XML declaration that starts body, or "" if it is absent or UTF-8.

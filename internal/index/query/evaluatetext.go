@@ -69,7 +69,7 @@ func findMatches(ctx context.Context, view *bindings.View, workerCount int, segm
 	for _, matches := range found.matches {
 		found.statistics.Add(matches.Statistics)
 	}
-	found.statistics.AddSkipped(string(extraction.NotText), view.GetTotals().Count-found.statistics.ObjectCount-found.statistics.CountSkipped())
+	found.statistics.AddSkipped(string(extraction.NotText), view.GetTotals().Count-found.statistics.CountAllObjects())
 	return found, nil
 }
 

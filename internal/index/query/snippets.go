@@ -107,7 +107,7 @@ func (b *snippetBuilder) buildSnippet(ctx context.Context, flow admission.Flow, 
 	}
 	body, variant := bytes.Join(parts, nil), extraction.GetVariant(descriptor)
 	if extraction.IsPlainText(body, variant) {
-		return query.BuildSnippet(bytes.NewReader(body), extraction.GetPlainTextType(body, descriptor.ContentType))
+		return query.BuildSnippet(bytes.NewReader(body), extraction.GetBufferedTextType(body, descriptor.ContentType))
 	}
 	return b.buildExtractedSnippet(ctx, query, body, variant)
 }

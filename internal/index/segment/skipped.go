@@ -6,6 +6,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/palisade-docs/quire/internal/index/analysis"
+	"github.com/palisade-docs/quire/internal/index/extraction"
 )
 
 // skippedTermPrefix and a reason form the only term of a skipped document, so merges and files carry
@@ -19,7 +20,17 @@ func (w *Writer) AddSkipped(id uint32, reason string) {
 	}
 }
 
-// GetSkippedDocuments returns the ids of AddSkipped by reason. The caller must not modify the result.
+// PartialReason is the reason of MarkPartial.
+const PartialReason = string(extraction.Partial)
+
+// MarkPartial records that the text of the last added document is incomplete. The mark counts as one token.
+func (w *Writer) MarkPartial() {
+	if w.err == nil {
+		w.addBatch(analysis.NewTermBatch(skippedTermPrefix + PartialReason))
+	}
+}
+
+// GetSkippedDocuments returns the ids of AddSkipped and MarkPartial by reason. The caller must not modify the result.
 func (s *Segment) GetSkippedDocuments() (map[string]*roaring.Bitmap, error) {
 	if cached := s.skipped.Load(); cached != nil {
 		return *cached, nil

@@ -160,21 +160,26 @@ func (e *evaluator) selectScope(scopeCount int, repeatedIDs *roaring.Bitmap) {
 	copy(e.candidates, inScope)
 }
 
-// removeSkippedDocuments moves the segment's skipped documents from the scope to SkippedCounts.
+// removeSkippedDocuments moves the segment's skipped documents from the scope to SkippedCounts. A partial
+// document is in both.
 func (e *evaluator) removeSkippedDocuments() {
 	s, statistics := e.segment, &e.matches.Statistics
 	documentsByReason, err := s.GetSkippedDocuments()
 	e.recordError(err)
 	for reason, documents := range documentsByReason {
 		skipped := roaring.And(documents, e.scope.Documents)
-		e.matches.skipped.Or(skipped)
 		var objectCount uint64
+		for id := range roaring.Values(skipped) {
+			objectCount += 1 + uint64(e.scope.ExtraCounts[id])
+		}
+		if statistics.AddSkipped(reason, objectCount); reason == segment.PartialReason {
+			continue
+		}
+		e.matches.skipped.Or(skipped)
 		s.VisitOrdinals(skipped, func(ordinal uint32) {
 			e.inScope.remove(ordinal)
 			e.candidates.remove(ordinal)
-			objectCount += 1 + uint64(e.scope.ExtraCounts[s.GetIDs()[ordinal]])
 		})
-		statistics.AddSkipped(reason, objectCount)
 		statistics.ObjectCount -= objectCount
 		statistics.TokenCount -= objectCount // A skipped document has one token.
 	}

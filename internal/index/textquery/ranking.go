@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/palisade-docs/quire/internal/index/segment"
 )
 
 // The BM25 parameters k1 and b.
@@ -17,7 +19,8 @@ type Statistics struct {
 	ObjectCount, TokenCount uint64
 	// ObjectFrequencies holds, for each scoring clause, the number of objects that contain it.
 	ObjectFrequencies []uint64
-	// SkippedCounts holds, by reason, the objects whose text is not indexed. The other fields omit them.
+	// SkippedCounts holds, by reason, the objects whose text is not indexed. The other fields omit them,
+	// except those of segment.PartialReason.
 	SkippedCounts map[string]uint64
 }
 
@@ -38,6 +41,11 @@ func (s *Statistics) CountSkipped() (objectCount uint64) {
 		objectCount += count
 	}
 	return objectCount
+}
+
+// CountAllObjects counts each object of ObjectCount and SkippedCounts once.
+func (s *Statistics) CountAllObjects() uint64 {
+	return s.ObjectCount + s.CountSkipped() - s.SkippedCounts[segment.PartialReason]
 }
 
 func (s *Statistics) computeInverseFrequency(clauseIndex int) float64 {

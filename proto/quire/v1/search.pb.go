@@ -197,9 +197,9 @@ type SearchResponse struct {
 	Hits       []*SearchHit `protobuf:"bytes,4,rep,name=hits,proto3" json:"hits,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,5,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// For a text query, the objects in scope whose text is not indexed, so that only their names were searched.
+	// For a text query, the objects in scope whose text is not indexed, or only in part.
 	Unindexed uint64 `protobuf:"varint,6,opt,name=unindexed,proto3" json:"unindexed,omitempty"`
-	// The same by reason: not_text, unsupported_format, no_text_layer, encrypted, damaged or too_large.
+	// The same by reason: not_text, unsupported_format, no_text_layer, encrypted, damaged, too_large or partial.
 	UnindexedByReason map[string]uint64 `protobuf:"bytes,7,rep,name=unindexed_by_reason,json=unindexedByReason,proto3" json:"unindexed_by_reason,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

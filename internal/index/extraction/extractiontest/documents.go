@@ -33,13 +33,17 @@ func BuildPDF(text string) []byte {
 // BuildPDFFromStream returns a PDF file of one page, with more entries in the dictionaries of its
 // content stream and its trailer.
 func BuildPDFFromStream(content, streamEntries, trailerEntries string) []byte {
-	objects := []string{
+	return EncodePDF(trailerEntries,
 		"<</Type/Catalog/Pages 2 0 R>>",
 		"<</Type/Pages/Kids[3 0 R]/Count 1>>",
 		"<</Type/Page/Parent 2 0 R/MediaBox[0 0 612 792]/Contents 4 0 R/Resources<</Font<</F1 5 0 R>>>>>>",
 		fmt.Sprintf("<</Length %d%s>>\nstream\n%s\nendstream", len(content), streamEntries, content),
 		"<</Type/Font/Subtype/Type1/BaseFont/Helvetica/Encoding/WinAnsiEncoding>>",
-	}
+	)
+}
+
+// EncodePDF returns a PDF file of objects, which are numbered from 1. The first is the catalog.
+func EncodePDF(trailerEntries string, objects ...string) []byte {
 	file, table := []byte("%PDF-1.4\n"), fmt.Sprintf("xref\n0 %d\n0000000000 65535 f \n", len(objects)+1)
 	for index, object := range objects {
 		table += fmt.Sprintf("%010d 00000 n \n", len(file))

@@ -3,6 +3,7 @@ package pdfium
 import (
 	"context"
 	"errors"
+	"strings"
 )
 
 // Errors that are a function of the file. Any other error of VisitPages is transient.
@@ -29,8 +30,17 @@ type Budget struct {
 // LineEndHyphen stands in the text of a page for a hyphen between letters, and the line break after it.
 const LineEndHyphen = '\ufffe'
 
-// VisitPages calls visit with the text of each page of file, until visit returns false.
-func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(text string) bool) error {
+// Page is the text of one page.
+type Page struct {
+	Text string
+	// Annotations has a line for each form value and each comment.
+	Annotations string
+	// HasOmission is set if the page has an image and no text, or if the file has attachments or an XFA form.
+	HasOmission bool
+}
+
+// VisitPages calls visit with each page of file, until visit returns false.
+func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(Page) bool) error {
 	i, err := startInstance(ctx, budget)
 	if err != nil {
 		return err
@@ -47,7 +57,7 @@ func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(tex
 	return err
 }
 
-func (i *instance) visitPages(file []byte, visit func(text string) bool) error {
+func (i *instance) visitPages(file []byte, visit func(Page) bool) error {
 	address := i.callFunction("malloc", uint64(len(file)))
 	if address == 0 || !i.module.Memory().Write(uint32(address), file) {
 		return ErrLimitExceeded
@@ -59,13 +69,21 @@ func (i *instance) visitPages(file []byte, visit func(text string) bool) error {
 		}
 		return ErrDamaged
 	}
+	formType := i.callFunction("FPDF_GetFormType", document)
+	hasOmission := formType == formTypeXFA || i.callFunction("FPDFDoc_GetAttachmentCount", document) > 0
+	var form uint64
+	if formType != formTypeNone {
+		form = i.openForm(document)
+	}
 	for pageIndex := range i.callFunction("FPDF_GetPageCount", document) {
 		page := i.callFunction("FPDF_LoadPage", document, pageIndex)
 		if page == 0 {
 			return ErrDamaged
 		}
 		textPage := i.callFunction("FPDFText_LoadPage", page)
-		if !visit(i.readText(textPage)) {
+		result := Page{Text: i.readText(textPage)}
+		result.HasOmission = hasOmission || strings.TrimSpace(result.Text) == "" && i.hasImage(page)
+		if i.readAnnotations(form, page, &result); !visit(result) {
 			break
 		}
 		i.callFunction("FPDFText_ClosePage", textPage)

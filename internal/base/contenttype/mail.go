@@ -1,0 +1,61 @@
+package contenttype
+
+import (
+	"bytes"
+	"slices"
+)
+
+var mailFieldNames = []string{
+	"from", "received", "return-path", "delivered-to", "mime-version", "message-id", "dkim-signature", "arc-seal", "x-mozilla-status", "content-transfer-encoding",
+}
+
+// CutLine splits text at its first line end: LF, CR, CRLF, or the CRCRLF that a second conversion to CRLF leaves.
+func CutLine(text []byte) (line, rest []byte) {
+	end := bytes.IndexAny(text, "\r\n")
+	if end < 0 {
+		return text, nil
+	}
+	for _, lineEnd := range []string{"\r\r\n", "\r\n"} {
+		if rest, isFound := bytes.CutPrefix(text[end:], []byte(lineEnd)); isFound {
+			return text[:end], rest
+		}
+	}
+	return text[:end], text[end+1:]
+}
+
+func hasLeadingBlank(text []byte) bool {
+	return len(text) > 0 && (text[0] == ' ' || text[0] == '\t') || bytes.HasPrefix(text, []byte("\u00a0"))
+}
+
+// HasMailboxSeparator reports whether text starts like the line that precedes each message of an mbox file.
+func HasMailboxSeparator(text []byte) bool {
+	rest, isFound := bytes.CutPrefix(text, []byte("From"))
+	return isFound && hasLeadingBlank(rest)
+}
+
+// hasMailHeader reports whether head starts with at least two header fields, one of them specific to mail.
+// If isTruncated and the header continues beyond head, a recipient field is sufficient.
+// After an mbox separator, a malformed line may follow the fields.
+func hasMailHeader(head []byte, isTruncated bool) bool {
+	isMailbox := HasMailboxSeparator(head)
+	if isMailbox {
+		_, head = CutLine(head)
+	}
+	fieldCount, hasMailField, hasRecipientField := 0, false, false
+	for ; len(head) > 0; _, head = CutLine(head) {
+		if isContinuation := fieldCount > 0 && hasLeadingBlank(head); isContinuation {
+			continue
+		}
+		nameBytes := slices.IndexFunc(head, func(value byte) bool { return value <= ' ' || value > '~' || value == ':' })
+		if nameBytes < 0 {
+			break
+		}
+		if nameBytes == 0 || head[nameBytes] != ':' {
+			return hasMailField && fieldCount > 1 && (isMailbox || head[0] == '\r' || head[0] == '\n')
+		}
+		fieldCount++
+		hasRecipientField = hasRecipientField || bytes.HasPrefix(head, []byte("To:")) || bytes.HasPrefix(head, []byte("Cc:"))
+		hasMailField = hasMailField || slices.ContainsFunc(mailFieldNames, func(name string) bool { return bytes.EqualFold(head[:nameBytes], []byte(name)) })
+	}
+	return hasMailField && fieldCount > 1 || isTruncated && (hasMailField || hasRecipientField)
+}

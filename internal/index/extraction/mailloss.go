@@ -1,0 +1,58 @@
+package extraction
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/base/contenttype"
+)
+
+// encodingField matches lower-case text, since a case-insensitive pattern has no literal prefix to search for.
+var encodingField = regexp.MustCompile(`content-transfer-encoding:\s*(base64|quoted-printable)`)
+
+// partSyntax matches the hyphens of a boundary, or the empty line after the header of a part.
+var partSyntax = regexp.MustCompile(`--|\n\r?\n`)
+
+// supportedEncodings are the values of Content-Transfer-Encoding that go-message decodes.
+var supportedEncodings = []string{"", "7bit", "8bit", "binary", "base64", "quoted-printable"}
+
+// hasEncodedPart reports whether text contains the header of an encoded part. That happens after a damaged
+// boundary or mbox separator.
+func hasEncodedPart(text []byte) bool { return encodingField.Match(bytes.ToLower(text)) }
+
+// writeUnparsedMail writes source as plain text, and sets isPartial if that leaves a part undecoded.
+func (e *extractor) writeUnparsedMail(source []byte, charset string) {
+	e.writeBytes(decodeText(source, charset))
+	e.writeBreak()
+	e.isPartial = e.isPartial || hasEncodedPart(source)
+}
+
+// writeTextOutsideParts writes the epilogue of a multipart body, and its preamble if that has a damaged boundary.
+// Other preambles are a notice for programs without MIME support.
+func (e *extractor) writeTextOutsideParts(body []byte, boundary, charset string) {
+	delimiter, offset, hasPart := []byte("--"+boundary), 0, false
+	for line := range bytes.Lines(body) {
+		suffix, isBoundary := bytes.CutPrefix(line, delimiter)
+		switch suffix = bytes.TrimSpace(suffix); {
+		case isBoundary && string(suffix) == "--":
+			e.writeUnparsedMail(body[offset+len(line):], charset)
+			return
+		case isBoundary && len(suffix) == 0 && !hasPart:
+			hasPart = true
+			if preamble := bytes.TrimSpace(body[:offset]); partSyntax.Match(preamble) {
+				e.writeUnparsedMail(preamble, charset)
+			}
+		}
+		offset += len(line)
+	}
+}
+
+// isMediaOrSignature reports whether a part that is NotText has no text to lose, unlike an archive or an encrypted message.
+func isMediaOrSignature(declaredType string, content []byte) bool {
+	return slices.ContainsFunc([]string{declaredType, contenttype.DetectType(content)}, func(mediaType string) bool {
+		category, subtype, _ := strings.Cut(mediaType, "/")
+		return category == "image" || category == "audio" || category == "video" || strings.HasSuffix(subtype, "-signature")
+	})
+}
