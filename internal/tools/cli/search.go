@@ -171,7 +171,11 @@ func (inv *invocation) writeSearchText(output *bufio.Writer, pages iter.Seq2[*qu
 		summary += fmt.Sprintf("; %d shown, and --all shows the rest", hitCount)
 	}
 	if lastPage.Unindexed > 0 {
-		summary += fmt.Sprintf("\n%s in scope searched by name only (%s)", formatCount(lastPage.Unindexed, "object"), formatUnindexedCounts(lastPage, "%s: %d", ", "))
+		extent := "by name only"
+		if lastPage.UnindexedByReason[quire.TextPartial] > 0 {
+			extent = "in part or " + extent
+		}
+		summary += fmt.Sprintf("\n%s in scope searched %s (%s)", formatCount(lastPage.Unindexed, "object"), extent, formatUnindexedCounts(lastPage, "%s: %d", ", "))
 	}
 	_, err := fmt.Fprintln(inv.stderr, summary)
 	return err

@@ -43,7 +43,7 @@ function createResults(query, signal) {
     return {
       content: answer.hits ? createElement("ol", { className: "hits" }, ...answer.hits.map((hit) => createHit(hit, answer.version))) : createPlaceholder("No objects match"),
       summary: `${formatQuantity(answer.total, "object")}, ${formatBytes(answer.total_bytes)}, at version ${formatCount(answer.version)}` +
-        (answer.unindexed ? `; ${formatQuantity(answer.unindexed, "object")} in scope searched by name only` : ""),
+        (answer.unindexed ? `; ${formatQuantity(answer.unindexed, "object")} in scope searched ${answer.unindexed_by_reason?.partial ? "in part or " : ""}by name only` : ""),
       nextCursor: answer.next_page_token,
     };
   });
