@@ -49,7 +49,7 @@ func (r *request) authenticateCaller() (err error) {
 		err = cmp.Or(err, validateSigningTime(r.getQuery("X-Amz-Date")))
 	case authorization != "":
 		r.region = parseRegion(authorization)
-		r.framing.wire = &r.wire
+		r.framing = framingReader{wire: &r.wire, hasSignedTrailer: r.getHeader(payloadHashHeader) == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"}
 		utils.ContextKeyBodyReader.Set(r.exchange, &r.framing)
 		err = middlewares.VerifyV4Signature(root, accounts, r.region, hasBody, true, false)(r.exchange)
 		if err == nil && isStreaming {

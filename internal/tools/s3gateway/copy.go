@@ -78,6 +78,7 @@ func (r *request) copyObject() error {
 	defer tx.Rollback()
 	// The copy is committed, so a failure of this read only omits the optional element.
 	if info, err := tx.Stat(r.ctx, target.key); err == nil {
+		r.recordOpenDates("", &info)
 		result.LastModified = formatXMLTime(getLastModified(&info))
 	}
 	return r.sendXML(result)

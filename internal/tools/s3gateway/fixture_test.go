@@ -239,11 +239,11 @@ func (f *fixture) listNativeKeys(prefix string) (keys []string) {
 	return keys
 }
 
-// requireNativeKeys checks every key in the cluster, hidden or not, apart from the records and receipts
+// requireNativeKeys checks every key in the cluster, hidden or not, apart from date records, and the records and receipts
 // of the buckets that have an expected key.
 func (f *fixture) requireNativeKeys(expected ...string) {
 	f.Helper()
-	hiddenKeys := f.listNativeKeys(keyspace.HiddenPrefix)
+	hiddenKeys := slices.DeleteFunc(f.listNativeKeys(keyspace.HiddenPrefix), func(key string) bool { return strings.HasPrefix(key, keyspace.HiddenPrefix+"/dates/") })
 	for _, key := range expected {
 		name, _, _ := strings.Cut(key, "/")
 		recordKey := keyspace.HiddenPrefix + name + "/"

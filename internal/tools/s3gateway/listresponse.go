@@ -94,6 +94,7 @@ func (r *request) sendListing(query listQuery, rootName, objectName, objectSuffi
 	if err != nil {
 		return err
 	}
+	r.recordOpenDates(r.getBucketPrefix(), result.objects...)
 	writer := &listWriter{isURLEncoded: query.isURLEncoded}
 	writer.buffer = make([]byte, 0, (result.countItems()+2)*(listedObjectBytes+len(objectSuffix)+len(result.lastKey)))
 	writer.writeStart(rootName, &query, result.isTruncated)

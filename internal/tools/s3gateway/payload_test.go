@@ -3,6 +3,7 @@ package s3gateway_test
 import (
 	"bufio"
 	"bytes"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -21,6 +22,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 const (
@@ -73,6 +76,10 @@ func (f *fixture) sendPut(request *http.Request, body []byte, omittedBytes int) 
 // encodeSignedChunks returns a put and its payload, in which each chunk has a signature.
 func (f *fixture) encodeSignedChunks(body []byte) (*http.Request, []byte) {
 	request := f.signPut(signedChunks, http.Header{"X-Amz-Decoded-Content-Length": {strconv.Itoa(len(body))}, "Content-Encoding": {"aws-chunked"}})
+	return request, f.signChunks(request, body)
+}
+
+func (f *fixture) signChunks(request *http.Request, body []byte) []byte {
 	_, signatureText, _ := strings.Cut(request.Header.Get("Authorization"), "Signature=")
 	seed, err := hex.DecodeString(signatureText)
 	f.requireNoError(err)
@@ -85,7 +92,7 @@ func (f *fixture) encodeSignedChunks(body []byte) (*http.Request, []byte) {
 		f.requireNoError(err)
 		encoded = fmt.Appendf(encoded, "%x;chunk-signature=%x\r\n%s\r\n", len(chunk), signature, chunk)
 	}
-	return request, encoded
+	return encoded
 }
 
 func (f *fixture) encodeUnsignedChunks(body []byte, trailer string) (*http.Request, []byte) {
@@ -130,4 +137,36 @@ func TestDamagedBodiesChangeNothing(t *testing.T) {
 		requireCode("an intact trailer", f.sendPut(request, encoded, 0), "")
 		f.requireEqual("checksum", *f.requireBody(newGetInput("key"), body).ChecksumCRC32, checksum)
 	}
+}
+
+func TestSignedTrailerMayEndWithALineFeed(t *testing.T) {
+	f := startFixture(t)
+	for _, separator := range []string{"\r\n", "\n\r\n"} {
+		body := createRandomBody(len(separator))
+		request := f.signPut(signedChunks+"-TRAILER", http.Header{"X-Amz-Decoded-Content-Length": {strconv.Itoa(len(body))}, "X-Amz-Trailer": {"x-amz-checksum-crc32"}})
+		chunks := bytes.TrimSuffix(f.signChunks(request, body), []byte("\r\n\r\n"))
+		trailer := "x-amz-checksum-crc32:" + base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)))
+		date, signature := request.Header.Get("X-Amz-Date"), []byte("AWS4"+f.token.Secret)
+		scope := []string{date[:8], signingRegion, "s3", "aws4_request"}
+		signedText := fmt.Sprintf("AWS4-HMAC-SHA256-TRAILER\n%s\n%s\n%s\n%x", date, strings.Join(scope, "/"), chunks[len(chunks)-64:], sha256.Sum256([]byte(trailer+"\n")))
+		for _, message := range append(scope, signedText) {
+			mac := hmac.New(sha256.New, signature)
+			mac.Write([]byte(message))
+			signature = mac.Sum(nil)
+		}
+		encoded := fmt.Appendf(chunks, "\r\n%s%sx-amz-trailer-signature:%x\r\n\r\n", trailer, separator, signature)
+		f.requireEqual("the error", f.sendPut(request, encoded, 0), "")
+		f.requireBody(newGetInput("key"), body)
+	}
+}
+
+func TestKnownIssueChunkedPutWithoutALength(t *testing.T) {
+	knownissue.ExpectFailure(t, "the status of the chunked put")
+	f := startFixture(t)
+	request := f.signPut(unsignedPayload, http.Header{})
+	request.Body, request.ContentLength = io.NopCloser(strings.NewReader("body")), -1
+	response, err := f.httpClient.Do(request)
+	f.requireNoError(err)
+	defer response.Body.Close()
+	f.requireEqual("the status of the chunked put", response.StatusCode, http.StatusOK)
 }

@@ -23,7 +23,9 @@ type byteRange struct {
 func (r *request) selectRange(info *quire.ObjectInfo) (selected byteRange, err error) {
 	etag := getDigests(info).quoteETag()
 	r.setHeader("ETag", etag)
-	r.setHeader("Last-Modified", getLastModified(info).Format(http.TimeFormat))
+	stated := *info
+	r.recordOpenDates("", &stated)
+	r.setHeader("Last-Modified", getLastModified(&stated).Format(http.TimeFormat))
 	if err := r.evaluateConditions(r.parseConditions(""), info); err != nil {
 		return byteRange{}, err
 	}

@@ -37,6 +37,7 @@ type request struct {
 	decoder middlewares.ChecksumReader
 
 	id, region string
+	startTime  time.Time
 	// key is empty for an operation on a bucket, and bucket too for one on the service.
 	bucket, key string
 	tokenPrefix string
@@ -48,10 +49,10 @@ type request struct {
 
 func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *request {
 	r := &request{
-		ctx: ctx, server: server, exchange: exchange, wire: newWireReader(exchange),
+		ctx: ctx, server: server, exchange: exchange, wire: newWireReader(exchange), startTime: time.Now(),
 		id: strconv.FormatUint(rand.Uint64(), 16), resources: resources{server: server},
 	}
-	r.guard = &latewrite.Guard{Connection: r.wire.connection, StallThreshold: server.stallThreshold, ReceiveTime: time.Now()}
+	r.guard = &latewrite.Guard{Connection: r.wire.connection, StallThreshold: server.stallThreshold, ReceiveTime: r.startTime}
 	// SDKs take the names of metadata from the headers, with their case.
 	exchange.Response().Header.DisableNormalizing()
 	exchange.Response().Header.SetNoDefaultContentType(true)

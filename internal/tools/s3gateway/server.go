@@ -56,6 +56,7 @@ type Server struct {
 	uploadExpiry      time.Duration
 	stallThreshold    time.Duration
 	callers           *callerCache
+	recordedDates     dateCache
 	queues
 	// unusedRoot is the built-in account that versitygw requires. Nobody knows its keys.
 	unusedRoot middlewares.RootUserConfig
@@ -100,6 +101,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	tasks := lifetime.NewGroup()
 	defer tasks.Stop()
 	tasks.Start(s.expireUploadsPeriodically)
+	tasks.Start(s.removeDateRecordsPeriodically)
 	app := fiber.New(fiber.Config{
 		ServerHeader: "Quire", Immutable: true, StreamRequestBody: true, DisablePreParseMultipartForm: true,
 		Concurrency: s.maxConnectionCount, ReadBufferSize: maxHeaderBytes,

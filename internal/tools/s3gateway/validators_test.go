@@ -23,6 +23,10 @@ var replacements = map[string]func(*fixture) error{
 		return discardResult(f.client.PutObject(f.ctx, newPutInput("live/key", []byte("older"))))
 	},
 	"S3 copy": func(f *fixture) error { return discardResult(f.copyObject("acme/archive/key", "live/key")) },
+	"S3 delete and put": func(f *fixture) error {
+		f.requireNoError(discardResult(f.client.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("live/key")})))
+		return discardResult(f.client.PutObject(f.ctx, newPutInput("live/key", []byte("older"))))
+	},
 	"native copy": func(f *fixture) error {
 		return discardResult(f.native.Copy(f.ctx, "acme/archive/key", "acme/live/key", quire.Overwrite()))
 	},

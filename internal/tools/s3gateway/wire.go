@@ -1,11 +1,13 @@
 package s3gateway
 
 import (
+	"crypto/sha256"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
@@ -20,6 +22,8 @@ const (
 	discardTimeout = 2 * time.Second
 	// maxFramingBytes bounds the chunk headers and the trailer around one read of a streaming payload.
 	maxFramingBytes = 64 << 10
+	// trailerSignatureBytes is the length of what follows the checksum of a signed trailer.
+	trailerSignatureBytes = len("\r\nx-amz-trailer-signature:") + 2*sha256.Size + len("\r\n\r\n")
 )
 
 var errIncompleteBody error = s3err.GetAPIError(s3err.ErrIncompleteBody)
@@ -78,8 +82,9 @@ func (w *wireReader) discardRemainder() bool {
 // the signed decoder would then accept a payload without its final chunk, and leave the signature
 // of the chunk before it unverified. The budget exists because a trailer is buffered without a limit.
 type framingReader struct {
-	wire        *wireReader
-	budgetBytes int
+	wire             *wireReader
+	budgetBytes      int
+	hasSignedTrailer bool
 }
 
 func (f *framingReader) Read(buffer []byte) (int, error) {
@@ -88,6 +93,11 @@ func (f *framingReader) Read(buffer []byte) (int, error) {
 	}
 	count, err := f.wire.Read(buffer)
 	f.budgetBytes -= count
+	// minio-go ends the checksum with a line feed, which the decoder would take for a part of it.
+	index := int64(count) + f.wire.remainingBytes - int64(trailerSignatureBytes) - 1
+	if f.hasSignedTrailer && f.wire.remainingBytes >= 0 && index >= 0 && index < int64(count) && buffer[index] == '\n' {
+		return len(slices.Delete(buffer[:count], int(index), int(index)+1)), nil
+	}
 	switch {
 	case count > 0:
 		return count, nil

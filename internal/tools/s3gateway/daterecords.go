@@ -1,0 +1,182 @@
+package s3gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+)
+
+// A caller can hold the date of a later version only if it got that date before its second was over.
+// Deletes and native writes leave no trace of what they replace, so the gateway commits a date record
+// before it states such a date. The record is removed unless a later version has taken the same second.
+const (
+	// dateRecordsPrefix is that of no bucket, because a name is not empty.
+	dateRecordsPrefix = keyspace.HiddenPrefix + "/dates/"
+	dateKeyName       = internalNamePrefix + "key"
+	dateVersionName   = internalNamePrefix + "version"
+	dateSecondName    = internalNamePrefix + "second"
+	// openDateDuration is the second of a date, and one more for commits in flight and for clock skew.
+	openDateDuration = 2 * time.Second
+	// dateRecordRetention outlasts every commit that was stamped with the record's date.
+	dateRecordRetention     = time.Minute
+	maxDateRecordBatchCount = 500
+	maxCachedDateCount      = 10_000
+)
+
+// dateRecord states that a caller may have second as the Last-Modified of key at version.
+type dateRecord struct {
+	key     string
+	version quire.Version
+	second  int64
+}
+
+func newDateRecord(key string, info *quire.ObjectInfo) dateRecord {
+	return dateRecord{key: key, version: info.Version, second: info.ChangeTime.Unix()}
+}
+
+// parseDateRecord leaves malformed numbers at 0, which matches no date.
+func parseDateRecord(stored *quire.ObjectInfo) dateRecord {
+	record := dateRecord{key: stored.Metadata[dateKeyName]}
+	record.version, _ = strconv.ParseUint(stored.Metadata[dateVersionName], 10, 64)
+	record.second, _ = strconv.ParseInt(stored.Metadata[dateSecondName], 10, 64)
+	return record
+}
+
+// getDateRecordPrefix hashes key, which may have the maximum length.
+func getDateRecordPrefix(key string) string {
+	digest := sha256.Sum256([]byte(key))
+	return fmt.Sprintf("%s%x.", dateRecordsPrefix, digest[:16])
+}
+
+func (d dateRecord) addPut(tx *quire.Tx) {
+	version := strconv.FormatUint(d.version, 10)
+	tx.Put(getDateRecordPrefix(d.key)+version, nil, quire.WithContentType(uploadContentType),
+		quire.WithMetadata(map[string]string{dateKeyName: d.key, dateVersionName: version, dateSecondName: strconv.FormatInt(d.second, 10)}))
+}
+
+// coversDate reports whether a caller may have date from a version before current.
+func (d dateRecord) coversDate(current *quire.ObjectInfo, date time.Time) bool {
+	return d.version < current.Version && d.second >= date.Unix()
+}
+
+// dateCache holds, by object key, the latest record that this gateway has committed.
+type dateCache struct {
+	mutex   sync.Mutex
+	records map[string]dateRecord
+}
+
+// impliesRecord reports whether a committed record has the second of record and no later version.
+func (c *dateCache) impliesRecord(record dateRecord) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	cached := c.records[record.key]
+	return cached.second == record.second && cached.version <= record.version
+}
+
+func (c *dateCache) addRecord(record dateRecord) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.records == nil || len(c.records) >= maxCachedDateCount {
+		c.records = map[string]dateRecord{}
+	}
+	record.key = strings.Clone(record.key)
+	c.records[record.key] = record
+}
+
+// recordOpenDates must precede a response with the dates of objects, whose keys lack keyPrefix. If it
+// cannot commit a record, as on full disks, it backdates that ChangeTime by a second, which no condition accepts.
+func (r *request) recordOpenDates(keyPrefix string, objects ...*quire.ObjectInfo) {
+	records := map[*quire.ObjectInfo]dateRecord{}
+	for _, info := range objects {
+		// The read may have been answered long before it returned, but not before the request began.
+		if r.startTime.Sub(getLastModified(info)) >= openDateDuration {
+			continue
+		}
+		if record := newDateRecord(keyPrefix+info.Key, info); !r.server.recordedDates.impliesRecord(record) {
+			records[info] = record
+		}
+	}
+	if len(records) == 0 {
+		return
+	}
+	_, err := r.server.callers.root.Transact(r.ctx, func(tx *quire.Tx) error {
+		for _, record := range records {
+			record.addPut(tx)
+		}
+		return nil
+	})
+	for info, record := range records {
+		if err != nil {
+			info.ChangeTime = info.ChangeTime.Add(-time.Second)
+		} else {
+			r.server.recordedDates.addRecord(record)
+		}
+	}
+}
+
+// isDateOfEarlierVersion reports whether a gateway has stated date, or a later one, for a version before current.
+func (r *request) isDateOfEarlierVersion(current *quire.ObjectInfo, date time.Time) (bool, error) {
+	for item, err := range r.server.callers.root.Scan(r.ctx, getDateRecordPrefix(current.Key), quire.Recursive()) {
+		if err != nil || parseDateRecord(&item.ObjectInfo).coversDate(current, date) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func (s *Server) removeDateRecordsPeriodically(ctx context.Context) {
+	for lifetime.Sleep(ctx, lifetime.AddJitter(dateRecordRetention)) {
+		if err := s.removeDateRecords(ctx, time.Now().Add(-dateRecordRetention)); err != nil && ctx.Err() == nil {
+			s.logger.Warn("the removal of date records failed and will be repeated", "error", err)
+		}
+	}
+}
+
+// removeDateRecords deletes the records from before cutoff whose date no current object has.
+func (s *Server) removeDateRecords(ctx context.Context, cutoff time.Time) error {
+	for start := dateRecordsPrefix; start != ""; {
+		page, err := s.callers.root.List(ctx, dateRecordsPrefix, quire.Recursive(), quire.StartingAt(start), quire.WithLimit(maxDateRecordBatchCount))
+		if err != nil {
+			return err
+		}
+		candidates := slices.DeleteFunc(page.Entries, func(stored quire.ObjectInfo) bool {
+			record := parseDateRecord(&stored)
+			return record.second >= cutoff.Unix() || keyspace.ValidateKey(record.key) != nil
+		})
+		if err := s.removeUnneededRecords(ctx, candidates); err != nil {
+			return err
+		}
+		start = page.NextStart
+	}
+	return nil
+}
+
+// removeUnneededRecords depends on no object, because no later write can have the date of a candidate.
+func (s *Server) removeUnneededRecords(ctx context.Context, candidates []quire.ObjectInfo) error {
+	keys := make([]string, len(candidates))
+	for index := range candidates {
+		keys[index] = parseDateRecord(&candidates[index]).key
+	}
+	results, err := s.callers.root.Read(ctx, quire.Reads{Stats: keys})
+	if err != nil {
+		return err
+	}
+	_, err = s.callers.root.Transact(ctx, func(tx *quire.Tx) error {
+		for index, current := range results.Stats {
+			if current == nil || !parseDateRecord(&candidates[index]).coversDate(current, getLastModified(current)) {
+				tx.Delete(candidates[index].Key)
+			}
+		}
+		return nil
+	})
+	return err
+}
