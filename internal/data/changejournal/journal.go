@@ -98,6 +98,12 @@ type Journal struct {
 	evictedBytes int
 	// damageCount is the number of stored blocks that reads have found damaged.
 	damageCount int
+	// damaged is nil unless a read error has raised oldest.
+	damaged       *damagedBlock
+	segmentDamage error
+	// retainedThrough is at or above the commits that damage has hidden. They may become readable again,
+	// so only the floor and MaxBytes remove them.
+	retainedThrough keyspace.Version
 	// evictedThrough is the highest version that Trim has dropped for MaxBytes.
 	evictedThrough keyspace.Version
 }
@@ -342,6 +348,7 @@ func (j *Journal) Err() error { return j.log.Err() }
 // Trim drops the commits through floor, and the oldest segments while the journal exceeds MaxBytes.
 // It removes no segment that has a block above checkpointVersion, and none before IndexOlderSegments.
 func (j *Journal) Trim(floor, checkpointVersion keyspace.Version) error {
+	j.rereadDamagedBlock()
 	segments, totalBytes := j.log.ListSegments(), j.GetDiskBytes()
 	j.mutex.Lock()
 	if len(j.olderSegments) > 0 {
@@ -349,6 +356,11 @@ func (j *Journal) Trim(floor, checkpointVersion keyspace.Version) error {
 		return nil
 	}
 	j.oldest = max(j.oldest, min(floor, j.through))
+	if floor < j.retainedThrough && totalBytes <= j.config.MaxBytes {
+		j.mutex.Unlock()
+		return nil
+	}
+	j.damaged = nil
 	removedCount := 0
 	for _, segment := range segments[:len(segments)-1] {
 		end := j.segmentEnds[segment.Number]
@@ -379,19 +391,27 @@ func (j *Journal) findStoredAfter(version keyspace.Version) int {
 // Restart removes all blocks, so that the next one starts after version. The store must have a
 // checkpoint that needs none of them.
 func (j *Journal) Restart(version keyspace.Version) error {
+	if err := j.ResumeAfter(version); err != nil {
+		return err
+	}
+	return j.log.RemoveSegmentsBefore(math.MaxUint64)
+}
+
+// ResumeAfter is Restart that leaves the removal of the blocks to Trim. Until then Open may replay them.
+func (j *Journal) ResumeAfter(version keyspace.Version) error {
 	j.notifier.mutex.Lock()
 	j.notifier.wakeGroupsOutside(nil)
 	j.notifier.isActive.Store(false)
 	j.mutex.Lock()
 	j.resetIndex(version)
-	j.olderSegments = nil
+	j.olderSegments, j.damaged = nil, nil
+	if j.segmentDamage != nil {
+		j.retainedThrough = max(j.retainedThrough, version)
+	}
 	j.mutex.Unlock()
 	j.notifier.mutex.Unlock()
-	segment, err := j.log.Rotate()
-	if err != nil {
-		return err
-	}
-	return j.log.RemoveSegmentsBefore(segment)
+	_, err := j.log.Rotate()
+	return err
 }
 
 // Close writes and syncs the pending blocks.

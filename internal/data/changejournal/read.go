@@ -1,12 +1,9 @@
 package changejournal
 
 import (
-	"errors"
-
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
-	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
 // maxBlocksPerRead bounds the disk reads of one Read whose range matches few commits.
@@ -123,21 +120,6 @@ func restrictCommits(commits []object.Commit, keyRange keyspace.Range) ([]object
 		return kept, nil
 	}
 	return DecodeCommits(AppendCommits(nil, kept))
-}
-
-// handleReadError truncates the journal past a damaged block, and returns the error for the reader.
-func (j *Journal) handleReadError(err error, block storedBlock, keyRange keyspace.Range, after keyspace.Version) error {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	if errors.Is(err, wal.ErrCorrupt) && block.through > j.oldest {
-		j.config.Logger.Error("change journal block is damaged; truncating the journal", "through", block.through, "error", err)
-		j.oldest = block.through
-		j.damageCount++
-	}
-	if coverageErr := j.checkCoverage(keyRange, after); coverageErr != nil {
-		return coverageErr
-	}
-	return errcode.New(errcode.Unavailable, "read change journal: %v", err)
 }
 
 type pageBuilder struct {

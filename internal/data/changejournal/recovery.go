@@ -69,9 +69,13 @@ func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Blo
 		})
 		if errors.Is(err, wal.ErrCorrupt) {
 			j.config.Logger.Error("change journal segment is damaged", "segment", segment.Number, "error", err)
+			j.segmentDamage = err
 		} else if err != nil {
 			return err
 		}
+	}
+	if j.segmentDamage != nil {
+		j.retainedThrough = j.through
 	}
 	return nil
 }
@@ -90,6 +94,9 @@ func (j *Journal) IndexOlderSegments(ctx context.Context) error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.olderSegments = nil
+	if older.segmentDamage != nil {
+		j.segmentDamage, j.retainedThrough = older.segmentDamage, max(j.retainedThrough, through)
+	}
 	if hasGap := older.through != through || j.oldest != through; hasGap {
 		return nil
 	}

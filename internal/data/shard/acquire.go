@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 )
 
@@ -185,7 +186,9 @@ func (c *reconciler) importPage(ctx context.Context, source topology.NodeID, t *
 	t.floors = t.floors.Raise(floors)
 	// Small writes keep the wait of the next commit for writeLock short.
 	for part := range slices.Chunk(entries, maxImportEntryCount) {
-		if err := c.writeLock.run(ctx, func() error { return c.store.Import(t.through, part) }); err != nil {
+		if err := c.writeLock.run(ctx, func() error { return c.store.Import(t.through, part) }); errors.Is(err, store.ErrCorrupt) {
+			return false, sourceError{c.convertStoreError(err)}
+		} else if err != nil {
 			return false, err
 		}
 		t.cursorKey, t.cursorVersion = part[len(part)-1].Key, part[len(part)-1].Version

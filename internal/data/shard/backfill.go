@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -114,6 +115,11 @@ func (r *Replica) recoverBackfills(ctx context.Context) error {
 		if ranges := b.GetStarts().GetRangesBelow(math.MaxUint64); len(ranges) == 1 {
 			b.keyRange = ranges[0]
 			r.updateBackfills(func(next *backfillState) { next.backfills = append(next.backfills, b) })
+		} else if errors.Is(b.GetSegmentDamage(), syscall.EIO) {
+			// The next start may be able to read it.
+			if err := b.Close(); err != nil {
+				return err
+			}
 		} else if err := r.removeBackfill(b); err != nil {
 			return err
 		}

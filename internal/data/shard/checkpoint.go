@@ -58,7 +58,7 @@ func (r *Replica) runCheckpoints(ctx context.Context) error {
 			}
 			return err
 		})
-		if err != nil {
+		if err != nil && !errors.Is(err, errCheckpointBlocked) {
 			return err
 		}
 	}
@@ -67,6 +67,11 @@ func (r *Replica) runCheckpoints(ctx context.Context) error {
 
 // advanceCheckpoints takes one step. The caller holds checkpointLock.
 func (r *Replica) advanceCheckpoints(ctx context.Context) error {
+	if r.getSkippedBytes() > 0 {
+		// An open checkpoint could release the file of a damaged page.
+		r.cancelCheckpoints(len(r.openCheckpoints))
+		return errCheckpointBlocked
+	}
 	deferring, canDefer := r.store.(store.DeferringStore)
 	isDue := r.findWritingCheckpoint() == nil && r.isCheckpointDue()
 	if isDue && !canDefer || r.store.GetCheckpointNeed() == store.CheckpointUrgent || r.hasNewJournalDamage() {
@@ -180,6 +185,9 @@ func (r *Replica) replaceCheckpoints(ctx context.Context) error {
 func (r *Replica) beginCheckpoint(ctx context.Context, begin func(metadata []byte) error) (*checkpointState, error) {
 	state := &checkpointState{time: time.Now(), appendedBytes: r.appendedBytes.Load(), journalDamageCount: r.journal.GetDamageCount()}
 	return state, r.writeLock.run(ctx, func() error {
+		if r.getSkippedBytes() > 0 {
+			return errCheckpointBlocked
+		}
 		state.version, state.held = r.progress.getApplied(), r.ranges.Load().held
 		metadata, err := (&shardpb.Checkpoint{
 			FormatVersion: checkpointFormatVersion, AppliedVersion: state.version, HeldRanges: topology.EncodeRangeSet(state.held),
@@ -193,7 +201,13 @@ func (r *Replica) beginCheckpoint(ctx context.Context, begin func(metadata []byt
 
 func (r *Replica) finishCheckpoint(ctx context.Context, state *checkpointState, waitUntilDurable func(context.Context) error) error {
 	// A journal that ended below the checkpoint would lose its history at the next start.
-	if err := errors.Join(r.syncJournal(ctx), waitUntilDurable(ctx)); err != nil {
+	if err := r.syncJournal(ctx); err != nil {
+		canceledContext, cancel := context.WithCancel(ctx)
+		cancel()
+		_ = waitUntilDurable(canceledContext) // This only releases the checkpoint.
+		return err
+	}
+	if err := waitUntilDurable(ctx); err != nil {
 		return err
 	}
 	r.checkpoint.Store(state)

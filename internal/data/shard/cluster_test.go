@@ -190,7 +190,7 @@ func (c *testCluster) openReplica(id topology.NodeID) {
 
 // cutPower stops a node and returns its disk without the unsynced writes.
 func (c *testCluster) cutPower(id topology.NodeID) *vfs.MemFS {
-	disk := c.Environments[id].FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	disk := vfs.Root(c.Environments[id].FS).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 	c.StopNode(id)
 	if err := c.replicas[id].Close(); err != nil {
 		c.t.Error(err)

@@ -163,7 +163,7 @@ func filterMutations(mutations []object.Mutation, ranges keyspace.RangeSet) []ob
 
 // applyBlock journals and applies block, and publishes its version.
 func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) error {
-	for r.journal.GetPendingBytes() > maxPendingJournalBytes {
+	for r.isBlockedByDamage() || r.journal.GetPendingBytes() > maxPendingJournalBytes {
 		if !lifetime.Sleep(ctx, minRetryDelay) {
 			return ctx.Err()
 		}

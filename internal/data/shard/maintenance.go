@@ -78,9 +78,21 @@ func (r *Replica) syncJournal(ctx context.Context) error {
 	})
 }
 
-// runJournalTrims removes the journal entries that have expired and that the last checkpoint covers.
+// runJournalTrims removes the journal entries that have expired and that the last checkpoint covers, and
+// the quarantined store once it is replaced.
 func (r *Replica) runJournalTrims(ctx context.Context) error {
-	for lifetime.Sleep(ctx, maintenanceInterval) {
+	for isQuarantineRemoved := false; lifetime.Sleep(ctx, maintenanceInterval); {
+		isIncomplete := r.isRecoveryIncomplete()
+		// A deferred checkpoint may have left twice JournalMaxBytes.
+		if isIncomplete && r.journal.GetDiskBytes() <= 3*r.options.JournalMaxBytes {
+			continue
+		}
+		if !isIncomplete && !isQuarantineRemoved {
+			if err := r.getQuarantine().RemoveDirectories(); err != nil {
+				return err
+			}
+			isQuarantineRemoved = true
+		}
 		err := r.journalLock.run(ctx, func() error {
 			return r.journal.Trim(r.env.View.GetState().Watermarks.JournalFloor, r.checkpoint.Load().version)
 		})

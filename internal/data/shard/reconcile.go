@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -29,8 +30,9 @@ type reconciler struct {
 	// assigns is kept until another replica is durable through this version.
 	handoverVersion keyspace.Version
 	// reseedVersion is the applied version when the replica came to need reseeding, or 0 if it needs none.
-	reseedVersion       keyspace.Version
-	isQuarantineRemoved bool
+	reseedVersion keyspace.Version
+	// damageTime is when the reconciler found isDamaged set, or zero.
+	damageTime time.Time
 }
 
 func (r *Replica) runReconciliation(ctx context.Context) error {
@@ -39,7 +41,7 @@ func (r *Replica) runReconciliation(ctx context.Context) error {
 	for delay := minReconcileDelay; ctx.Err() == nil; {
 		state := r.env.View.GetState()
 		isConverged, err := c.reconcile(ctx)
-		if err != nil {
+		if err != nil && !errors.Is(err, errCheckpointBlocked) {
 			return err
 		}
 		if isConverged {
@@ -80,6 +82,12 @@ func (c *reconciler) needsReseeding() bool {
 // reconcile makes one attempt at each outstanding change. It returns only errors of local storage.
 func (c *reconciler) reconcile(ctx context.Context) (isConverged bool, err error) {
 	c.refreshAssignment()
+	if err := c.repairStore(ctx); err != nil {
+		return false, err
+	}
+	if c.isRepairExpected() {
+		return false, nil
+	}
 	if c.needsReseeding() {
 		if isCleared, err := c.clearForReseeding(ctx); !isCleared {
 			return false, err
@@ -90,14 +98,7 @@ func (c *reconciler) reconcile(ctx context.Context) (isConverged bool, err error
 			return false, err
 		}
 	}
-	if len(c.getMissingRanges()) > 0 || len(c.ranges.Load().held.Subtract(c.assigned)) > 0 {
-		return false, nil
-	}
-	if !c.isQuarantineRemoved && c.progress.getApplied() > keyspace.InitialVersion {
-		c.isQuarantineRemoved = true
-		return true, c.env.FS.RemoveAll(c.getPath(damagedDirectory))
-	}
-	return true, nil
+	return len(c.getMissingRanges()) == 0 && len(c.ranges.Load().held.Subtract(c.assigned)) == 0, nil
 }
 
 // holdEmptyRanges takes the missing ranges without a transfer if the replica is at the initial
@@ -237,6 +238,9 @@ func (c *reconciler) skipToVersion(ctx context.Context, version keyspace.Version
 				return nil
 			}
 			defer c.progress.publish(version)
+			if c.getQuarantine().HasDirectory() {
+				return c.journal.ResumeAfter(version)
+			}
 			return c.journal.Restart(version)
 		})
 	})

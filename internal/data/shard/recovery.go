@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -24,8 +23,6 @@ import (
 const (
 	storeDirectory   = "store"
 	journalDirectory = "journal"
-	// damagedDirectory keeps a store that could not be opened, until its ranges are held again.
-	damagedDirectory = "store.damaged"
 )
 
 const (
@@ -42,16 +39,22 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	if err := durable.MakeDirectory(r.env.FS, r.directory); err != nil {
 		return err
 	}
-	metadata, err := r.openStore()
+	if err := r.restoreQuarantinedStore(); err != nil {
+		return err
+	}
+	quarantine := r.getQuarantine()
+	opened, metadata, err := r.openStore(quarantine.Directory)
 	if errors.Is(err, store.ErrCorrupt) {
-		r.env.Logger.Error("shard store is damaged; starting with an empty one", "kept_in", r.getPath(damagedDirectory), "error", err)
-		if err = r.quarantineStore(); err == nil {
-			metadata, err = r.openStore()
+		r.env.Logger.Error("shard store is damaged; starting with an empty one. A restart restores it if it is readable then", "kept_in", quarantine.GetPath(), "error", err)
+		r.isDamaged.Store(false)
+		if err = quarantine.MoveDirectory(); err == nil {
+			opened, metadata, err = r.openStore(quarantine.Directory)
 		}
 	}
 	if err != nil {
 		return err
 	}
+	r.store = opened
 	held, applied := topology.DecodeRangeSet(metadata.HeldRanges), metadata.AppliedVersion
 	// This removes unfinished imports and drops.
 	if err := r.dropData(keyspace.RangeSet{keyspace.FullRange}.Subtract(held)); err != nil {
@@ -67,14 +70,20 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	r.progress.publish(applied)
 	// The next start could repeat this replay only from a journal without a gap.
 	start := metadata.AppliedVersion
-	if start > 0 && r.journal.GetThrough() == applied && len(held.Subtract(r.journal.GetStarts().GetRangesBelow(start+1))) == 0 {
+	isRepeatable := start > 0 && r.journal.GetThrough() == applied && len(held.Subtract(r.journal.GetStarts().GetRangesBelow(start+1))) == 0
+	isCheckpointBlocked := r.getSkippedBytes() > 0
+	isRebuiltFromJournal := start == 0 && applied > keyspace.InitialVersion && r.journal.GetThrough() == applied
+	if isCheckpointBlocked || quarantine.HasDirectory() && !isRebuiltFromJournal || r.journal.GetSegmentDamage() != nil {
+		r.incompleteRecovery = &incompleteRecovery{recoveredVersion: applied}
+	}
+	if isRepeatable || isCheckpointBlocked {
 		r.checkpoint.Store(&checkpointState{version: start, held: held})
 		r.syncedVersion.Store(applied)
 	} else if err := r.writeCheckpoint(ctx); err != nil {
 		return err
 	}
 	if r.journal.GetThrough() != applied {
-		err = r.journal.Restart(applied)
+		err = r.journal.ResumeAfter(applied)
 	}
 	r.journal.SetRanges(held)
 	return err
@@ -107,14 +116,14 @@ func (r *Replica) waitForOlderChanges(ctx context.Context) bool {
 	return false
 }
 
-// openStore returns the metadata of the last checkpoint, which is all zero for a new store.
-func (r *Replica) openStore() (*shardpb.Checkpoint, error) {
+// openStore also returns the metadata of the last checkpoint, which is all zero for a new store.
+func (r *Replica) openStore(directory string) (store.Store, *shardpb.Checkpoint, error) {
 	opened, err := r.options.OpenStore(store.Config{
-		FS: r.env.FS, Disk: r.env.Disk, Directory: r.getPath(storeDirectory), Logger: r.env.Logger,
+		FS: r.env.FS, Disk: r.env.Disk, Directory: directory, Logger: r.env.Logger,
 		OnCorruption: r.reportCorruption, OnFatal: r.env.OnFatal, MinDeferredBytes: r.options.MinDeferredBytes,
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	metadata := new(shardpb.Checkpoint)
 	encoded, err := opened.ReadMetadata()
@@ -124,20 +133,9 @@ func (r *Replica) openStore() (*shardpb.Checkpoint, error) {
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(err, opened.Close())
+		return nil, nil, errors.Join(err, opened.Close())
 	}
-	r.store = opened
-	return metadata, nil
-}
-
-// quarantineStore moves the store aside. An earlier damaged store that is still there is kept
-// instead, because its successor never held all ranges.
-func (r *Replica) quarantineStore() error {
-	r.isDamaged.Store(false)
-	if _, err := r.env.FS.Stat(r.getPath(damagedDirectory)); !errors.Is(err, fs.ErrNotExist) {
-		return r.env.FS.RemoveAll(r.getPath(storeDirectory))
-	}
-	return store.RenameDirectory(r.env.FS, r.getPath(storeDirectory), r.getPath(damagedDirectory))
+	return opened, metadata, nil
 }
 
 // replayJournal opens the journal, applies the blocks that continue the store without a gap, and

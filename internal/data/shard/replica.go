@@ -52,6 +52,8 @@ type Options struct {
 	// MinDeferredBytes is the size of unwritten old versions from which a checkpoint is deferred. The
 	// default is 32 MiB.
 	MinDeferredBytes int64
+	// HistoryID is that of durable.Quarantine.
+	HistoryID uint64
 }
 
 // rangeState is an immutable description of what the store contains.
@@ -107,8 +109,12 @@ type Replica struct {
 	isStalled atomic.Bool
 	// stallCount rises whenever detectStalls fails the long polls.
 	stallCount atomic.Uint64
-	// isDamaged is set from the detection of corruption in the store until its reset.
+	// isDamaged is set from the detection of corruption in the store until its repair or reset. damage is
+	// the last such error.
 	isDamaged atomic.Bool
+	damage    atomic.Pointer[error]
+	// incompleteRecovery is nil once the replica has everything that its disk had at the start.
+	incompleteRecovery *incompleteRecovery
 
 	sampler      keySampler
 	shardReports atomic.Pointer[topologypb.ShardReports]
@@ -172,7 +178,7 @@ func (r *Replica) startTask(run func(ctx context.Context) error) {
 // that would have to write many old versions, which a replay rebuilds faster.
 func (r *Replica) Close() error {
 	r.tasks.Stop()
-	if r.shouldDeferCheckpoint() && !r.hasNewJournalDamage() {
+	if r.shouldDeferCheckpoint() && !r.hasNewJournalDamage() || r.getSkippedBytes() > 0 {
 		return r.closeFiles()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
@@ -221,12 +227,4 @@ func (r *Replica) updateRanges(change func(next *rangeState)) {
 	change(&next)
 	r.journal.SetRanges(next.tracked)
 	r.ranges.Store(&next)
-}
-
-// reportCorruption starts the repair of the store.
-func (r *Replica) reportCorruption(err error) {
-	if !r.isDamaged.Swap(true) {
-		r.env.Logger.Error("shard store is damaged; its ranges will be copied from other replicas", "error", err)
-		r.reconcileSignal.Send()
-	}
 }

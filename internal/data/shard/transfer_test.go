@@ -186,7 +186,7 @@ func TestDamageIsRepairedFromAPeer(t *testing.T) {
 				c.checkReplica(2, version, keyspace.FullRange)
 				c.checkReplica(2, 500, keyspace.FullRange)
 				c.waitUntil("the damaged store is removed", func() bool {
-					_, err := disk.Stat(path.Join(replicaDirectory, damagedDirectory))
+					_, err := disk.Stat(c.replicas[2].getQuarantine().GetPath())
 					return errors.Is(err, fs.ErrNotExist)
 				})
 			})

@@ -23,6 +23,7 @@
 //     that its floors may be as high as they were when that checkpoint finished.
 //   - A file is reused only after a durable checkpoint omits it. Each reference to stored bytes
 //     holds their checksum, so a read that races with the reuse fails its check and is repeated.
-//   - A page that missed a write because it was damaged is never readable again.
+//   - A page that missed a write because it was damaged is unreadable until RepairDamage has applied
+//     that write. A checkpoint stores it as lost.
 //   - No file I/O runs under a sync.Mutex.
 package pagestore

@@ -127,7 +127,12 @@ func (f *fileSet) dropReference(file *dataFile) {
 }
 
 // read returns the verified bytes at source, in buffer if that is large enough.
-func (f *fileSet) read(source location, buffer []byte) ([]byte, error) {
+func (f *fileSet) read(source location, buffer []byte) (_ []byte, err error) {
+	defer func() {
+		if err != nil {
+			err = readError{err, source}
+		}
+	}()
 	f.mutex.Lock()
 	file, failure := f.files[source.file], f.failure
 	if file != nil {

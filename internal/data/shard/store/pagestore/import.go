@@ -21,9 +21,6 @@ func (s *Store) Import(through keyspace.Version, entries []object.Entry) error {
 		p := s.directory.findPage(entries[0].Key)
 		count := sort.Search(len(entries), func(index int) bool { return entries[index].Key >= p.keyRange.End })
 		values, err := s.workers[0].findIntervals(p, through, entries[:count])
-		if err != nil {
-			err = s.handleLoadError(p, err)
-		}
 		for err == nil && len(values) > 0 {
 			values, err = s.workers[0].importValues(values)
 		}
@@ -105,7 +102,7 @@ func (w *worker) importValues(values []oldValue) (rest []oldValue, err error) {
 		return changes
 	})
 	if err != nil {
-		return rest, w.handleLoadError(p, err)
+		return rest, err
 	}
 	return rest, w.publishEdit(p, result, maxEnd > 0)
 }

@@ -95,7 +95,7 @@ func (s *Store) getContent(p *page, buffer *[]byte, isAbandonable bool) ([]byte,
 		p.mutex.Unlock()
 		data, err := s.files.readUnlessStalled(source, *buffer, isAbandonable)
 		if *buffer = data; err == nil && !isValidPage(data) {
-			err = fmt.Errorf("%w: page %v is malformed", store.ErrCorrupt, p.keyRange)
+			err = newMalformedPageError(p)
 		}
 		p.mutex.Lock()
 		if p.revision == revision && p.location == source {
@@ -103,6 +103,10 @@ func (s *Store) getContent(p *page, buffer *[]byte, isAbandonable bool) ([]byte,
 		}
 	}
 	return p.data, nil
+}
+
+func newMalformedPageError(p *page) error {
+	return fmt.Errorf("%w: page %v is malformed", store.ErrCorrupt, p.keyRange)
 }
 
 // useContent calls use with the content of p, under its mutex.
@@ -130,6 +134,9 @@ func (s *Store) copyPage(target *pageCopy, key string, isForeground bool) error 
 		p := s.directory.findPage(key)
 		p.mutex.Lock()
 		data, err := s.getContent(p, &target.data, isForeground)
+		if repaired := s.skipped.repairedRange.Load(); repaired != nil && repaired.Contains(key) {
+			err = errPageInRepair
+		}
 		isRetired := p.isRetired
 		if !isRetired && err == nil {
 			if isForeground && p.isEvicted() && !s.checkCacheOverflow() {

@@ -16,6 +16,7 @@ func (s *Store) newEmptyPage(keyRange keyspace.Range) *page {
 // that finds a retired page looks it up again.
 func (s *Store) replacePages(added ...*page) {
 	for _, removed := range s.directory.replacePages(added) {
+		s.skipped.removePage(removed)
 		s.buffers.releaseBuffer(s.replaceImage(removed, pageImage{}, true))
 	}
 }
@@ -83,7 +84,7 @@ func (w *worker) splitAt(bound string) error {
 		if err := w.reportCorruption(err); err != nil {
 			return err
 		}
-		parts = w.dividePage(p, pageImage{size: p.size, head: p.head, location: damagedLocation}, bounds)
+		parts = w.divideDamagedPage(p, bounds)
 	}
 	w.replacePages(parts...)
 	return nil

@@ -31,6 +31,7 @@ type Store struct {
 	directory directory
 	history   history
 	buffers   bufferPool
+	skipped   skippedWrites
 	floors    atomic.Pointer[versionmap.Map]
 	// cachedBytes is the size of the buffers of all pages in the directory.
 	cachedBytes atomic.Int64
@@ -82,6 +83,7 @@ func (o Options) Open(config store.Config) (store.Store, error) {
 		directory:   directory{groupPageCount: o.GroupPageCount},
 		history:     history{buffers: newSegmentPool(o.SegmentBytes)},
 		buffers:     bufferPool{bufferBytes: o.PageBytes},
+		skipped:     skippedWrites{pages: map[*page]*skippedPage{}},
 		flushSignal: lifetime.NewSignal(), tasks: lifetime.NewGroup(),
 	}
 	s.workers = slices.Repeat([]worker{{Store: s}}, max(o.WorkerCount, min(runtime.GOMAXPROCS(0), maxReplayWorkerCount)))

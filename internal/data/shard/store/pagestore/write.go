@@ -129,19 +129,9 @@ func (w *worker) applyToPage(p *page, version keyspace.Version, mutations []obje
 		return changes
 	})
 	if err != nil {
-		return w.handleLoadError(p, err)
+		return w.skipCommit(p, object.Commit{Version: version, Mutations: mutations}, err)
 	}
 	return w.publishEdit(p, result, hasHistory)
-}
-
-// handleLoadError lets a write skip a damaged page, so that the other ranges stay current.
-func (s *Store) handleLoadError(p *page, err error) error {
-	if !errors.Is(err, store.ErrCorrupt) {
-		return err
-	}
-	s.buffers.releaseBuffer(s.replaceImage(p, pageImage{size: max(p.size, 1), head: p.head, location: damagedLocation}, false))
-	s.config.OnCorruption(err)
-	return nil
 }
 
 // editResult is the next content of a page.

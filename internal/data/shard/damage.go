@@ -1,0 +1,153 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+// A read error may be transient, and may hit every replica at once. A replica therefore keeps what it
+// cannot read until it has a replacement:
+//
+//   - No checkpoint begins while writes skip a damaged page, so the last one and the journal rebuild it.
+//   - A store that does not open is quarantined, and a later start restores it if it opens then.
+//   - A journal that the start could not replay to its end is not trimmed until the replica has caught up.
+
+const (
+	// maxSkippedBytes bounds the memory of the writes to damaged pages.
+	maxSkippedBytes = 64 << 20
+	// repairTimeout is the time for which a damaged store may become readable again before it is reset.
+	repairTimeout = time.Second
+)
+
+var errCheckpointBlocked = errors.New("a checkpoint would discard a damaged page of the shard store")
+
+// reportCorruption starts the repair of the store.
+func (r *Replica) reportCorruption(err error) {
+	r.damage.Store(&err)
+	if !r.isDamaged.Swap(true) {
+		r.env.Logger.Error("shard store is damaged; its ranges will be copied from other replicas unless it becomes readable", "error", err)
+		r.reconcileSignal.Send()
+	}
+}
+
+func (r *Replica) getSkippedBytes() int64 {
+	if repairing, canRepair := r.store.(store.RepairingStore); canRepair {
+		return repairing.GetSkippedBytes()
+	}
+	return 0
+}
+
+// isBlockedByDamage reports whether the replica must apply no commit until its store is repaired or reset.
+func (r *Replica) isBlockedByDamage() bool {
+	skippedBytes := r.getSkippedBytes()
+	return skippedBytes > maxSkippedBytes || skippedBytes > 0 && r.journal.GetDiskBytes() > 2*r.options.JournalMaxBytes
+}
+
+// repairStore clears isDamaged if the damaged data is readable again.
+func (c *reconciler) repairStore(ctx context.Context) error {
+	repairing, canRepair := c.store.(store.RepairingStore)
+	if !canRepair || !c.isDamaged.Load() {
+		return nil
+	}
+	isRepaired := false
+	err := c.writeLock.run(ctx, func() error {
+		if isRepaired = repairing.RepairDamage(*c.damage.Load()) == nil; isRepaired {
+			c.isDamaged.Store(false)
+		}
+		return nil
+	})
+	if !isRepaired {
+		return err
+	}
+	c.env.Logger.Info("shard store is readable again")
+	c.reseedVersion = 0
+	// A blocked checkpoint may have interrupted a change of the ranges.
+	if err := c.writeCheckpoint(ctx); err != nil {
+		return err
+	}
+	return c.dropUnheldRanges(ctx)
+}
+
+// isRepairExpected reports whether the store has been damaged for less than repairTimeout.
+func (c *reconciler) isRepairExpected() bool {
+	if !c.isDamaged.Load() {
+		c.damageTime = time.Time{}
+		return false
+	}
+	if c.damageTime.IsZero() {
+		c.damageTime = time.Now()
+	}
+	return time.Since(c.damageTime) < repairTimeout
+}
+
+func (r *Replica) getQuarantine() durable.Quarantine {
+	return durable.Quarantine{FS: r.env.FS, Directory: r.getPath(storeDirectory), HistoryID: r.options.HistoryID}
+}
+
+// readStoreMetadata returns nil if the store in directory is damaged.
+func (r *Replica) readStoreMetadata(directory string) (*shardpb.Checkpoint, error) {
+	opened, metadata, err := r.openStore(directory)
+	if errors.Is(err, store.ErrCorrupt) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return metadata, opened.Close()
+}
+
+// restoreQuarantinedStore restores that store if it opens, and has a version or an assigned range that its
+// replacement lacks.
+func (r *Replica) restoreQuarantinedStore() error {
+	quarantine := r.getQuarantine()
+	if !quarantine.HasDirectory() {
+		return nil
+	}
+	original, err := r.readStoreMetadata(quarantine.GetPath())
+	if original == nil || err != nil {
+		return err
+	}
+	replacement, err := r.readStoreMetadata(quarantine.Directory)
+	if err != nil {
+		return err
+	}
+	missing := r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID).Subtract(topology.DecodeRangeSet(replacement.GetHeldRanges()))
+	if original.AppliedVersion <= replacement.GetAppliedVersion() && len(missing.Intersect(topology.DecodeRangeSet(original.HeldRanges))) == 0 {
+		return nil
+	}
+	r.env.Logger.Info("restoring the quarantined shard store, which is readable again", "applied_version", original.AppliedVersion)
+	return quarantine.RestoreDirectory()
+}
+
+// incompleteRecovery describes a start that may have recovered less than the disk has.
+type incompleteRecovery struct {
+	recoveredVersion keyspace.Version
+	// targetVersion is 0, or the cluster's version when the replica had first advanced.
+	targetVersion keyspace.Version
+}
+
+// isRecoveryIncomplete reports whether the next start may need the quarantined store, or journal segments
+// that this one could not replay. Only runJournalTrims calls it.
+func (r *Replica) isRecoveryIncomplete() bool {
+	pending := r.incompleteRecovery
+	if pending == nil {
+		return false
+	}
+	state := r.env.View.GetState()
+	held, applied, durableVersion := r.getDurableState()
+	if pending.targetVersion == 0 && applied > pending.recoveredVersion {
+		pending.targetVersion = max(applied, state.Watermarks.Version)
+	}
+	if pending.targetVersion == 0 || durableVersion < pending.targetVersion || r.checkpoint.Load().version < pending.recoveredVersion ||
+		r.isDamaged.Load() || len(state.Map.GetAssignedRanges(r.env.NodeID).Subtract(held)) > 0 {
+		return true
+	}
+	r.incompleteRecovery = nil
+	return false
+}

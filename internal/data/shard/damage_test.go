@@ -1,0 +1,146 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/testing/faultfs"
+)
+
+// readErrorCluster is a cluster whose replicas all fail their reads at the same time.
+type readErrorCluster struct {
+	*testCluster
+	ids     []topology.NodeID
+	devices []faultfs.Device
+}
+
+// runReadErrorCluster starts test with uncached pages, and with a feed that no longer has their commits.
+func runReadErrorCluster(t *testing.T, test func(c *readErrorCluster)) {
+	for _, ids := range [][]topology.NodeID{{1}, {1, 2, 3}} {
+		t.Run(fmt.Sprintf("nodes=%d", len(ids)), func(t *testing.T) {
+			runCluster(t, len(ids), []shardSpec{newShard("", ids...)}, func(_ *testing.T, cluster *testCluster) {
+				c := &readErrorCluster{testCluster: cluster, ids: ids, devices: make([]faultfs.Device, len(ids))}
+				c.fillAndTruncate(100)
+				c.restartNodes(true)
+				test(c)
+				c.waitUntilConverged()
+				for _, id := range ids {
+					c.checkReplica(id, 50, keyspace.FullRange)
+					c.checkReplica(id, c.log.getVersion(), keyspace.FullRange)
+					c.waitUntil("the changes are readable", func() bool { return c.tryChanges(id, keyspace.InitialVersion) == nil })
+					c.checkChanges(id, keyspace.InitialVersion)
+				}
+			})
+		})
+	}
+}
+
+func (c *readErrorCluster) restartNodes(isGraceful bool) {
+	disks := make([]vfs.FS, len(c.ids))
+	for index, id := range c.ids {
+		if disks[index] = c.cutPower(id); isGraceful {
+			disks[index] = vfs.Root(c.Environments[id].FS)
+		}
+	}
+	for index, id := range c.ids {
+		c.startNode(id, c.devices[index].Mount(disks[index]))
+	}
+	time.Sleep(time.Second)
+}
+
+// failReads fails the reads of the files whose path contains text, during trigger and two checkpoint intervals.
+func (c *readErrorCluster) failReads(text string, trigger func()) {
+	for index := range c.devices {
+		c.devices[index].FailReads(func(path string, _ int64) bool { return strings.Contains(path, text) })
+		defer c.devices[index].FailReads(nil)
+	}
+	trigger()
+	time.Sleep(2 * checkpointInterval)
+}
+
+func TestCommitsIntoUnreadablePagesLoseNoKey(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runReadErrorCluster(t, func(c *readErrorCluster) {
+			c.failReads(".data", func() {
+				version := c.commitRandomly(20)
+				time.Sleep(2 * checkpointInterval)
+				if c.truncateFeed(version); isRestarted {
+					c.restartNodes(true)
+				}
+			})
+			if isRestarted {
+				c.restartNodes(true)
+			}
+		})
+	}
+}
+
+func TestReadsRecoverFromTransientReadErrors(t *testing.T) {
+	runReadErrorCluster(t, func(c *readErrorCluster) {
+		c.failReads("", func() {
+			for _, id := range c.ids {
+				_, err := c.replicas[id].listEntries(c.log.getVersion(), ListOptions{Range: keyspace.FullRange, Limit: 1 << 30, MaxBytes: 1 << 30})
+				if err == nil || c.tryChanges(id, keyspace.InitialVersion) == nil {
+					c.t.Fatalf("a read on node %d succeeded, expected errors", id)
+				}
+			}
+		})
+	})
+}
+
+func TestReadErrorsDuringAStartLoseNoCommit(t *testing.T) {
+	for _, text := range []string{"/store", "/journal", "/"} {
+		for _, isGraceful := range []bool{false, true} {
+			t.Run(fmt.Sprintf("text=%s,isGraceful=%v", text[1:], isGraceful), func(t *testing.T) {
+				runReadErrorCluster(t, func(c *readErrorCluster) {
+					c.fillAndTruncate(20)
+					c.failReads(text, func() {
+						c.restartNodes(isGraceful)
+						c.restartNodes(isGraceful)
+					})
+					c.restartNodes(isGraceful)
+				})
+			})
+		}
+	}
+}
+
+func TestFailedJournalWriteKeepsTheSyncedEntries(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		c.fillAndTruncate(20)
+		disk := c.stopNode(1)
+		var isFailing atomic.Bool
+		env := c.RestartNode(1, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, journalDirectory) {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		env.OnFatal = func(error) {}
+		replica, err := RecoverReplica(env, replicaDirectory, c.options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		replica.Start(c.log, c.log)
+		isFailing.Store(true)
+		c.commitRandomly(1)
+		time.Sleep(time.Second)
+		if err := replica.Close(); !errors.Is(err, syscall.EIO) {
+			t.Errorf("Close returned error %v, expected EIO", err)
+		}
+		c.StopNode(1)
+		c.startNode(1, disk)
+		c.waitUntilConverged()
+		c.checkChanges(1, keyspace.InitialVersion)
+	})
+}
