@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -54,6 +55,8 @@ func (n *Node) runMember(ctx context.Context) error {
 	fence := n.member.NewFence(env, pool)
 	n.discovery = n.member.NewDiscovery(env)
 	n.closers = append(n.closers, n.stopVoter)
+	rereadTicker := time.NewTicker(voterRereadInterval)
+	defer rereadTicker.Stop()
 	for isStarted := false; ; isStarted = true {
 		state := view.GetState()
 		self := state.Map.FindNode(env.NodeID)
@@ -81,6 +84,17 @@ func (n *Node) runMember(ctx context.Context) error {
 		}
 		select {
 		case <-state.Superseded:
+		case <-rereadTicker.C:
+			if !n.shouldReopenVoter() {
+				continue
+			}
+			if err := n.stopVoter(); err != nil {
+				return err
+			}
+			if err := n.startVoter(env, identity.InitialMap); err != nil {
+				return err
+			}
+			rereadTicker.Reset(voterRereadInterval)
 		case damage := <-n.voterDamage:
 			if err := n.stopDamagedVoter(env, damage); err != nil {
 				return err

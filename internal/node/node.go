@@ -52,6 +52,9 @@ type Node struct {
 	voterDamage chan error
 	// hasStoppedVoter is set once a voter of this process has stopped, and may have lost state.
 	hasStoppedVoter bool
+	// isCertifierInvalid is set if the quarantined state has failed a check that its checksums may not repeat.
+	isCertifierInvalid bool
+	replicaGate        replicaGate
 	// otherReleaseLogTime is nil until a peer of another release has been reported.
 	otherReleaseLogTime atomic.Pointer[time.Time]
 	// disk is config.FS.

@@ -32,9 +32,10 @@ func (n *Node) recoverStorage(env environment.Environment) (holder *blob.Holder,
 	})
 	openers.Go(func() (err error) {
 		journalBytes := min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk))
-		if replica, err = shard.RecoverReplica(env, n.getPath(shardDirectory), shard.Options{JournalMaxBytes: journalBytes}); err != nil {
+		if replica, err = shard.RecoverReplica(env, n.getPath(shardDirectory), shard.Options{JournalMaxBytes: journalBytes, HistoryID: n.getHistoryID()}); err != nil {
 			return fmt.Errorf("open the shard replica: %w", err)
 		}
+		n.replicaGate.recoveredVersion.Store(replica.GetAppliedVersion())
 		replicaDuration = time.Since(startTime)
 		return nil
 	})

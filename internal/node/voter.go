@@ -23,7 +23,7 @@ type voter struct {
 	log     *consensus.Node
 	feed    *feed.Server
 	machine *certifier.Machine
-	// hasQuarantine is set while damagedCertifierDirectory exists.
+	// hasQuarantine is set while a quarantined state of the certifier may exist.
 	hasQuarantine bool
 	// closers run in reverse order.
 	closers []func() error
@@ -92,14 +92,17 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 		return fmt.Errorf("open the Raft log: %w", err)
 	}
 	started.log, started.closers = log, append(started.closers, log.Close)
-	started.hasQuarantine = n.hasPath(env.FS.PathJoin(voterDirectory, damagedCertifierDirectory))
+	started.hasQuarantine = true
 
 	feedServer.Serve(env.Server, log, func(refs []object.BundleRef) [][]byte { return n.holder.Load().FindCachedBundles(refs) })
 	heartbeats := heartbeat.NewTracker(env, machine, log)
 	restartGate := controller.NewRestartGate(log, machine)
 	gapGate := controller.NewGapGate(restartGate, env.View, n.member.GetSharedVersions)
 	sequencerServer := sequencer.NewServer(env, log, machine, feedServer,
-		func() error { return cmp.Or(heartbeats.CheckMajority(), restartGate.CheckMarked()) }, gapGate.CheckRecorded)
+		func() error { return cmp.Or(heartbeats.CheckMajority(), restartGate.CheckMarked()) },
+		func() error {
+			return cmp.Or(gapGate.CheckRecorded(), n.replicaGate.checkVersion(env, machine.GetVersion()))
+		})
 	started.deferClose(sequencerServer.Close)
 	started.deferClose(controller.Start(controller.Config{
 		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Heartbeats: heartbeats, PlanNextMap: n.config.PlanNextMap,

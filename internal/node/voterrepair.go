@@ -2,9 +2,10 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,11 +16,11 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
-// Subdirectories of voterDirectory.
 const (
+	// certifierDirectory is a subdirectory of voterDirectory.
 	certifierDirectory = "state"
-	// damagedCertifierDirectory keeps a damaged state until the voter has recovered.
-	damagedCertifierDirectory = "state.damaged"
+	// voterRereadInterval is the time between the attempts of a damaged voter without a leader to read its files.
+	voterRereadInterval = 5 * time.Second
 )
 
 // hasOtherVoter reports whether a peer can supply the voter's state.
@@ -48,7 +49,8 @@ func (n *Node) stopDamagedVoter(env environment.Environment, damage error) error
 		env.Logger.Warn("closing the damaged voter failed", "error", err)
 	}
 	if errors.Is(damage, certifier.ErrCorrupt) {
-		return n.quarantineCertifier()
+		n.isCertifierInvalid = !errors.Is(damage, syscall.EIO)
+		return n.getCertifierQuarantine().MoveDirectory()
 	}
 	return nil
 }
@@ -56,27 +58,61 @@ func (n *Node) stopDamagedVoter(env environment.Environment, damage error) error
 // openCertifier starts from the initial state if the stored one is damaged. The Raft log then
 // replays from its start if it still has that, and otherwise recovers from a snapshot of the leader.
 func (n *Node) openCertifier(config certifier.Config) (*certifier.Machine, error) {
+	if n.canRestoreCertifier() {
+		config.Logger.Info("restoring the quarantined state of the certifier, which is readable again")
+		if err := n.getCertifierQuarantine().RestoreDirectory(); err != nil {
+			return nil, err
+		}
+	}
 	machine, err := certifier.Open(config)
 	if !errors.Is(err, certifier.ErrCorrupt) {
 		return machine, err
 	}
 	config.Logger.Error("the certifier's state is damaged; rebuilding it from the log or from the leader", "error", err)
-	if err := n.quarantineCertifier(); err != nil {
+	if err := n.getCertifierQuarantine().MoveDirectory(); err != nil {
 		return nil, err
 	}
 	return certifier.Open(config)
 }
 
-func (n *Node) quarantineCertifier() error {
-	fs, quarantine := n.config.FS, n.getPath(voterDirectory, damagedCertifierDirectory)
-	err := fs.RemoveAll(quarantine)
-	if err == nil {
-		err = fs.Rename(n.getPath(voterDirectory, certifierDirectory), quarantine)
+// getHistoryID returns durable.Quarantine.HistoryID.
+func (n *Node) getHistoryID() (historyID uint64) {
+	for recoveryID := range n.member.GetSharedVersions() {
+		historyID += recoveryID
 	}
+	return historyID
+}
+
+func (n *Node) getCertifierQuarantine() durable.Quarantine {
+	return durable.Quarantine{FS: n.config.FS, Directory: n.getPath(voterDirectory, certifierDirectory), HistoryID: n.getHistoryID()}
+}
+
+// canRestoreCertifier reports whether the quarantined state is intact, and newer than its replacement.
+func (n *Node) canRestoreCertifier() bool {
+	quarantine := n.getCertifierQuarantine()
+	if n.isCertifierInvalid || !quarantine.HasDirectory() {
+		return false
+	}
+	originalIndex, err := certifier.VerifyDirectory(quarantine.FS, quarantine.GetPath())
 	if err != nil {
-		return fmt.Errorf("move the damaged certifier state to %s: %w", quarantine, err)
+		return false
 	}
-	return durable.SyncDirectory(fs, n.getPath(voterDirectory))
+	// A running voter owns the replacement.
+	if n.voter.Load() != nil {
+		return originalIndex > n.voter.Load().machine.GetCheckpointIndex()
+	}
+	replacementIndex, err := certifier.VerifyDirectory(quarantine.FS, quarantine.Directory)
+	return err != nil || originalIndex > replacementIndex
+}
+
+// shouldReopenVoter reports whether the voter has no leader to repair it, and its damage may have been transient.
+func (n *Node) shouldReopenVoter() bool {
+	running := n.voter.Load()
+	if running == nil || running.log.GetStatus().LeaderID != 0 {
+		return false
+	}
+	damage := running.log.GetRetainedDamage()
+	return errors.Is(damage, syscall.EIO) || damage != nil && n.canRestoreCertifier()
 }
 
 // removeQuarantine deletes the damaged state once the voter follows a leader again.
@@ -87,8 +123,8 @@ func (n *Node) removeQuarantine(running *voter) error {
 	if status := running.log.GetStatus(); status.IsRecovering || status.LeaderID == 0 {
 		return nil
 	}
-	running.hasQuarantine = false
-	return n.config.FS.RemoveAll(n.getPath(voterDirectory, damagedCertifierDirectory))
+	running.hasQuarantine, n.isCertifierInvalid = false, false
+	return n.getCertifierQuarantine().RemoveDirectories()
 }
 
 // revocableRegisterer lets a restarted voter register its metrics again. It is not safe for

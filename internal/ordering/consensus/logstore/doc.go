@@ -10,4 +10,5 @@
 //   - A record's commit index never exceeds the last index of the log up to that record, so every
 //     prefix of the records is a state that the node once had.
 //   - The metadata file is replaced before any segment that it no longer needs is removed.
+//   - A damaged log stays on the disk until the first write, because the damage may be transient.
 package logstore

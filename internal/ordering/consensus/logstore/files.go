@@ -44,10 +44,17 @@ type Files struct {
 	headers      []byte
 	// isSoleCopy is set if the node may commit an entry by itself.
 	isSoleCopy atomic.Bool
+	// retainedDamage is set while metadata names the copy of a damaged log, and the metadata file does not.
+	retainedDamage atomic.Pointer[error]
 }
 
 // WriteBatch makes the writes of batch durable.
 func (f *Files) WriteBatch(batch *Batch) error {
+	if f.GetRetainedDamage() != nil {
+		if err := f.updateMetadata(func(*consensuspb.LogMetadata) {}); err != nil {
+			return err
+		}
+	}
 	writes := batch.Writes
 	for i := len(writes) - 1; i >= 0; i-- {
 		if writes[i].Base != nil {
@@ -124,6 +131,14 @@ func (f *Files) Compact(base *consensuspb.Base, position wal.Position, state Har
 	})
 }
 
+// GetRetainedDamage returns Store.Damage until the first change of the files.
+func (f *Files) GetRetainedDamage() error {
+	if damage := f.retainedDamage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
+}
+
 // MarkRepaired records that the log again holds everything that damage removed from it.
 func (f *Files) MarkRepaired() error {
 	return f.updateMetadata(func(metadata *consensuspb.LogMetadata) { metadata.RepairPeers = nil })
@@ -136,6 +151,7 @@ func (f *Files) updateMetadata(update func(*consensuspb.LogMetadata)) error {
 	if err := f.writeMetadata(); err != nil {
 		return err
 	}
+	f.retainedDamage.Store(nil)
 	return f.wal.RemoveSegmentsBefore(f.metadata.StartSegment)
 }
 

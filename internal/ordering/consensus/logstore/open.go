@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -58,6 +59,10 @@ type replayer struct {
 	newestVoters []uint64
 	// isMetadataCurrent is false if the metadata file is missing or has an older format version.
 	isMetadataCurrent bool
+	// isMetadataIntact is false if the metadata file is missing or damaged.
+	isMetadataIntact bool
+	// unusedCopySegment is 0, or the start of a copy from copyLog to which the metadata never switched.
+	unusedCopySegment uint64
 }
 
 // Open opens or creates the log in options.Directory. It reduces a damaged log to its intact prefix,
@@ -123,7 +128,7 @@ func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool,
 				stored.Base.Index, options.CheckpointIndex))
 			stored.Base = r.metadata.Base
 		}
-		r.metadata = stored
+		r.metadata, r.isMetadataIntact = stored, true
 	}
 	r.log = newLog(r.metadata.Base)
 	r.mergeVote(HardState{Term: r.metadata.Term, Vote: r.metadata.Vote})
@@ -131,7 +136,7 @@ func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool,
 }
 
 func (r *replayer) noteDamage(err error) {
-	if r.damage == nil {
+	if r.damage == nil && r.unusedCopySegment == 0 {
 		r.damage = err
 	}
 }
@@ -148,7 +153,11 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 		return fmt.Errorf("record in segment %d at offset %d: %w", position.Segment, position.Offset, err)
 	}
 	r.mergeVote(decoded.state)
-	if position.Segment == r.metadata.StartSegment && position.Offset <= r.metadata.StartOffset {
+	if decoded.kind == kindCopyStart && r.isMetadataIntact && position.Segment > r.metadata.StartSegment {
+		r.unusedCopySegment = cmp.Or(r.unusedCopySegment, position.Segment)
+	}
+	isCompacted := position.Segment == r.metadata.StartSegment && position.Offset <= r.metadata.StartOffset
+	if isCompacted || decoded.kind == kindCopyStart || r.unusedCopySegment != 0 {
 		return nil
 	}
 	entry := &raftpb.Entry{Index: &decoded.index, Term: &decoded.term, Data: decoded.data}
@@ -181,6 +190,9 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 }
 
 func (r *replayer) finishOpen(options Options, files *Files) error {
+	if err := r.removeUnusedCopy(files); err != nil {
+		return err
+	}
 	// A sole voter syncs each entry before it commits it, so its checkpoint is never ahead of its log.
 	isSoleVoter := slices.Equal(r.newestVoters, []uint64{options.NodeID}) && len(r.metadata.RepairPeers) == 0 &&
 		slices.Equal(r.log.GetConfiguration(r.log.State.Commit).Voters, r.newestVoters)
@@ -202,13 +214,28 @@ func (r *replayer) finishOpen(options Options, files *Files) error {
 	}
 	slices.Sort(peers)
 	r.metadata.RepairPeers = slices.Compact(peers)
-	return rewriteLog(r.log, files)
+	files.retainedDamage.Store(&r.damage)
+	return copyLog(r.log, files)
 }
 
-// rewriteLog copies the entries of log to new segments and then switches the metadata to them.
-// After a crash before the switch, the next Open finds the same damage and ignores the copies.
-func rewriteLog(log *Log, files *Files) error {
-	segment, err := files.wal.Rotate()
+// removeUnusedCopy removes the segment with kindCopyStart last, so that no part of the copy looks like the log.
+func (r *replayer) removeUnusedCopy(files *Files) error {
+	segments := files.wal.ListSegments()
+	for _, segment := range slices.Backward(segments[:len(segments)-1]) {
+		if r.unusedCopySegment == 0 || segment.Number < r.unusedCopySegment {
+			break
+		}
+		if err := files.wal.RemoveSegment(segment.Number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyLog copies the entries of log to the segments from the active one, which is empty. The next write of
+// the metadata switches to them. Until then, Open ignores the copy.
+func copyLog(log *Log, files *Files) error {
+	start, err := files.wal.Append(appendRecordHeader(nil, record{kind: kindCopyStart, state: log.State}))
 	if err != nil {
 		return err
 	}
@@ -231,8 +258,7 @@ func rewriteLog(log *Log, files *Files) error {
 			index++
 		}
 	}
-	if err := files.wal.Sync(); err != nil {
-		return err
-	}
-	return files.Compact(log.base, wal.Position{Segment: segment}, log.State)
+	metadata := files.metadata
+	metadata.StartSegment, metadata.StartOffset, metadata.Term, metadata.Vote = start.Segment, 0, log.State.Term, log.State.Vote
+	return files.wal.Sync()
 }

@@ -11,13 +11,15 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 )
 
-// A record is a kind byte and the varints term, vote and commit index. Unless it is of kindState,
+// A record is a kind byte and the varints term, vote and commit index. If it has an entry,
 // the varints entry index and entry term follow, and then the entry's data. The format version of
 // the metadata file covers this format too.
 const (
 	kindState byte = 1 + iota
 	kindProposal
 	kindConfiguration
+	// kindCopyStart precedes the copy of the intact prefix of a damaged log, at the start of a segment.
+	kindCopyStart
 )
 
 type record struct {
@@ -27,12 +29,14 @@ type record struct {
 	data        []byte
 }
 
+func (r record) hasEntry() bool { return r.kind != kindState && r.kind != kindCopyStart }
+
 func appendRecordHeader(buffer []byte, r record) []byte {
 	buffer = append(buffer, r.kind)
 	buffer = binary.AppendUvarint(buffer, r.state.Term)
 	buffer = binary.AppendUvarint(buffer, r.state.Vote)
 	buffer = binary.AppendUvarint(buffer, r.state.Commit)
-	if r.kind == kindState {
+	if !r.hasEntry() {
 		return buffer
 	}
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, r.index), r.term)
@@ -52,7 +56,7 @@ func decodeRecord(payload []byte) (record, error) {
 	reader := codec.NewReader(payload)
 	r := record{kind: reader.ReadUint8()}
 	r.state = HardState{Term: reader.ReadUvarint(), Vote: reader.ReadUvarint(), Commit: reader.ReadUvarint()}
-	if r.kind == kindState {
+	if !r.hasEntry() {
 		return r, reader.Finish()
 	}
 	r.index, r.term, r.data = reader.ReadUvarint(), reader.ReadUvarint(), reader.GetRemaining()

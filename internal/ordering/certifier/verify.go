@@ -1,0 +1,28 @@
+package certifier
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
+)
+
+// VerifyDirectory reads every file of the closed state in directory, and returns the log index of its checkpoint.
+func VerifyDirectory(fileSystem vfs.FS, directory string) (checkpointIndex uint64, err error) {
+	checkpoint, message, err := loadCheckpoint(Config{FS: fileSystem, Directory: directory})
+	if err != nil {
+		return 0, err
+	}
+	outcomes, err := outcomestore.Open(fileSystem, directory, checkpoint.OutcomeRuns, getOutcomeFloors(checkpoint))
+	if err != nil {
+		return 0, err
+	}
+	runs, err := outcomes.OpenRuns(checkpoint.OutcomeRuns)
+	if err == nil {
+		_, err = io.Copy(io.Discard, runs)
+		err = errors.Join(err, runs.Close())
+	}
+	return message.Watermarks.LogIndex, errors.Join(err, outcomes.Close())
+}
