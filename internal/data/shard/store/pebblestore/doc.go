@@ -9,7 +9,7 @@
 //	'd' key                    a key whose reclamation a lower floor has deferred -> version
 //	'f'                        the floors
 //	'm'                        the checkpoint metadata
-//	'q' version discriminator  keys written at or below version, to reclaim when the floor passes it
+//	'q' version hash           keys written at or below version, to reclaim when the floor passes it
 //	'v' escaped key ^version   a descriptor, or empty for a delete
 //
 // Invariants:

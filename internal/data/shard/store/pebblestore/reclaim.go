@@ -98,7 +98,12 @@ func (s *Store) collectQueuedKeys(batch *pebble.Batch, floors versionmap.Map, ne
 			if key := string(keyBuffer); floors.Get(key) >= version {
 				keys = append(keys, key)
 			} else if floors.Get(key) > 0 || s.hasVersions(key) {
-				_ = batch.Set(getDeferredKey(key), binary.AppendUvarint(nil, version), nil)
+				// An import queues a key below the version of a commit that is deferred already.
+				deferredVersion, err := s.readDeferredVersion(key)
+				if err != nil {
+					return nil, err
+				}
+				_ = batch.Set(getDeferredKey(key), binary.AppendUvarint(nil, max(version, deferredVersion)), nil)
 			}
 		}
 		if err := recordReader.Err(); err != nil {
@@ -107,6 +112,18 @@ func (s *Store) collectQueuedKeys(batch *pebble.Batch, floors versionmap.Map, ne
 		_ = batch.Delete(iterator.Key(), nil)
 	}
 	return keys, nil
+}
+
+// readDeferredVersion returns 0 for a key that is not in the deferred table.
+func (s *Store) readDeferredVersion(key string) (keyspace.Version, error) {
+	value, closer, err := s.database.Get(getDeferredKey(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	version, _ := binary.Uvarint(value)
+	return version, closer.Close()
 }
 
 // hasVersions reports false if key certainly has no version, as in a dropped range.

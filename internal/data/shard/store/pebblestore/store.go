@@ -3,6 +3,7 @@ package pebblestore
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -140,6 +141,12 @@ func (s *Store) addVersion(batch *pebble.Batch, key string, version keyspace.Ver
 	_ = batch.Set(s.keyBuffer, descriptor, nil)
 }
 
+// addQueueRecord includes the hash of record in its key, so that it replaces no other record of version.
+func addQueueRecord(batch *pebble.Batch, version keyspace.Version, record []byte) {
+	hash := sha256.Sum256(record)
+	_ = batch.Set(append(appendQueueKey(nil, version), hash[:]...), record, nil)
+}
+
 // Apply implements store.Writer.
 func (s *Store) Apply(commits []object.Commit) error {
 	if len(commits) == 0 {
@@ -153,9 +160,7 @@ func (s *Store) Apply(commits []object.Commit) error {
 				queued, previousKey = codec.AppendKey(queued, previousKey, mutation.Key), mutation.Key
 			}
 			if len(queued) >= queueRecordBytes || index == len(commits)-1 {
-				// The discriminator keeps a replay with other batch boundaries from replacing a record.
-				queueKey := appendQueueKey(appendQueueKey(s.keyBuffer[:0], commit.Version), commits[0].Version)
-				_ = batch.Set(queueKey, queued, nil)
+				addQueueRecord(batch, commit.Version, queued)
 				queued, previousKey = queued[:0], ""
 			}
 		}
@@ -168,7 +173,6 @@ func (s *Store) Import(through keyspace.Version, entries []object.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	first := entries[0]
 	s.reclaimer.mutex.Lock()
 	defer s.reclaimer.mutex.Unlock()
 	s.reclaimer.nextQueued = min(s.reclaimer.nextQueued, through)
@@ -183,7 +187,7 @@ func (s *Store) Import(through keyspace.Version, entries []object.Entry) error {
 				queued, previousKey = codec.AppendKey(queued, previousKey, entry.Key), entry.Key
 			}
 		}
-		_ = batch.Set(appendVersionKey(appendQueueKey(nil, through), first.Key, first.Version), queued, nil)
+		addQueueRecord(batch, through, queued)
 	})
 }
 
