@@ -7,6 +7,7 @@
 // one page form a chain from the newest to the oldest. A read at version V takes the entries of the
 // page that were written at or below V, and the old values whose interval contains V from the
 // records above V. The cost of a read therefore depends on the writes since V, and not on the floor.
+// Shortcuts in memory skip the runs of records whose values all start above V.
 //
 // Pages and history segments are appended to numbered files. A checkpoint writes the dirty pages,
 // the changed parts of the directory and a manifest, whose format version covers all files. History

@@ -30,7 +30,7 @@ func (s *Store) Export(keyRange keyspace.Range, through keyspace.Version, after 
 			previousFloor = floor
 			e.forgetHistory()
 		}
-		err := e.readHistory(s, previousFloor, keyRange, func(value oldValue) {
+		err := e.readHistory(s, previousFloor, through, keyRange, func(value oldValue) {
 			if value.end > floors.Get(value.key) {
 				// The delete stands unless the put that ended the value is found too.
 				e.addEntry(value.key, value.end, nil)

@@ -30,6 +30,8 @@ type segment struct {
 	// retainedRanges had floors below maxVersion when the other records were removed. It is nil
 	// before that, and needs the store's ioLock.
 	retainedRanges keyspace.RangeSet
+
+	shortcutTable shortcutTable
 }
 
 // history is the log of old values.

@@ -42,6 +42,9 @@ type page struct {
 	// captured is the state at the start of a checkpoint that has not reached the page yet.
 	captured *pageImage
 
+	// run has the newest records of the chain that lack a shortcut. It belongs to the writer.
+	run recordRun
+
 	envelope envelope
 	keyRange keyspace.Range
 	// generation differs between adjacent pages unless the history that either one's chain holds for

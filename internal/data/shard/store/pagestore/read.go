@@ -85,24 +85,25 @@ func (r *reader) sortPending() {
 }
 
 // readHistory calls visit for the old values in keyRange that end above version and that the copied
-// page may need, except for those that it has visited for earlier pages.
-func (r *reader) readHistory(s *Store, version keyspace.Version, keyRange keyspace.Range, visit func(oldValue)) (err error) {
+// page may need, except for those that it has visited for earlier pages. It may omit those that start above maxStart.
+func (r *reader) readHistory(s *Store, version, maxStart keyspace.Version, keyRange keyspace.Range, visit func(oldValue)) (err error) {
 	if r.generation != r.copy.page.generation {
 		r.generation = r.copy.page.generation
 		r.forgetHistory()
 	}
-	for current, count := r.copy.head, 0; current.version > version && err == nil; count++ {
+	for position := (chainCursor{current: r.copy.head, maxStart: maxStart}); position.current.version > version && err == nil; {
+		current := position.current
 		if _, isVisited := r.visited[current.address]; isVisited {
 			break
 		}
 		end := min(keyRange.End, r.copy.page.keyRange.End)
-		if count >= shortChainLength && end < keyRange.End {
+		if position.stepCount >= shortChainLength && end < keyRange.End {
 			if r.visited == nil {
 				r.visited = map[uint64]struct{}{}
 			}
 			r.visited[current.address], end = struct{}{}, keyRange.End
 		}
-		current, err = r.chain.visitRecord(s, current, func(value oldValue) {
+		err = r.chain.advanceChain(s, &position, func(value oldValue) {
 			if value.end > version && value.start < value.end && value.key >= keyRange.Start && value.key < end {
 				visit(value)
 			}
@@ -152,8 +153,8 @@ func (s *Store) Get(version keyspace.Version, entries []object.Entry) error {
 
 // getFromHistory sets the entries at indexes, which are in key order, from the copied page's chain.
 func (r *reader) getFromHistory(s *Store, version keyspace.Version, entries []object.Entry, indexes []int) (err error) {
-	for current := r.copy.head; current.version > version && len(indexes) > 0 && err == nil; {
-		current, err = r.chain.visitRecord(s, current, func(value oldValue) {
+	for chain := (chainCursor{current: r.copy.head, maxStart: version}); chain.current.version > version && len(indexes) > 0 && err == nil; {
+		err = r.chain.advanceChain(s, &chain, func(value oldValue) {
 			if value.start > version || value.end <= version {
 				return
 			}
@@ -180,7 +181,7 @@ func (s *Store) Scan(version keyspace.Version, keyRange keyspace.Range, visit st
 			return err
 		}
 		isChanged := false
-		err := r.readHistory(s, version, keyRange, func(value oldValue) {
+		err := r.readHistory(s, version, version, keyRange, func(value oldValue) {
 			if value.start <= version {
 				r.pending, isChanged = append(r.pending, r.arena.copyEntry(value.key, value.start, value.descriptor)), true
 			}

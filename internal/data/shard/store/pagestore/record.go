@@ -3,6 +3,7 @@ package pagestore
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -67,11 +68,13 @@ type recordBuilder struct {
 	buffer      []byte
 	version     keyspace.Version
 	previousKey string
+	// minStart is the lowest start of the values.
+	minStart keyspace.Version
 }
 
 // beginRecord starts the successor of the newest record of p.
 func (b *recordBuilder) beginRecord(p *page, version keyspace.Version) {
-	b.version, b.previousKey = max(version, p.head.version), ""
+	b.version, b.previousKey, b.minStart = max(version, p.head.version), "", math.MaxUint64
 	b.buffer = appendLink(binary.AppendUvarint(append(b.buffer[:0], 0, 0, 0, 0), b.version), p.head)
 	b.buffer = append(binary.AppendUvarint(b.buffer, uint64(p.envelope.prefixLength)), p.envelope.low, p.envelope.high)
 }
@@ -81,6 +84,7 @@ func (b *recordBuilder) addValue(value oldValue) {
 	buffer := codec.AppendBytes(binary.AppendUvarint(b.buffer, uint64(sharedLength)), value.key[sharedLength:])
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, b.version-value.end), value.end-value.start)
 	b.buffer, b.previousKey = codec.AppendBytes(buffer, value.descriptor), value.key
+	b.minStart = min(b.minStart, value.start)
 }
 
 // finishRecord returns the record, which is valid until the next beginRecord.

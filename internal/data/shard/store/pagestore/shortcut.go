@@ -1,0 +1,106 @@
+package pagestore
+
+import (
+	"math"
+	"sync"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+// A read at version V needs only the old values that start at or below V, which is at most one for each key.
+// Shortcuts let it skip the runs of records without such a value. They are only in memory: the writer adds
+// them to new records, and a read adds them to the records from before a restart.
+
+// A run ends at one of these sizes.
+const (
+	maxRunRecordCount = 256
+	maxRunBytes       = 512 << 10
+)
+
+// shortcut describes the records of a chain from one address up to, and excluding, target.
+type shortcut struct {
+	target link
+	// minStart is the lowest start of their old values.
+	minStart keyspace.Version
+}
+
+// shortcutTable holds the shortcuts of one segment by the address of their newest record.
+type shortcutTable struct {
+	mutex     sync.Mutex
+	shortcuts map[uint64]shortcut
+}
+
+func (h *history) addShortcut(address uint64, added shortcut) {
+	owner := h.findSegment(address >> segmentOffsetBits)
+	if owner == nil {
+		return
+	}
+	table := &owner.shortcutTable
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.shortcuts == nil {
+		table.shortcuts = map[uint64]shortcut{}
+	}
+	table.shortcuts[address] = added
+}
+
+func (h *history) findShortcut(address uint64) (found shortcut, exists bool) {
+	if owner := h.findSegment(address >> segmentOffsetBits); owner != nil {
+		owner.shortcutTable.mutex.Lock()
+		defer owner.shortcutTable.mutex.Unlock()
+		found, exists = owner.shortcutTable.shortcuts[address]
+	}
+	return found, exists
+}
+
+// recordRun measures consecutive records of a chain. The zero value is empty.
+type recordRun struct {
+	// origin is the link at which the run began: below it for the writer, and its newest record for a read.
+	origin                 link
+	minStart               keyspace.Version
+	recordCount, byteCount uint32
+}
+
+// addRecord reports whether the record ends the run. origin is used if the record begins one.
+func (r *recordRun) addRecord(origin link, minStart keyspace.Version, byteCount int) (isComplete bool) {
+	if r.recordCount == 0 {
+		*r = recordRun{origin: origin, minStart: minStart}
+	}
+	r.minStart, r.recordCount, r.byteCount = min(r.minStart, minStart), r.recordCount+1, r.byteCount+uint32(byteCount)
+	if isComplete = r.recordCount >= maxRunRecordCount || r.byteCount >= maxRunBytes; isComplete {
+		r.recordCount = 0
+	}
+	return isComplete
+}
+
+// chainCursor follows one chain for a read that needs only the old values that start at or below maxStart.
+type chainCursor struct {
+	current  link
+	maxStart keyspace.Version
+	// stepCount is the number of calls of advanceChain.
+	stepCount int
+	run       recordRun
+}
+
+// advanceChain takes a shortcut from c.current, or else calls visit for the values of that record.
+func (r *chainReader) advanceChain(s *Store, c *chainCursor, visit func(oldValue)) (err error) {
+	source := c.current
+	// Most chains are short, and would only contend for the tables.
+	if c.stepCount++; c.stepCount > shortChainLength {
+		if found, exists := s.history.findShortcut(source.address); exists {
+			if c.run.recordCount = 0; found.minStart > c.maxStart {
+				c.current = found.target
+				return nil
+			}
+		}
+	}
+	minStart, byteCount := keyspace.Version(math.MaxUint64), 0
+	c.current, err = r.visitRecord(s, source, func(value oldValue) {
+		minStart, byteCount = min(minStart, value.start), byteCount+len(value.descriptor)
+		visit(value)
+	})
+	if err == nil && c.stepCount > shortChainLength && c.run.addRecord(source, minStart, byteCount) {
+		s.history.addShortcut(c.run.origin.address, shortcut{target: c.current, minStart: c.run.minStart})
+	}
+	return err
+}

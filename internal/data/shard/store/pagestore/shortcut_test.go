@@ -1,0 +1,67 @@
+package pagestore
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/shard/store/storetest"
+)
+
+func TestOldReadSkipsLaterRewrites(t *testing.T) {
+	const lastVersion, maxReadCount = 20_000, 400
+	var readCount atomic.Int64
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	}))
+	open := Options{HistoryBytes: 1, SegmentBytes: 2 << 10, PageBytes: 512}.Open
+	subject := openStore(t, open, fs, "store")
+	defer func() { requireNoError(t, subject.Close()) }()
+	var model storetest.Model
+	random := rand.New(rand.NewPCG(1, 2))
+	for version := keyspace.Version(2); version <= lastVersion; version++ {
+		mutation := object.Mutation{Key: fmt.Sprint(random.IntN(2)), Descriptor: fmt.Appendf(nil, "%0100d", version)}
+		// Rare keys split the page, and have long intervals.
+		if random.IntN(500) == 0 {
+			mutation.Key = fmt.Sprint(random.IntN(12))
+		}
+		if random.IntN(10) == 0 {
+			mutation.Descriptor = nil
+		}
+		model.Commits = append(model.Commits, object.Commit{Version: version, Mutations: []object.Mutation{mutation}})
+	}
+	requireNoError(t, subject.Apply(model.Commits))
+	countFileReads := func(version keyspace.Version) int64 {
+		readCount.Store(0)
+		entries := []object.Entry{{Key: "0"}}
+		requireNoError(t, subject.Get(version, entries))
+		if !storetest.AreEntriesEqual(append(entries, scanRange(t, subject, version, keyspace.FullRange)...),
+			append([]object.Entry{model.Get(version, "0")}, model.List(version, keyspace.FullRange)...)) {
+			t.Fatalf("the reads at version %d differ from the model", version)
+		}
+		return readCount.Load()
+	}
+	for _, isReopened := range []bool{false, true} {
+		if isReopened {
+			writeCheckpoint(t, subject, nil)
+			requireNoError(t, subject.Close())
+			subject = openStore(t, open, fs, "store")
+			countFileReads(10)
+		}
+		if count := countFileReads(10); count > maxReadCount {
+			t.Errorf("isReopened %v: version 10 took %d file reads, expected at most %d", isReopened, count, maxReadCount)
+		}
+		for range 30 {
+			countFileReads(1 + random.Uint64N(lastVersion))
+		}
+	}
+}
