@@ -58,8 +58,9 @@ type commitDetail struct {
 	bundle    []byte
 }
 
-// Journal is one node's change journal. The caller serializes calls of Append, and calls of Flush,
-// Sync and Trim. Restart and Close exclude both groups. The other methods are safe at any time.
+// Journal is one node's change journal. The caller serializes calls of Append, calls of Flush and
+// Sync, and calls of Trim. Restart, ResumeAfter and Close exclude all three groups.
+// The other methods are safe at any time.
 type Journal struct {
 	config   Config
 	log      *wal.Log

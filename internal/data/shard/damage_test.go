@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/testing/faultfs"
 )
 
@@ -142,5 +143,27 @@ func TestFailedJournalWriteKeepsTheSyncedEntries(t *testing.T) {
 		c.startNode(1, disk)
 		c.waitUntilConverged()
 		c.checkChanges(1, keyspace.InitialVersion)
+	})
+}
+
+// A write that waits for space must not keep Trim from freeing some.
+func TestJournalIsTrimmedWhileAWriteWaits(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(_ *testing.T, c *testCluster) {
+		version := c.fillAndTruncate(100)
+		var isFull atomic.Bool
+		spaceFreed := make(chan struct{})
+		defer close(spaceFreed)
+		c.startNode(1, errorfs.Wrap(c.stopNode(1), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt {
+				<-spaceFreed
+			}
+			return nil
+		})))
+		isFull.Store(true)
+		c.commitRandomly(1)
+		time.Sleep(2 * checkpointInterval)
+		byteCount := c.replicas[1].journal.GetDiskBytes()
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = version })
+		c.waitUntil("the journal has shrunk", func() bool { return c.replicas[1].journal.GetDiskBytes() < byteCount })
 	})
 }

@@ -93,7 +93,7 @@ func (r *Replica) runJournalTrims(ctx context.Context) error {
 			}
 			isQuarantineRemoved = true
 		}
-		err := r.journalLock.run(ctx, func() error {
+		err := r.trimLock.run(ctx, func() error {
 			return r.journal.Trim(r.env.View.GetState().Watermarks.JournalFloor, r.checkpoint.Load().version)
 		})
 		if err != nil {

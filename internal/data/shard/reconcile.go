@@ -232,17 +232,19 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 
 // skipToVersion raises the applied version of a replica that tracks no range.
 func (c *reconciler) skipToVersion(ctx context.Context, version keyspace.Version) error {
+	restartJournal := func() error {
+		if version <= c.progress.getApplied() {
+			return nil
+		}
+		defer c.progress.publish(version)
+		if c.getQuarantine().HasDirectory() {
+			// The quarantined store needs the old blocks.
+			return c.journal.ResumeAfter(version)
+		}
+		return c.journal.Restart(version)
+	}
 	err := c.journalLock.run(ctx, func() error {
-		return c.writeLock.run(ctx, func() error {
-			if version <= c.progress.getApplied() {
-				return nil
-			}
-			defer c.progress.publish(version)
-			if c.getQuarantine().HasDirectory() {
-				return c.journal.ResumeAfter(version)
-			}
-			return c.journal.Restart(version)
-		})
+		return c.trimLock.run(ctx, func() error { return c.writeLock.run(ctx, restartJournal) })
 	})
 	if err != nil {
 		return err

@@ -81,10 +81,11 @@ type Replica struct {
 	metrics   metrics
 	tasks     *lifetime.Group
 
-	// The locks are taken in this order. checkpointLock serializes checkpoints, and journalLock the
-	// journal's I/O. writeLock serializes the store's Writer methods and journal appends, and guards
-	// leases and all changes of ranges and of the applied version.
-	checkpointLock, journalLock, writeLock lock
+	// The locks are taken in this order. checkpointLock serializes checkpoints, journalLock the
+	// journal's writes, and trimLock its trims, which must not wait for a write that waits for space.
+	// writeLock serializes the store's Writer methods and journal appends, and guards leases and all
+	// changes of ranges and of the applied version.
+	checkpointLock, journalLock, trimLock, writeLock lock
 
 	ranges   atomic.Pointer[rangeState]
 	progress progress
@@ -132,7 +133,7 @@ func RecoverReplica(env environment.Environment, directory string, options Optio
 	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
 	r := &Replica{
 		env: env, options: options, directory: directory, tasks: lifetime.NewGroup(),
-		checkpointLock: newLock(), journalLock: newLock(), writeLock: newLock(),
+		checkpointLock: newLock(), journalLock: newLock(), trimLock: newLock(), writeLock: newLock(),
 		commitSignal: lifetime.NewSignal(), progressSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
 		flushSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{}, olderChangesRecovered: make(chan struct{}),
 	}
