@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -88,7 +89,7 @@ func (n *Node) runMember(ctx context.Context) error {
 			if !n.shouldReopenVoter() {
 				continue
 			}
-			if err := n.stopVoter(); err != nil {
+			if err := errors.Join(n.stopVoter(), n.restoreCertifier()); err != nil {
 				return err
 			}
 			if err := n.startVoter(env, identity.InitialMap); err != nil {

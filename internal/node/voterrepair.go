@@ -58,9 +58,9 @@ func (n *Node) stopDamagedVoter(env environment.Environment, damage error) error
 // openCertifier starts from the initial state if the stored one is damaged. The Raft log then
 // replays from its start if it still has that, and otherwise recovers from a snapshot of the leader.
 func (n *Node) openCertifier(config certifier.Config) (*certifier.Machine, error) {
-	if n.canRestoreCertifier() {
-		config.Logger.Info("restoring the quarantined state of the certifier, which is readable again")
-		if err := n.getCertifierQuarantine().RestoreDirectory(); err != nil {
+	// After damage at run time, the voter first waits for a leader.
+	if !n.hasStoppedVoter {
+		if err := n.restoreCertifier(); err != nil {
 			return nil, err
 		}
 	}
@@ -103,6 +103,15 @@ func (n *Node) canRestoreCertifier() bool {
 	}
 	replacementIndex, err := certifier.VerifyDirectory(quarantine.FS, quarantine.Directory)
 	return err != nil || originalIndex > replacementIndex
+}
+
+// restoreCertifier restores the quarantined state of the stopped voter, if canRestoreCertifier.
+func (n *Node) restoreCertifier() error {
+	if !n.canRestoreCertifier() {
+		return nil
+	}
+	n.config.Logger.Info("restoring the quarantined state of the certifier, which is readable again")
+	return n.getCertifierQuarantine().RestoreDirectory()
 }
 
 // shouldReopenVoter reports whether the voter has no leader to repair it, and its damage may have been transient.
