@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,8 +13,13 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
-// directoryFormatVersion is the format of the identity file and of the data directory's layout.
-const directoryFormatVersion = 1
+// directoryFormatVersion is the format of the identity file and of the data directory's layout. It must
+// rise with every release that stores something that its predecessor would misread. Open stores it before
+// any other write, so earlier releases refuse the directory from then on. All versions have the same identity.
+const (
+	oldestDirectoryFormatVersion = 1
+	directoryFormatVersion       = 2
+)
 
 // The identity is stored twice, because no peer can restore it. The copies are written in this
 // order and the first readable one counts, so a crash between the writes leaves the newer map.
@@ -25,7 +31,10 @@ func readIdentity(fileSystem vfs.FS, directory string) (*membershippb.Identity, 
 	for _, name := range identityFileNames {
 		path := fileSystem.PathJoin(directory, name)
 		identity := &membershippb.Identity{}
-		payload, err := durable.ReadFile(fileSystem, path, directoryFormatVersion)
+		payload, _, err := durable.ReadFileSince(fileSystem, path, oldestDirectoryFormatVersion, directoryFormatVersion)
+		if errors.Is(err, durable.ErrNewerFormat) {
+			return nil, err
+		}
 		if err == nil {
 			err = identity.UnmarshalVT(payload)
 		}
@@ -36,10 +45,16 @@ func readIdentity(fileSystem vfs.FS, directory string) (*membershippb.Identity, 
 			failures = append(failures, fmt.Errorf("read %s: %w", path, err))
 		}
 	}
-	return nil, errors.Join(failures...)
+	switch err := errors.Join(failures...); {
+	case errors.Is(err, syscall.EIO):
+		return nil, fmt.Errorf("%w; check the disk and start the node again", err)
+	case err != nil:
+		return nil, fmt.Errorf("%w; empty the data directory to let this node join as a new member", err)
+	}
+	return nil, nil
 }
 
-// verifyIdentityCopies returns an error unless both copies are intact and equal.
+// verifyIdentityCopies returns an error unless both copies are intact, equal and of directoryFormatVersion.
 func verifyIdentityCopies(fileSystem vfs.FS, directory string) error {
 	first, firstErr := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, identityFileNames[0]), directoryFormatVersion)
 	second, secondErr := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, identityFileNames[1]), directoryFormatVersion)

@@ -75,7 +75,7 @@ func Open(config Config) (*Member, error) {
 	}
 	identity, err := readIdentity(config.FS, config.Directory)
 	if err != nil {
-		return nil, fmt.Errorf("%w; empty the data directory to let this node join as a new member", err)
+		return nil, err
 	}
 	m := &Member{config: config, IsFirstStart: identity == nil, adopted: make(chan struct{}), updateSlot: make(chan struct{}, 1)}
 	if identity == nil {

@@ -71,6 +71,9 @@ func StampEntry(elapsedMs uint64, body []byte) []byte {
 
 func isLegacyEntry(entry []byte) bool { return len(entry) > 0 && entry[0] == legacyEntryFormatVersion }
 
+// isNewerEntry reports whether a later release wrote entry. Skipping it would drop that release's commits.
+func isNewerEntry(entry []byte) bool { return len(entry) > 0 && entry[0] > entryFormatVersion }
+
 // splitEntry parses the header of entry. The kind is 0 if the header is malformed.
 func splitEntry(entry []byte) (elapsedMs uint64, kind uint8, payload []byte) {
 	reader := codec.NewReader(entry)

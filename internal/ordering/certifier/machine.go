@@ -135,7 +135,7 @@ func (m *Machine) GetWatermarks() *topologypb.Watermarks { return m.watermarks.L
 func (m *Machine) GetMap() *topologypb.ClusterMap { return m.clusterMap.Load() }
 
 // Apply applies the entry at index and returns a *Result. An error means that the stored state is
-// damaged or cannot be written, and every later call fails too.
+// damaged or cannot be written, or that entry is of a later release. Every later call fails too.
 func (m *Machine) Apply(index uint64, entry []byte) (any, error) {
 	if failure := m.failure.Load(); failure != nil {
 		return nil, *failure
@@ -164,6 +164,9 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 	}
 	if previousIndex < m.recovered.index && index > m.recovered.index {
 		return nil, fmt.Errorf("the log skipped entry %d of the checkpoint: %w", m.recovered.index, ErrCorrupt)
+	}
+	if isNewerEntry(entry) {
+		return nil, fmt.Errorf("the entry has format version %d, expected at most %d; run the release that wrote it", entry[0], entryFormatVersion)
 	}
 	elapsedMs, kind, payload := splitEntry(entry)
 	m.state.beginEntry(index, elapsedMs, isLegacyEntry(entry))

@@ -151,10 +151,18 @@ func FuzzApply(f *testing.F) {
 	f.Add(encodeRecords(100, Record{Snapshot: 1, WriteKeys: []string{"a/first-note.md", "b/first-note.md"}}))
 	keys := generateSparseKeys(random, 3*restartInterval, "-note.md")
 	f.Add(encodeRecords(100, Record{Snapshot: 1, ReadKeys: keys[9:], WriteKeys: keys[:99], ReadRanges: []keyspace.Range{{Start: keys[0], End: keys[1]}}}))
+	f.Add(append([]byte{entryFormatVersion + 1}, encodeCommand(100, &certifierpb.Tick{})[1:]...))
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		voter, control := newTestVoter(t, nil), newTestVoter(t, nil)
 		voter.commitWrite("a/b")
 		control.commitWrite("a/b")
+		if isNewerEntry(entry) {
+			index := voter.GetWatermarks().LogIndex
+			if _, err := voter.Apply(index+1, entry); err == nil || voter.GetWatermarks().LogIndex != index {
+				t.Fatalf("an entry of format version %d was applied with error %v", entry[0], err)
+			}
+			return
+		}
 		result := voter.applyNext(entry)
 		batch, _ := DecodeEntry(entry)
 		requireEqual(t, "outcome count", len(result.Outcomes), len(batch.Records))

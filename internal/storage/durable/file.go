@@ -22,6 +22,9 @@ const (
 // ErrCorrupt reports a file that is truncated, is unreadable or fails its checksum.
 var ErrCorrupt = errors.New("corrupt file")
 
+// ErrNewerFormat reports an intact file whose format version is above the supported ones.
+var ErrNewerFormat = errors.New("a newer release has written the file, and only such a release can read it")
+
 // WriteFile atomically replaces the file at path. Calls for one path must not be concurrent.
 func WriteFile(fs vfs.FS, path string, formatVersion uint32, payload []byte) error {
 	content := make([]byte, 0, headerBytes+len(payload)+checksumBytes)
@@ -70,7 +73,9 @@ func ReadFileSince(fs vfs.FS, path string, oldestVersion, formatVersion uint32) 
 		binary.LittleEndian.Uint32(content[end:]) != codec.ComputeChecksum(content[:end]) {
 		return nil, 0, fmt.Errorf("%s (%d bytes): %w", path, len(content), ErrCorrupt)
 	}
-	if version = binary.LittleEndian.Uint32(content[len(fileMagic):]); version < oldestVersion || version > formatVersion {
+	if version = binary.LittleEndian.Uint32(content[len(fileMagic):]); version > formatVersion {
+		return nil, 0, fmt.Errorf("%s has format version %d, expected %d: %w", path, version, formatVersion, ErrNewerFormat)
+	} else if version < oldestVersion {
 		return nil, 0, fmt.Errorf("%s has format version %d, expected %d", path, version, formatVersion)
 	}
 	return content[headerBytes:end], version, nil
