@@ -71,16 +71,13 @@ func (w *skippedWrites) addCommits(p *page, source location, commits ...object.C
 	w.byteCount.Add(int64(byteCount))
 }
 
-// removePage returns nil if p has no skipped writes.
-func (w *skippedWrites) removePage(p *page) *skippedPage {
+func (w *skippedWrites) removePage(p *page) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	skipped := w.pages[p]
-	if skipped != nil {
+	if skipped := w.pages[p]; skipped != nil {
 		delete(w.pages, p)
 		w.byteCount.Add(-skipped.byteCount)
 	}
-	return skipped
 }
 
 func (p *page) getLocation() location {
