@@ -62,7 +62,7 @@ func TestBodiesOfEverySizeRoundTrip(t *testing.T) {
 			object, err := client.Get(ctx, "streamed")
 			requireNoError(t, err)
 			expected := quire.ObjectInfo{Key: "streamed", Size: int64(size), SHA256: sha256.Sum256(body), Version: result.Version, ContentType: "video/mp4", Metadata: metadata}
-			expected.WriteTime, expected.ChangeTime = object.WriteTime, object.WriteTime
+			expected.WriteTime, expected.ChangeTime, expected.IsTypeDeclared = object.WriteTime, object.WriteTime, true
 			if !reflect.DeepEqual(object.ObjectInfo, expected) || !bytes.Equal(object.Body, body) {
 				t.Fatalf("read %+v with %d bytes, expected %+v", object.ObjectInfo, len(object.Body), expected)
 			}

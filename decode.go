@@ -56,12 +56,14 @@ func decodeReadResponse(message *quirev1.ReadResponse) (*readResponse, error) {
 
 func convertObjectInfo(message *quirev1.ObjectInfo) ObjectInfo {
 	header := object.Descriptor{Size: message.Size, ContentType: message.ContentType, Metadata: message.Metadata, WriteTimeMs: message.WriteTimeMs, ChangeTimeMs: message.ChangeTimeMs}
+	header.IsTypeDeclared = message.ContentTypeDeclared
 	copy(header.SHA256[:], message.Sha256)
 	return buildObjectInfo(message.Key, message.Version, header)
 }
 
 func buildObjectInfo(key string, version Version, header object.Descriptor) ObjectInfo {
 	info := ObjectInfo{Key: key, Size: int64(header.Size), SHA256: header.SHA256, Version: version, ContentType: header.ContentType, Metadata: header.Metadata}
+	info.IsTypeDeclared = header.IsTypeDeclared
 	if header.WriteTimeMs != 0 {
 		info.WriteTime = time.UnixMilli(int64(header.WriteTimeMs)).UTC()
 	}

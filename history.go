@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"math/rand/v2"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -16,11 +17,16 @@ type VersionGap struct {
 	LastShared   Version `json:"last_shared"`
 	LastAssigned Version `json:"last_assigned"`
 	End          Version `json:"end"`
+	// Time is that of the restore or recovery by the leader's clock, or zero.
+	Time time.Time `json:"time,omitzero"`
 }
 
 func convertVersionGaps(messages []*quirev1.VersionGap) (gaps []VersionGap) {
 	for _, message := range messages {
 		gaps = append(gaps, VersionGap{LastShared: message.LastShared, LastAssigned: message.LastAssigned, End: message.End})
+		if message.TimeMs != 0 {
+			gaps[len(gaps)-1].Time = time.UnixMilli(int64(message.TimeMs)).UTC()
+		}
 	}
 	return gaps
 }

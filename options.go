@@ -32,6 +32,8 @@ type putOptions struct {
 	objectAttributes
 	expectedSHA256 []byte
 	writeTime      time.Time
+	changeTimeMs   uint64
+	isTypeDetected bool
 	dependsOnKey   bool
 }
 
@@ -63,13 +65,32 @@ func WithKeyDependency() PutOption {
 	return func(options *putOptions) { options.dependsOnKey = true }
 }
 
+// RestoreAttributes gives the object the content type, metadata and times of info, and thus its ETag and dates.
+// The body must have the SHA-256 of info. It needs a token without a prefix.
+func RestoreAttributes(info ObjectInfo) PutOption {
+	return func(options *putOptions) {
+		WithWriteTime(info.WriteTime)(options)
+		options.contentType, options.metadata, options.expectedSHA256 = info.ContentType, info.Metadata, info.SHA256[:]
+		options.changeTimeMs, options.isTypeDetected = getChangeTimeMs(info), !info.IsTypeDeclared
+	}
+}
+
+func getChangeTimeMs(info ObjectInfo) uint64 { return uint64(max(info.ChangeTime.UnixMilli(), 0)) }
+
 // TransferOption modifies a move or a copy. DeletePrefix accepts AllowPartialName and AllowWholeStore.
 type TransferOption func(*transferOptions)
 
 type transferOptions struct {
-	overwrite  bool
-	attributes *objectAttributes
-	scope      keyspace.RecursiveScope
+	overwrite    bool
+	attributes   *objectAttributes
+	scope        keyspace.RecursiveScope
+	changeTimeMs uint64
+}
+
+// RestoreChangeTime gives the destination of a Move or Copy the ChangeTime of info.
+// It needs a token without a prefix.
+func RestoreChangeTime(info ObjectInfo) TransferOption {
+	return func(options *transferOptions) { options.changeTimeMs = getChangeTimeMs(info) }
 }
 
 // AllowPartialName lets DeletePrefix, MovePrefix and CopyPrefix take prefixes that do not end with "/".

@@ -39,8 +39,11 @@ type ObjectInfo struct {
 	// orders writes.
 	WriteTime time.Time
 	// ChangeTime is when a node received the put, move or copy that last wrote Key, in UTC by that
-	// node's clock, or zero for a transaction's own write. No caller can state it.
+	// node's clock, or zero for a transaction's own write. Only a restore states it.
 	ChangeTime time.Time
+	// IsTypeDeclared reports that a caller stated ContentType. It is false for an object of release 0.2.0
+	// or earlier, and may be for a transaction's own write.
+	IsTypeDeclared bool
 }
 
 // Object is an object with its whole body.

@@ -140,6 +140,7 @@ func (w *write) buildMessage() *quirev1.Write {
 	switch w.kind {
 	case writePut:
 		put := &quirev1.Put{Key: w.key, ContentType: w.put.contentType, Metadata: w.put.metadata, ExpectedSha256: w.put.expectedSHA256}
+		put.ChangeTimeMs, put.ContentTypeDetected = w.put.changeTimeMs, w.put.isTypeDetected
 		if !w.put.writeTime.IsZero() {
 			put.WriteTimeMs = uint64(w.put.writeTime.UnixMilli())
 		}
@@ -157,7 +158,7 @@ func (w *write) buildMessage() *quirev1.Write {
 		}}}
 	}
 	transfer := &quirev1.Transfer{
-		From: w.key, To: w.destination, Overwrite: w.overwrite, Recursive: w.isRecursive,
+		From: w.key, To: w.destination, Overwrite: w.overwrite, Recursive: w.isRecursive, ChangeTimeMs: w.changeTimeMs,
 		AllowPartialName: w.scope.AllowsPartialName, AllowWholeStore: w.scope.AllowsWholeStore,
 	}
 	if w.attributes != nil {

@@ -82,6 +82,9 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if err != nil {
 		return err
 	}
+	if err := parseRestoredAttributes(ctx, request.Writes, writes); err != nil {
+		return err
+	}
 	record.WritesDigest = digestWrites(request.Writes, writes)
 	if err := attempt.reads.addDependencies(request.Reads); err != nil {
 		return err
@@ -107,6 +110,9 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 		return err
 	}
 	mutations, err := g.planCommit(ctx, attempt, writes)
+	if err == nil {
+		err = restoreTransferTimes(request.Writes, mutations)
+	}
 	if err != nil {
 		return err
 	}

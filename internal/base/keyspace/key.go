@@ -14,6 +14,15 @@ type Version = uint64
 // InitialVersion is the version of the empty store. The first commit has InitialVersion + 1.
 const InitialVersion Version = 1
 
+// MinVersionJump is the least by which the version jumps when a history begins. It exceeds the commits of
+// four months at 100,000 per second.
+const MinVersionJump = 1 << 40
+
+// IsSameHistory reports whether a cluster can have reached later from earlier without a jump.
+func IsSameHistory(earlier, later Version) bool {
+	return earlier <= later && later-earlier < MinVersionJump
+}
+
 // Delimiter separates the segments of a key in a delimited listing.
 const Delimiter = '/'
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -80,7 +81,7 @@ func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
 
 // appendVersionGap completes gap, and returns the next map. The other history has reached foreignVersion.
 func appendVersionGap(input placement.Input, gap *topologypb.VersionGap, foreignVersion keyspace.Version) *topologypb.ClusterMap {
-	gap.LastAssigned = input.Watermarks.Version
+	gap.LastAssigned, gap.TimeMs = input.Watermarks.Version, uint64(time.Now().UnixMilli())
 	gap.End = topology.ChooseGapEnd(max(gap.LastAssigned, foreignVersion), rand.Uint64())
 	next := input.Map.CloneVT()
 	next.Epoch++
@@ -124,7 +125,7 @@ func (c *Client) SkipVersions(ctx context.Context, request *controllerpb.SkipVer
 
 func describeVersionGaps(clusterMap *topologypb.ClusterMap) (gaps []*quirev1.VersionGap) {
 	for _, gap := range clusterMap.VersionGaps {
-		gaps = append(gaps, &quirev1.VersionGap{LastShared: gap.LastShared, LastAssigned: gap.LastAssigned, End: gap.End})
+		gaps = append(gaps, &quirev1.VersionGap{LastShared: gap.LastShared, LastAssigned: gap.LastAssigned, End: gap.End, TimeMs: gap.TimeMs})
 	}
 	return gaps
 }

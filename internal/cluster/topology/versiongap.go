@@ -10,8 +10,7 @@ import (
 const (
 	// maxExactVersion is the largest integer up to which a JavaScript number is exact.
 	maxExactVersion = 1<<53 - 1
-	// minGapWidth exceeds the commits of four months at 100,000 per second.
-	minGapWidth = 1 << 40
+	minGapWidth     = keyspace.MinVersionJump
 	// gapWidthDivisor limits both parts of a gap's width to a fraction of the unused versions.
 	gapWidthDivisor = 64
 	// MaxGapBase is the highest version after which a gap still has minGapWidth. No sequence of fewer

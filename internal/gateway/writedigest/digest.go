@@ -4,6 +4,7 @@ package writedigest
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -17,6 +18,8 @@ const (
 	kindMove
 	kindCopy
 	kindUnset
+	// kindChangeTime precedes a transfer that states one.
+	kindChangeTime
 
 	flagAttributes = 1 << 5
 	flagRecursive  = 1 << 6
@@ -92,6 +95,9 @@ func appendOperands(buffer []byte, header byte, isRecursive bool, key, destinati
 func appendTransfer(buffer []byte, header byte, transfer *quirev1.Transfer) []byte {
 	if transfer.GetOverwrite() {
 		header |= flagOverwrite
+	}
+	if changeTimeMs := transfer.GetChangeTimeMs(); changeTimeMs != 0 {
+		buffer = binary.AppendUvarint(append(buffer, kindChangeTime), changeTimeMs)
 	}
 	attributes := transfer.GetAttributes()
 	if attributes == nil {

@@ -23,7 +23,11 @@ const modulePath = "github.com/palisade-docs/quire"
 
 // allowedWallClockUses maps each file that may use wall-clock time to its purpose.
 var allowedWallClockUses = map[string]string{
-	"decode.go":                                 "reports the write time",
+	"decode.go":  "reports the write time",
+	"history.go": "reports the time of a version gap",
+	"internal/cluster/controller/versiongap.go": "records the time of a version gap",
+	"internal/gateway/restoredattributes.go":    "sets a stated change time",
+	"internal/gateway/writedigest/digest.go":    "digests the stated times",
 	"options.go":                                "accepts a stated write time",
 	"overlay.go":                                "reports a stated write time",
 	"write.go":                                  "sends a stated write time",

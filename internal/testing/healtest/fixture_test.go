@@ -144,7 +144,7 @@ func (f *fixture) checkHistory() {
 	f.requireNoError(f.load.Finish(f.t.Context(), addresses...))
 	var versionGaps []history.VersionGap
 	for _, gap := range f.getStatus().VersionGaps {
-		versionGaps = append(versionGaps, history.VersionGap(gap))
+		versionGaps = append(versionGaps, history.VersionGap{LastShared: gap.LastShared, LastAssigned: gap.LastAssigned, End: gap.End})
 	}
 	if len(versionGaps) != f.forcedRecoveryCount {
 		f.t.Errorf("the cluster has the version gaps %+v after %d forced recoveries", versionGaps, f.forcedRecoveryCount)

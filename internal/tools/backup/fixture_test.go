@@ -89,7 +89,7 @@ func readAllObjects(t *testing.T, reader quire.Reader) []*quire.Object {
 }
 
 func describeObject(object *quire.Object) string {
-	return fmt.Sprintf("%q %q %q %v", object.Key, object.ContentType, object.Metadata, object.WriteTime)
+	return fmt.Sprintf("%q %q %t %q %v %v", object.Key, object.ContentType, object.IsTypeDeclared, object.Metadata, object.WriteTime, object.ChangeTime)
 }
 
 func requireSameObjects(t *testing.T, actualReader, expectedReader quire.Reader) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -159,7 +160,7 @@ func TestRestoreInPlaceDropsTheOutcomesThatTheBackupLacks(t *testing.T) {
 			requireNoError(t, err)
 			_, err = client.GetOutcome(t.Context(), deletion.ID)
 			requireError(t, err, quire.ErrOutcomeExpired)
-			if outcome, err := client.GetOutcome(t.Context(), "saved"); !outcome.Committed || !isSameHistory(outcome.Version, restored.Version) {
+			if outcome, err := client.GetOutcome(t.Context(), "saved"); !outcome.Committed || !keyspace.IsSameHistory(outcome.Version, restored.Version) {
 				t.Fatalf("the saved id has outcome %v and error %v, expected a commit of the restore", outcome, err)
 			}
 		}

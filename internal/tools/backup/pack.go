@@ -16,8 +16,11 @@ import (
 // A pack is the length of its table in 4 little-endian bytes, the table, and each distinct small
 // body in the order of its first object.
 const (
-	formatVersion    = 2
-	tableLengthBytes = 4
+	formatVersion = 3
+	// oldestFormatVersion lacks the change time of each object, and whether its type was declared.
+	oldestFormatVersion = 2
+	tableLengthBytes    = 4
+	flagTypeDeclared    = 1
 
 	// maxPackedBodyBytes is the largest body that a commit request can embed.
 	maxPackedBodyBytes = 256 << 10
@@ -47,10 +50,14 @@ func getPackedBytes(info *quire.ObjectInfo) int64 {
 	return byteCount
 }
 
-// appendAttributes appends a canonical encoding of the size, the digest, the write time, the type and the metadata.
+// appendAttributes appends a canonical encoding of everything that a copy shares with its source.
 func appendAttributes(buffer []byte, info *quire.ObjectInfo) []byte {
-	buffer = append(binary.AppendUvarint(buffer, uint64(info.Size)), info.SHA256[:]...)
-	buffer = binary.AppendUvarint(buffer, getWriteTimeMs(info))
+	var flags byte
+	if info.IsTypeDeclared {
+		flags = flagTypeDeclared
+	}
+	buffer = append(binary.AppendUvarint(append(buffer, flags), uint64(info.Size)), info.SHA256[:]...)
+	buffer = binary.AppendUvarint(buffer, encodeTime(info.WriteTime))
 	buffer = binary.AppendUvarint(codec.AppendBytes(buffer, info.ContentType), uint64(len(info.Metadata)))
 	if len(info.Metadata) == 0 {
 		return buffer
@@ -61,8 +68,18 @@ func appendAttributes(buffer []byte, info *quire.ObjectInfo) []byte {
 	return buffer
 }
 
-// getWriteTimeMs returns 0 for an object without a write time.
-func getWriteTimeMs(info *quire.ObjectInfo) uint64 { return uint64(max(info.WriteTime.UnixMilli(), 0)) }
+// encodeTime returns Unix milliseconds, or 0 for the zero time.
+func encodeTime(value time.Time) uint64 { return uint64(max(value.UnixMilli(), 0)) }
+
+func readTime(reader *codec.Reader) time.Time {
+	timeMs := reader.ReadUvarint()
+	if timeMs > object.MaxWriteTimeMs {
+		reader.Fail()
+	} else if timeMs != 0 {
+		return time.UnixMilli(int64(timeMs)).UTC()
+	}
+	return time.Time{}
+}
 
 // isSameObject accepts any write time if expected has none, since a restore then assigns one.
 func isSameObject(stored, expected *quire.ObjectInfo) bool {
@@ -76,6 +93,7 @@ func (t table) encodeTable() []byte {
 	previousKey := ""
 	for index := range t {
 		buffer = appendAttributes(codec.AppendKey(buffer, previousKey, t[index].Key), &t[index])
+		buffer = binary.AppendUvarint(buffer, encodeTime(t[index].ChangeTime))
 		previousKey = t[index].Key
 	}
 	return buffer
@@ -83,7 +101,8 @@ func (t table) encodeTable() []byte {
 
 func decodeTable(encoded []byte) (table, error) {
 	reader := codec.NewReader(encoded)
-	if version := reader.ReadUint8(); version != formatVersion {
+	version := reader.ReadUint8()
+	if version < oldestFormatVersion || version > formatVersion {
 		return nil, fmt.Errorf("format version %d, expected %d", version, formatVersion)
 	}
 	objectCount := reader.ReadCount()
@@ -96,13 +115,11 @@ func decodeTable(encoded []byte) (table, error) {
 	for index := range objects {
 		info := &objects[index]
 		key = reader.ReadKey(key)
+		info.IsTypeDeclared = version > oldestFormatVersion && reader.ReadUint8()&flagTypeDeclared != 0
 		size := reader.ReadUvarint()
 		info.Key, info.Size = string(key), int64(size)
 		copy(info.SHA256[:], reader.ReadFixed(sha256.Size))
-		writeTimeMs := reader.ReadUvarint()
-		if writeTimeMs != 0 {
-			info.WriteTime = time.UnixMilli(int64(writeTimeMs)).UTC()
-		}
+		info.WriteTime = readTime(&reader)
 		info.ContentType = string(reader.ReadBytes())
 		if pairCount := reader.ReadCount(); pairCount > 0 {
 			info.Metadata = make(map[string]string)
@@ -111,7 +128,10 @@ func decodeTable(encoded []byte) (table, error) {
 				info.Metadata[name] = string(reader.ReadBytes())
 			}
 		}
-		if info.Key <= previousKey || size > quire.MaxObjectBytes || writeTimeMs > object.MaxWriteTimeMs {
+		if version > oldestFormatVersion {
+			info.ChangeTime = readTime(&reader)
+		}
+		if info.Key <= previousKey || size > quire.MaxObjectBytes {
 			reader.Fail()
 		}
 		previousKey = info.Key

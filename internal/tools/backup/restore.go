@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -232,10 +233,12 @@ func (r *restorer) writeHalves(ctx context.Context, write writeFunc, objects []*
 	return firstBytes + secondBytes, err
 }
 
-func buildPutOptions(info *quire.ObjectInfo) []quire.PutOption {
-	return []quire.PutOption{
-		quire.WithContentType(info.ContentType), quire.WithMetadata(info.Metadata), quire.WithSHA256(info.SHA256), quire.WithWriteTime(info.WriteTime),
+// completeAttributes adds the change time that an object of release 0.2.0 or earlier has.
+func (r *restorer) completeAttributes(info quire.ObjectInfo) quire.ObjectInfo {
+	if r.manifest.clusterID == "" {
+		info.ChangeTime = cmp.Or(info.ChangeTime, info.WriteTime)
 	}
+	return info
 }
 
 func (r *restorer) restorePack(ctx context.Context, name digest) error {
@@ -253,7 +256,7 @@ func (r *restorer) restorePack(ctx context.Context, name digest) error {
 		return nil
 	}
 	writtenBytes, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
-		tx.Put(info.Key, bodies[info.SHA256], buildPutOptions(info)...)
+		tx.Put(info.Key, bodies[info.SHA256], quire.RestoreAttributes(r.completeAttributes(*info)))
 		return nil
 	}, packed...)
 	r.transferredBytes.Add(writtenBytes)
@@ -287,7 +290,7 @@ func (r *restorer) uploadLargeObject(ctx context.Context, info *quire.ObjectInfo
 	defer upload.Release()
 	r.transferredBytes.Add(info.Size)
 	_, err = r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
-		tx.PutUpload(info.Key, upload, buildPutOptions(info)...)
+		tx.PutUpload(info.Key, upload, quire.RestoreAttributes(r.completeAttributes(*info)))
 		return nil
 	}, info)
 	return err
@@ -305,7 +308,7 @@ func (r *restorer) copyLargeObject(ctx context.Context, original largeObject, in
 		if source.Key = info.Key; errors.Is(err, quire.ErrNotFound) || err == nil && !isSameObject(&source, info) {
 			return newChangedError(original.key, "was written by another client")
 		}
-		tx.Copy(original.key, info.Key)
+		tx.Copy(original.key, info.Key, quire.RestoreChangeTime(r.completeAttributes(*info)))
 		return err
 	}, info)
 	r.options.Progress.AddDone(1, info.Size)

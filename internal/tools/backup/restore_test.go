@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -59,6 +60,25 @@ func TestRestoreIntoAClusterOfAnotherSize(t *testing.T) {
 		}
 		_, err = Restore(t.Context(), destination, newOptions(fs))
 		requireError(t, err, ErrClusterNotEmpty)
+	})
+}
+
+func TestRestoreKeepsChangeTimesAndDetectedTypes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, _ := createSmallBackup(t)
+		time.Sleep(time.Minute)
+		_, err := source.Copy(t.Context(), "large", "later-copy")
+		requireNoError(t, err)
+		_, err = Create(t.Context(), source, newUpdateOptions(files.fs))
+		requireNoError(t, err)
+		time.Sleep(time.Minute)
+		requireRestoredCopy(t, files.fs, source)
+
+		original, err := source.Get(t.Context(), "common")
+		requireNoError(t, err)
+		tenant, _ := connectWithToken(t, testcluster.Start(t, testcluster.Options{NodeCount: 1}), "")
+		_, err = tenant.Put(t.Context(), "acme/key", original.Body, quire.RestoreAttributes(original.ObjectInfo))
+		requireError(t, err, quire.ErrPermissionDenied)
 	})
 }
 

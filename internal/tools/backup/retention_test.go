@@ -82,7 +82,7 @@ func TestUpdateRetainsAVersionOfUnknownOrigin(t *testing.T) {
 		common, err := source.Get(t.Context(), "common")
 		requireNoError(t, err)
 		other := startEmptyCluster(t, 1)
-		_, err = other.Put(t.Context(), common.Key, common.Body, buildPutOptions(&common.ObjectInfo)...)
+		_, err = other.Put(t.Context(), common.Key, common.Body, quire.WithWriteTime(common.WriteTime))
 		requireNoError(t, err)
 		// Both clusters are at the same version, so the new manifest would replace the saved one.
 		_, err = Create(t.Context(), other, newUpdateOptions(files.fs))

@@ -9,15 +9,8 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
-
-// minVersionJump is the least that a restore or a forced recovery adds to the version.
-const minVersionJump = 1 << 40
-
-// isSameHistory reports whether a cluster can have reached later from earlier without a jump.
-func isSameHistory(earlier, later quire.Version) bool {
-	return earlier <= later && later-earlier < minVersionJump
-}
 
 // checkSource returns ErrOtherCluster unless the directory has no backup, or may have one of an earlier
 // state of client's cluster.
@@ -45,7 +38,7 @@ func (s store) checkSource(ctx context.Context, client *quire.Client) error {
 		return s.checkAllObjects(ctx, snapshot, saved)
 	case clusterID != "" || !s.hasPackDirectory():
 		return nil
-	case !isSameHistory(saved.version, snapshot.Version()):
+	case !keyspace.IsSameHistory(saved.version, snapshot.Version()):
 		return fmt.Errorf("%w: %s names no cluster id, and the cluster has been restored or recovered", ErrOtherCluster, s.directory)
 	}
 	return s.checkCommonObject(ctx, snapshot)
@@ -79,7 +72,7 @@ func (w *writer) recordSource() error {
 
 // isOwnVersion reports whether the earlier version is certainly a past state of the snapshot's cluster and history.
 func (w *writer) isOwnVersion(version quire.Version) (bool, error) {
-	if !isSameHistory(version, w.manifest.version) {
+	if !keyspace.IsSameHistory(version, w.manifest.version) {
 		return false, nil
 	}
 	m, err := w.readManifestFile(formatEarlierManifestName(version))

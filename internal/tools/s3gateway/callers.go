@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/versity/versitygw/auth"
@@ -37,6 +38,8 @@ type callerCache struct {
 	config         quire.Config
 	root           *quire.Client
 	lookups, dials singleflight.Group
+	// historyStart is the latest that root has read.
+	historyStart atomic.Pointer[historyStart]
 
 	mutex   sync.Mutex
 	callers map[string]*caller

@@ -1814,7 +1814,9 @@ type Transfer struct {
 	AllowPartialName bool `protobuf:"varint,6,opt,name=allow_partial_name,json=allowPartialName,proto3" json:"allow_partial_name,omitempty"`
 	AllowWholeStore  bool `protobuf:"varint,7,opt,name=allow_whole_store,json=allowWholeStore,proto3" json:"allow_whole_store,omitempty"`
 	// Optional: the descriptor of `from` at the snapshot, as a replica authenticated it. It saves a read.
-	SealedSource  []byte `protobuf:"bytes,8,opt,name=sealed_source,json=sealedSource,proto3" json:"sealed_source,omitempty"`
+	SealedSource []byte `protobuf:"bytes,8,opt,name=sealed_source,json=sealedSource,proto3" json:"sealed_source,omitempty"`
+	// As in Put, for the destination. It excludes recursive, and outlasts later writes of the transaction.
+	ChangeTimeMs  uint64 `protobuf:"varint,9,opt,name=change_time_ms,json=changeTimeMs,proto3" json:"change_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1903,6 +1905,13 @@ func (x *Transfer) GetSealedSource() []byte {
 		return x.SealedSource
 	}
 	return nil
+}
+
+func (x *Transfer) GetChangeTimeMs() uint64 {
+	if x != nil {
+		return x.ChangeTimeMs
+	}
+	return 0
 }
 
 type Attributes struct {
@@ -3476,10 +3485,12 @@ func (x *GetClusterStatusResponse) GetVersionGaps() []*VersionGap {
 // VersionGap is a jump of the version from last_assigned to end. The cluster refuses the versions above
 // last_shared and below end, because another history may have assigned them.
 type VersionGap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LastShared    uint64                 `protobuf:"varint,1,opt,name=last_shared,json=lastShared,proto3" json:"last_shared,omitempty"`
-	LastAssigned  uint64                 `protobuf:"varint,2,opt,name=last_assigned,json=lastAssigned,proto3" json:"last_assigned,omitempty"`
-	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	LastShared   uint64                 `protobuf:"varint,1,opt,name=last_shared,json=lastShared,proto3" json:"last_shared,omitempty"`
+	LastAssigned uint64                 `protobuf:"varint,2,opt,name=last_assigned,json=lastAssigned,proto3" json:"last_assigned,omitempty"`
+	End          uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Unix time of the restore or recovery by the leader's clock, or 0.
+	TimeMs        uint64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3531,6 +3542,13 @@ func (x *VersionGap) GetLastAssigned() uint64 {
 func (x *VersionGap) GetEnd() uint64 {
 	if x != nil {
 		return x.End
+	}
+	return 0
+}
+
+func (x *VersionGap) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
 	}
 	return 0
 }
@@ -4836,7 +4854,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12,\n" +
 	"\x12allow_partial_name\x18\x03 \x01(\bR\x10allowPartialName\x12*\n" +
-	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStore\"\x9f\x02\n" +
+	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStore\"\xc5\x02\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1c\n" +
@@ -4847,7 +4865,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"attributes\x12,\n" +
 	"\x12allow_partial_name\x18\x06 \x01(\bR\x10allowPartialName\x12*\n" +
 	"\x11allow_whole_store\x18\a \x01(\bR\x0fallowWholeStore\x12#\n" +
-	"\rsealed_source\x18\b \x01(\fR\fsealedSource\"\xac\x01\n" +
+	"\rsealed_source\x18\b \x01(\fR\fsealedSource\x12$\n" +
+	"\x0echange_time_ms\x18\t \x01(\x04R\fchangeTimeMs\"\xac\x01\n" +
 	"\n" +
 	"Attributes\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\tR\vcontentType\x12>\n" +
@@ -4962,13 +4981,14 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\bsettings\x18\x0f \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12\x1b\n" +
 	"\tmap_epoch\x18\x10 \x01(\x04R\bmapEpoch\x12\x1e\n" +
 	"\vlog_time_ms\x18\x11 \x01(\x04R\tlogTimeMs\x127\n" +
-	"\fversion_gaps\x18\x1e \x03(\v2\x14.quire.v1.VersionGapR\vversionGaps\"d\n" +
+	"\fversion_gaps\x18\x1e \x03(\v2\x14.quire.v1.VersionGapR\vversionGaps\"}\n" +
 	"\n" +
 	"VersionGap\x12\x1f\n" +
 	"\vlast_shared\x18\x01 \x01(\x04R\n" +
 	"lastShared\x12#\n" +
 	"\rlast_assigned\x18\x02 \x01(\x04R\flastAssigned\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"\x93\x02\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\x93\x02\n" +
 	"\fRepairStatus\x120\n" +
 	"\x14degraded_shard_count\x18\x01 \x01(\x04R\x12degradedShardCount\x129\n" +
 	"\x19degraded_blob_group_count\x18\x02 \x01(\x04R\x16degradedBlobGroupCount\x126\n" +

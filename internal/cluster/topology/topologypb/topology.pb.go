@@ -327,6 +327,8 @@ type VersionGap struct {
 	End uint64 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
 	// The outcomes from before the jump are dropped, like the objects that their transactions wrote.
 	DropsOutcomes bool `protobuf:"varint,5,opt,name=drops_outcomes,json=dropsOutcomes,proto3" json:"drops_outcomes,omitempty"`
+	// Unix time of the restore or recovery by the leader's clock, or 0. No decision depends on it.
+	TimeMs        uint64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *VersionGap) GetDropsOutcomes() bool {
 		return x.DropsOutcomes
 	}
 	return false
+}
+
+func (x *VersionGap) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 // OutcomeImport is the state of a history that does not have all outcomes of its source.
@@ -2229,7 +2238,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddresses\x12F\n" +
 	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGaps\x12M\n" +
 	"\x0eoutcome_import\x18Q \x01(\v2&.quire.internal.topology.OutcomeImportR\routcomeImportB\x19\n" +
-	"\x17_stated_fault_tolerance\"\x9b\x01\n" +
+	"\x17_stated_fault_tolerance\"\xb4\x01\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
@@ -2237,7 +2246,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"lastShared\x12#\n" +
 	"\rlast_assigned\x18\x03 \x01(\x04R\flastAssigned\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x04R\x03end\x12%\n" +
-	"\x0edrops_outcomes\x18\x05 \x01(\bR\rdropsOutcomes\"\\\n" +
+	"\x0edrops_outcomes\x18\x05 \x01(\bR\rdropsOutcomes\x12\x17\n" +
+	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\"\\\n" +
 	"\rOutcomeImport\x12%\n" +
 	"\x0eprincipal_name\x18\x01 \x01(\tR\rprincipalName\x12$\n" +
 	"\x0erefusal_end_ms\x18\x02 \x01(\x04R\frefusalEndMs\"G\n" +
