@@ -21,8 +21,9 @@ type ClusterStatus struct {
 	TargetFaultTolerance int `json:"target_fault_tolerance"`
 	// Healthy is true if all roles and data have full redundancy.
 	Healthy bool `json:"healthy"`
-	// ToleratedFailures is the number of nodes that can be destroyed now without the loss of data or
-	// service. It is negative if some data is unavailable.
+	// ToleratedFailures is the number of hosts that can be destroyed now without the loss of data or
+	// service. It is negative if some data is unavailable. If all nodes run on one host, it and the fault
+	// tolerances count nodes.
 	ToleratedFailures int          `json:"tolerated_failures"`
 	Nodes             []NodeStatus `json:"nodes"`
 	// Problems holds one sentence for each reason that Healthy is false.

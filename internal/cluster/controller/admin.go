@@ -61,8 +61,9 @@ func (c *Controller) configureCluster(ctx context.Context, request *quirev1.Conf
 	if err != nil {
 		return nil, err
 	}
+	_, targetTolerance := placement.DescribeTolerance(clusterMap)
 	return &quirev1.ConfigureClusterResponse{
-		TargetFaultTolerance: placement.GetTargetTolerance(clusterMap), Settings: placement.DescribeSettings(clusterMap), MapEpoch: clusterMap.Epoch,
+		TargetFaultTolerance: targetTolerance, Settings: placement.DescribeSettings(clusterMap), MapEpoch: clusterMap.Epoch,
 	}, nil
 }
 

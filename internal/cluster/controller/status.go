@@ -17,21 +17,13 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 	if err != nil {
 		return nil, err
 	}
-	clusterMap, assessment := input.Map, placement.AssessRedundancy(input)
-	if len(assessment.Problems) == 0 {
-		unreadyIDs, outdatedIDs := c.probeMembers(ctx, input)
-		assessment.AddUnreadyVoters(unreadyIDs, len(input.RaftVoters))
-		assessment.AddOutdatedReports(slices.DeleteFunc(outdatedIDs, func(id topology.NodeID) bool {
-			return assessment.Assignments[id].IsEmpty || slices.Contains(unreadyIDs, id)
-		}))
-	}
-	assessment.AddLaggingVoters(input, c.lag.listLaggingVoters(input), maxVoterLag)
+	clusterMap, assessment := input.Map, c.assessRedundancy(ctx, input)
 	shards, groups := assessment.Shards, assessment.Groups
 	response := &quirev1.GetClusterStatusResponse{
 		ClusterId:            clusterMap.ClusterId,
 		Version:              input.Watermarks.Version,
 		Leader:               c.config.NodeID,
-		FaultTolerance:       clusterMap.FaultTolerance,
+		FaultTolerance:       assessment.FaultTolerance,
 		TargetFaultTolerance: assessment.TargetTolerance,
 		Healthy:              len(assessment.Problems) == 0,
 		ToleratedFailures:    int32(assessment.ToleratedFailures),
@@ -56,6 +48,28 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		response.Nodes = append(response.Nodes, status)
 	}
 	return response, nil
+}
+
+// assessRedundancy confirms with the nodes whatever their heartbeats promise. It changes input.Health.
+func (c *Controller) assessRedundancy(ctx context.Context, input placement.Input) placement.Assessment {
+	assessment, laggingIDs := placement.AssessRedundancy(input), c.lag.listLaggingVoters(input)
+	var unreadyIDs, outdatedIDs []topology.NodeID
+	if len(assessment.Problems) == 0 || assessment.ToleratedFailures > 0 {
+		unreadyIDs, outdatedIDs = c.probeMembers(ctx, input)
+	}
+	if behindIDs := slices.Concat(unreadyIDs, laggingIDs); len(behindIDs)+len(outdatedIDs) > 0 {
+		for id, health := range input.Health {
+			health.IsOutdated, health.IsVoterBehind = slices.Contains(outdatedIDs, id), slices.Contains(behindIDs, id)
+			input.Health[id] = health
+		}
+		assessment = placement.AssessRedundancy(input)
+	}
+	assessment.AddUnreadyVoters(unreadyIDs)
+	assessment.AddOutdatedReports(slices.DeleteFunc(outdatedIDs, func(id topology.NodeID) bool {
+		return assessment.Assignments[id].IsEmpty || slices.Contains(unreadyIDs, id)
+	}))
+	assessment.AddLaggingVoters(input, laggingIDs, maxVoterLag)
+	return assessment
 }
 
 // probeMembers asks the nodes directly, since a heartbeat may come from a process that has since ended. It

@@ -25,6 +25,9 @@ const (
 	callTimeout       = 2 * time.Second
 	// shardReportInterval is the period of the heartbeats that carry NodeReport.Shards.
 	shardReportInterval = time.Second
+	// A disk is reported as stalled after minReportedStall. An idle one is synced every idleProbeInterval to find that out.
+	minReportedStall  = 3 * time.Second
+	idleProbeInterval = 3 * time.Second
 )
 
 // Sender is every node's side of the heartbeats.
@@ -38,8 +41,8 @@ type Sender struct {
 	mapFetchSlot, mapSaveSlot chan struct{}
 	// incarnation is NodeReport.Incarnation.
 	incarnation atomic.Uint64
-	// shardsReportedAt belongs to the goroutine of sendRound.
-	shardsReportedAt time.Time
+	// These belong to the goroutine of sendRound. stalledAt is zero unless the disk is stalled.
+	shardsReportedAt, stalledAt time.Time
 
 	mutex sync.Mutex
 	// busyVoters have a heartbeat in flight, and get no second one.
@@ -68,9 +71,11 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 		}
 	})
 	s.tasks.Start(s.meter.runTimerProbes)
+	probedAt := time.Now()
 	s.tasks.StartPeriodic(minInterval, func(context.Context) {
 		// A marked node gets few writes, and must still find out whether its disk is slow.
-		if env.View.GetState().IsSlow(env.NodeID) {
+		if env.View.GetState().IsSlow(env.NodeID) || time.Since(probedAt) >= idleProbeInterval {
+			probedAt = time.Now()
 			if err := env.Disk.ProbeSync(); err != nil {
 				env.Logger.Debug("the sync probe failed", "error", err)
 			}
@@ -97,6 +102,12 @@ func (s *Sender) sendRound() (memberCount int) {
 	state := s.env.View.GetState()
 	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: state.Map.Epoch, Incarnation: s.updateIncarnation(state.Map.Epoch)}
 	s.fillReport(report)
+	if s.env.Disk.IsStalled() {
+		s.stalledAt = cmp.Or(s.stalledAt, time.Now())
+		report.IsDiskStalled = time.Since(s.stalledAt) >= minReportedStall
+	} else {
+		s.stalledAt = time.Time{}
+	}
 	report.Signals = s.meter.takeSignals(s.env.Disk.TakeSyncTotals(), time.Duration(report.CpuSeconds*float64(time.Second)), time.Now())
 	if time.Since(s.shardsReportedAt) < shardReportInterval {
 		report.Shards = nil

@@ -47,7 +47,8 @@ func (m *Member) InitCluster(ctx context.Context, request *quirev1.InitClusterRe
 	if err != nil {
 		return nil, errcode.New(errcode.Internal, "the cluster was created on only some nodes (%v); restart the others with --join, or empty all data directories and repeat", err)
 	}
-	return &quirev1.InitClusterResponse{ClusterId: initialMap.ClusterId, FaultTolerance: initialMap.FaultTolerance}, nil
+	faultTolerance, _ := placement.DescribeTolerance(initialMap)
+	return &quirev1.InitClusterResponse{ClusterId: initialMap.ClusterId, FaultTolerance: faultTolerance}, nil
 }
 
 func newAlreadyMemberError(address, clusterID string) error {

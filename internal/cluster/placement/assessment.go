@@ -13,9 +13,10 @@ const maxListedNodes = 10
 
 // Assessment says how far the cluster is from full redundancy.
 type Assessment struct {
-	// ToleratedFailures is how many more nodes may be destroyed without a loss of data or service.
+	// ToleratedFailures is how many more hosts may be destroyed without a loss of data or service.
 	ToleratedFailures int
-	TargetTolerance   uint32
+	// FaultTolerance and TargetTolerance are as in DescribeTolerance.
+	FaultTolerance, TargetTolerance uint32
 	// Problems is empty at full redundancy. Notices need an operator, and do not reduce redundancy.
 	Problems, Notices []string
 	Shards, Groups    SetCounts
@@ -47,9 +48,7 @@ func newObserver(input Input) *planner {
 // AssessRedundancy compares the map with the members' reports.
 func AssessRedundancy(input Input) Assessment {
 	p := newObserver(input)
-	a := Assessment{TargetTolerance: p.targetTolerance, Assignments: p.countAssignments()}
-	upCount, upVoterCount := countIf(p.members, (*member).isUp), p.Health.countUp(p.RaftVoters)
-	a.ToleratedFailures = min(upCount-len(p.members)/2-1, upVoterCount-len(p.RaftVoters)/2-1)
+	a, upCount := Assessment{Assignments: p.countAssignments()}, countIf(p.members, (*member).isUp)
 	if !p.Health.HasMajority() {
 		a.addProblem("only %d of %d nodes are up, so commits are refused and nothing is repaired; start nodes, or replace or remove dead ones", upCount, len(p.members))
 	}
@@ -58,22 +57,14 @@ func AssessRedundancy(input Input) Assessment {
 		a.addProblem("the voters are changing from %v to %v; keep all of them running until that ends", p.RaftVoters, expected)
 	}
 	a.Shards, a.Groups = p.assessSets(&a, p.shards, "shards"), p.assessSets(&a, p.groups, "blob groups")
-	if tolerance := p.Map.FaultTolerance; tolerance < p.targetTolerance {
-		a.addProblem("the fault tolerance rises from %d to %d once the copies are made; wait for the moves", tolerance, p.targetTolerance)
-	} else if len(a.Problems) == 0 && a.ToleratedFailures < int(tolerance) {
-		a.addProblem("only %d of %d nodes and %d of %d voters are up; replace or remove the dead nodes", upCount, len(p.members), upVoterCount, len(p.RaftVoters))
-	}
-	if stated := p.Map.GetStatedFaultTolerance(); stated > p.targetTolerance {
-		a.Notices = append(a.Notices, fmt.Sprintf("too few nodes are available for the stated fault tolerance %d", stated))
-	}
+	p.assessTolerance(&a)
 	return a
 }
 
-// AddUnreadyVoters records that unreadyIDs, among voterCount voters that are up, cannot vote yet.
-func (a *Assessment) AddUnreadyVoters(unreadyIDs []topology.NodeID, voterCount int) {
+// AddUnreadyVoters records that the voters unreadyIDs, which are up, cannot vote yet.
+func (a *Assessment) AddUnreadyVoters(unreadyIDs []topology.NodeID) {
 	if len(unreadyIDs) > 0 {
 		a.addProblem("voters %v do not answer, or are catching up after a start; check their logs if this lasts", unreadyIDs)
-		a.ToleratedFailures = min(a.ToleratedFailures, voterCount-len(unreadyIDs)-voterCount/2-1)
 	}
 }
 
@@ -90,7 +81,6 @@ func (a *Assessment) AddLaggingVoters(input Input, laggingIDs []topology.NodeID,
 func (a *Assessment) AddOutdatedReports(ids []topology.NodeID) {
 	if len(ids) > 0 {
 		a.addProblem("%d nodes, such as %v, do not answer or have just started; check their logs if this lasts", len(ids), ids[:min(len(ids), maxListedNodes)])
-		a.ToleratedFailures = max(0, a.ToleratedFailures-len(ids))
 	}
 }
 
@@ -144,6 +134,8 @@ func (p *planner) assessNodes(a *Assessment) {
 		case m.Report.UnreadableItemCount+m.Report.UnindexedSegmentCount > 0:
 			problems = append(problems, fmt.Sprintf("%s has %d chunks or bundles and %d blob files that are damaged or unreadable, and finds no other copy; "+
 				"check its disk and its log, and start the nodes that are down", name, m.Report.UnreadableItemCount, m.Report.UnindexedSegmentCount))
+		case m.Report.IsDiskStalled:
+			problems = append(problems, name+" has a stalled disk, and syncs nothing; check the device and its free space, or stop the node so that it is repaired")
 		case len(m.Report.IncompleteGroups) > 0:
 			problems = append(problems, fmt.Sprintf("%s is checking or copying the data of %d blob groups; keep it running until that ends", name, len(m.Report.IncompleteGroups)))
 		case len(m.Report.UnverifiedGroups) > 0:
@@ -176,7 +168,7 @@ func (p *planner) describeRepair(m *member, assignment *Assignment) string {
 // hasRepairTarget reports whether another node can take some data of m, or its vote if it has no data.
 func (p *planner) hasRepairTarget(m *member, assignment *Assignment) bool {
 	if assignment.ShardCount+assignment.GroupCount == 0 {
-		return !m.IsVoter || m.IsLeavingVoter || p.findBestVoter(p.getMembers(p.RaftVoters)) != nil
+		return !m.IsVoter || m.IsLeavingVoter || p.findBestVoter(subtractItems(p.getMembers(p.RaftVoters), m)) != nil
 	}
 	hasTarget := func(set *replicaSet) bool {
 		if !slices.Contains(set.members, m) {
@@ -196,11 +188,11 @@ func truncateSentences(sentences []string) []string {
 }
 
 func (p *planner) assessSets(a *Assessment, sets []*replicaSet, noun string) (counts SetCounts) {
-	repairingCount, firstUnavailable := 0, ""
+	repairingCount, misplacedCount, firstUnavailable := 0, 0, ""
 	for _, set := range sets {
 		margin := set.getMargin(set.members)
 		isDegraded := margin < 0 || !p.isAtTarget(set)
-		a.ToleratedFailures = min(a.ToleratedFailures, margin)
+		misplacedCount += convertBool(isDegraded && margin >= 0 && p.hasAllCopies(set))
 		counts.MovingCount += convertBool(set.isMoving())
 		counts.DegradedCount += convertBool(isDegraded)
 		repairingCount += convertBool(isDegraded && set.isMoving())
@@ -214,7 +206,9 @@ func (p *planner) assessSets(a *Assessment, sets []*replicaSet, noun string) (co
 	if counts.UnavailableCount > 0 {
 		a.addProblem("%d of %d %s have data that no running node can supply, such as %s; start those nodes on their current disks", counts.UnavailableCount, len(sets), noun, firstUnavailable)
 	}
-	if repairingCount > 0 {
+	if misplacedCount > 0 && misplacedCount == counts.DegradedCount {
+		a.addProblem("%d of %d %s have copies that share a host or a zone, and %d are being moved; wait for the moves, or add nodes elsewhere", misplacedCount, len(sets), noun, repairingCount)
+	} else if repairingCount > 0 {
 		a.addProblem("%d of %d %s lack a copy, and %d are being repaired; wait for the repair", counts.DegradedCount, len(sets), noun, repairingCount)
 	} else if counts.DegradedCount > 0 {
 		a.addProblem("%d of %d %s lack a copy, and none is being repaired; start the nodes that are down, or add nodes", counts.DegradedCount, len(sets), noun)

@@ -55,15 +55,22 @@ func (p *planner) improveSpread(set *replicaSet) (isStarted bool) {
 	for index, m := range set.members {
 		totalConflicts += set.countConflicts(m, set.members[:index])
 	}
-	// A pool of all combinations survives any minority of its nodes, whatever their failure domains.
-	if totalConflicts <= set.pool.minConflicts || set.pool.combinationCounts != nil {
+	// A pool of combinations needs all that are well spread, and not only the best ones.
+	if (totalConflicts <= set.pool.minConflicts || set.pool.combinationCounts != nil) && set.pool.isWellSpread(set.members) {
 		return false
 	}
-	worst := set.findWorstMember(set.members)
-	kept := subtractItems(set.members, worst)
-	target, _ := set.chooseTarget(kept)
-	return target != nil && set.pool.canTakeOptionalMove(target) && set.countConflicts(target, kept) < set.countConflicts(worst, kept) &&
-		p.startMove(set, []*member{target}, []*member{worst})
+	source, target := set.findSpreadMove()
+	return target != nil && set.pool.canTakeOptionalMove(target) && p.startMove(set, []*member{target}, []*member{source})
+}
+
+// findSpreadMove returns a member of set and a node that shares fewer failure domains with the others, or nil twice.
+func (set *replicaSet) findSpreadMove() (source, target *member) {
+	source = set.findWorstMember(set.members)
+	kept := subtractItems(set.members, source)
+	if target, _ = set.chooseTarget(kept); target == nil || set.countConflicts(target, kept) >= set.countConflicts(source, kept) {
+		return nil, nil
+	}
+	return source, target
 }
 
 // offloadNode starts the move of one of sets, from source to one of targets, that lowers the variance
@@ -93,7 +100,8 @@ func (set *replicaSet) canReplaceMember(source, target *member) bool {
 	}
 	if counts := set.pool.combinationCounts; counts != nil {
 		combination := getCombination(set.members)
-		return counts[combination] > 1 || counts[combination-hashNodeID(source.Id, 0)+hashNodeID(target.Id, 0)] == 0
+		return (counts[combination] > 1 || counts[combination-hashNodeID(source.Id, 0)+hashNodeID(target.Id, 0)] == 0) &&
+			set.pool.isWellSpread(append(subtractItems(set.members, source), target))
 	}
 	// The cost that target has beside source is not one of the set after the move.
 	targetConflicts := set.countConflicts(target, set.members) - countConflicts(target, []*member{source})

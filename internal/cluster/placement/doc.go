@@ -13,6 +13,8 @@
 //     members until the joining ones have reported their copies.
 //   - Each acknowledged write of a blob group is on write_quorum of its members. If the end of a move
 //     does not prove that, the leaving members count as holders until they have handed off their items.
+//   - Each write quorum spans f+1 hosts, and no f hosts have a majority of the votes, as far as the members allow
+//     that. A node that is down keeps its copy or its vote if the only successors would break this.
 //   - The map's fault tolerance rises only after every shard, blob group and voter provides it.
 //   - No move starts on the last writable blob group.
 //   - A blob group leaves the map only if it is sealed, has no pending handoff, and all members report it

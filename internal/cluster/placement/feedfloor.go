@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,22 +17,27 @@ const maxLagVersions = 1_000_000
 // ComputeFeedFloor returns the version through which the voters may drop commits, and the blob
 // holders their bundles. It is at least watermarks.FeedFloor.
 //
-// Every shard must be durable through it on a write quorum of replicas. Beyond that, a lagging or
-// absent replica holds it back for up to maxLagVersions and the journal retention.
+// Every shard must be durable through it on a write quorum of replicas in distinct failure domains. Beyond
+// that, a lagging or absent replica holds it back for up to maxLagVersions and the journal retention.
 func ComputeFeedFloor(clusterMap *topologypb.ClusterMap, watermarks *topologypb.Watermarks, health Health) keyspace.Version {
 	floor := watermarks.Version
 	lagLimit := topology.SubtractCommits(clusterMap, watermarks.Version, maxLagVersions)
 	retention := time.Duration(clusterMap.Settings.JournalRetentionMs) * time.Millisecond
+	p := newPlanner(Input{Map: clusterMap, Health: health}, clusterMap)
+	durableVersions := make([]keyspace.Version, len(p.members)+1)
 	for _, shard := range clusterMap.Shards {
-		shardRange := topology.DecodeRange(shard.Range)
-		durableVersions := make([]keyspace.Version, len(shard.Replicas))
-		for index, id := range shard.Replicas {
-			if health[id].HeldRanges.Covers(shardRange) {
-				durableVersions[index] = health[id].Report.DurableVersion
+		shardRange, replicas := topology.DecodeRange(shard.Range), p.getMembers(shard.Replicas)
+		for _, m := range replicas {
+			if durableVersions[m.index] = 0; m.HeldRanges.Covers(shardRange) {
+				durableVersions[m.index] = m.Report.DurableVersion
 			}
 		}
-		slices.Sort(durableVersions)
-		floor = min(floor, durableVersions[len(durableVersions)-GetWriteQuorum(clusterMap.FaultTolerance, len(durableVersions))])
+		slices.SortFunc(replicas, func(a, b *member) int { return cmp.Compare(durableVersions[b.index], durableVersions[a.index]) })
+		quorum := GetWriteQuorum(clusterMap.FaultTolerance, len(replicas))
+		for quorum < len(replicas) && !p.spansDomains(replicas[:quorum], quorum, replicas, p.requiredHostCount) {
+			quorum++
+		}
+		floor = min(floor, durableVersions[replicas[quorum-1].index])
 
 		for _, id := range slices.Concat(shard.Replicas, shard.Joining) {
 			nodeHealth, isMember := health[id]

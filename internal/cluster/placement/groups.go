@@ -50,17 +50,17 @@ func (p *planner) hasRoomForGroups() bool {
 }
 
 // addGroup adds group, which has no id yet, on members, or on the best nodes if members is nil. It
-// reports whether there are enough of them for a write quorum.
+// reports whether there are enough of them, on enough hosts, for a write quorum.
 func (p *planner) addGroup(group *topologypb.BlobGroup, members []*member) (isAdded bool) {
 	group.Id, group.Epoch = p.next.NextBlobGroupId, 1
 	set := p.newGroupSet(group)
 	if set.members = members; members == nil {
 		set.members = set.chooseMembers()
 	}
-	if len(set.members) < p.getRequiredQuorum() {
+	group.Members, group.WriteQuorum = getSortedIDs(set.members), uint32(p.getTargetQuorum(set.members))
+	if len(set.members) < p.getRequiredQuorum() || !isQuorumSafe(set.members, group, p.requiredHostCount) {
 		return false
 	}
-	group.Members, group.WriteQuorum = getSortedIDs(set.members), uint32(GetWriteQuorum(p.targetTolerance, len(set.members)))
 	p.next.NextBlobGroupId++
 	p.next.BlobGroups, p.groups = append(p.next.BlobGroups, group), append(p.groups, set)
 	p.accountSet(set, 1)
@@ -115,8 +115,8 @@ func (p *planner) addMissingGroups() {
 	}
 }
 
-// addMissingCombinations gives every combination of a small cluster's nodes a group, so that the
-// survivors of any minority have a writable one without a map change.
+// addMissingCombinations gives every well spread combination of a small cluster's nodes a group, so that
+// the survivors of any minority have a writable one without a map change.
 func (p *planner) addMissingCombinations() {
 	pl := p.chunkPool
 	for mask := range uint(1) << len(pl.candidates) {
@@ -129,7 +129,7 @@ func (p *planner) addMissingCombinations() {
 				members = append(members, m)
 			}
 		}
-		if pl.combinationCounts[getCombination(members)] == 0 {
+		if pl.combinationCounts[getCombination(members)] == 0 && pl.isWellSpread(members) {
 			p.coverCombination(members)
 		}
 	}

@@ -22,6 +22,9 @@ type NodeHealth struct {
 	HeldRanges keyspace.RangeSet
 	// SlowEvidence is nil unless the member is marked as slow.
 	SlowEvidence *outlier.Evidence
+	// IsOutdated means that Report may overstate what the member holds, and IsVoterBehind that its voter may be
+	// unable to take part in a quorum. Only an Assessment uses them.
+	IsOutdated, IsVoterBehind bool
 }
 
 // Health has an entry for each member. An id that has left the cluster yields the zero NodeHealth.

@@ -20,7 +20,7 @@ func NewInitialMap(clusterID string, nodes []*topologypb.Node, faultTolerance *u
 	for _, node := range nodes {
 		health[appendNode(clusterMap, node).Id] = NodeHealth{IsUp: true, Report: &topologypb.NodeReport{}}
 	}
-	if err := validateCapacity(clusterMap); err != nil {
+	if err := validateStatedTolerance(clusterMap); err != nil {
 		return nil, err
 	}
 	p := newPlanner(Input{Map: clusterMap, Health: health}, clusterMap)
@@ -30,6 +30,8 @@ func NewInitialMap(clusterID string, nodes []*topologypb.Node, faultTolerance *u
 	p.placeInitialShards()
 	p.addMissingGroups()
 	p.placeInitialIndexPartitions()
+	p.RaftVoters = GetDesiredVoters(clusterMap)
+	p.updateHostTolerance()
 	return clusterMap, nil
 }
 

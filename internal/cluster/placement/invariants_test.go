@@ -108,7 +108,9 @@ func (m *model) checkGroups(before *topology.Map) {
 	}
 	storageNodes := filterItems(next.Nodes, (*topologypb.Node).GetIsStorage)
 	upCount := countIf(storageNodes, func(node *topologypb.Node) bool { return m.input.Health[node.Id].IsUp })
-	if !hasWritableGroup && upCount >= GetWriteQuorum(next.FaultTolerance, len(storageNodes)) {
+	p := newPlanner(m.input, next)
+	upHostCount := countHosts(filterItems(p.members, func(m *member) bool { return m.IsStorage && m.IsUp }))
+	if !hasWritableGroup && upHostCount >= p.requiredHostCount && upCount >= GetWriteQuorum(next.FaultTolerance, len(storageNodes)) {
 		m.t.Fatalf("no group is writable although %d storage nodes are up: %v", upCount, next.BlobGroups)
 	}
 }

@@ -58,7 +58,9 @@ func AdmitNode(current *topologypb.ClusterMap, node *topologypb.Node) (*topology
 		next.Nodes = slices.Delete(next.Nodes, index, index+1)
 	}
 	member := appendNode(next, node)
-	member.IsVoter = retired.IsVoter && !retired.IsLeavingVoter && canTakeRole(member, RoleVoter)
+	p := newPlanner(Input{Map: next}, next)
+	member.IsVoter = retired.IsVoter && !retired.IsLeavingVoter && canTakeRole(member, RoleVoter) &&
+		p.isSafeVoter(p.getMember(member.Id), p.getMembers(GetDesiredVoters(next)))
 	member.IsCommitGateway = retired.IsCommitGateway && node.DeclaredRole != RoleStorage
 	member.IsStorage = retired.IsStorage && canTakeRole(member, RoleStorage)
 	// A cluster that a forced removal has left too small may grow again.

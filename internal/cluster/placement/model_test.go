@@ -54,13 +54,19 @@ type model struct {
 }
 
 func newModel(t rapid.TB, seed uint64, nodeCount, zoneCount int, faultTolerance *uint32) *model {
+	return newModelWithLayout(t, seed, nodeCount, zoneCount, faultTolerance, func(int, *topologypb.Node) {})
+}
+
+// newModelWithLayout is newModel with a function that may change each initial node.
+func newModelWithLayout(t rapid.TB, seed uint64, nodeCount, zoneCount int, faultTolerance *uint32, configureNode func(int, *topologypb.Node)) *model {
 	m := &model{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), nodes: map[topology.NodeID]*modelNode{}, items: map[uint64][]int{},
 		revertedItems: map[int]bool{}, zoneCount: zoneCount, progressPercent: 60,
 	}
 	var nodes []*topologypb.Node
-	for range nodeCount {
+	for index := range nodeCount {
 		nodes = append(nodes, m.describeNewNode())
+		configureNode(index, nodes[index])
 	}
 	settings := topology.NewDefaultSettings()
 	settings.RepairDelayMs = uint64(modelRepairDelay.Milliseconds())
@@ -150,7 +156,7 @@ func (m *model) runSteps(count int) (changeCount int) {
 func (m *model) writeItem() {
 	group := m.input.Map.BlobGroups[m.random.IntN(len(m.input.Map.BlobGroups))]
 	holders := m.filterRunning(group.Members)
-	if topology.IsGroupFenced(group) || len(holders) < int(group.WriteQuorum) {
+	if !slices.Contains(ListWritableGroups(m.input.Map), group) || len(holders) < int(group.WriteQuorum) {
 		return
 	}
 	m.itemCount++

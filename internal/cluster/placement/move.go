@@ -11,15 +11,24 @@ func (p *planner) getRequiredQuorum() int {
 
 // canFinishMove reports whether a move can finish without the nodes that isAvailable rejects.
 func (p *planner) canFinishMove(set *replicaSet, joining, leaving []*member, isAvailable func(*member) bool) bool {
+	final := append(subtractItems(set.members, leaving...), joining...)
 	switch {
-	case !isEvery(joining, isAvailable):
+	case !isEvery(joining, isAvailable) || set.shard != nil && !p.keepsShardHosts(set, final, isAvailable):
 		return false
-	case isEvery(subtractItems(set.members, leaving...), isAvailable):
-		return true
+	case isEvery(final, isAvailable):
+		return set.shard != nil || p.keepsGroupHosts(set, final, len(final))
 	case len(joining) < countIf(leaving, isAvailable):
 		return false
+	case set.shard != nil:
+		return true
 	}
-	return set.shard != nil || len(joining) > 0 && int(set.group.WriteQuorum)+len(joining)-len(leaving) >= p.getRequiredQuorum()
+	quorum := int(set.group.WriteQuorum) + len(joining) - len(leaving)
+	return len(joining) > 0 && quorum >= p.getRequiredQuorum() && p.keepsGroupHosts(set, final, p.limitQuorum(set, final, quorum))
+}
+
+// limitQuorum returns the write quorum of the group of set on final, if each write is on copyCount of them.
+func (p *planner) limitQuorum(set *replicaSet, final []*member, copyCount int) int {
+	return min(copyCount, max(int(set.group.WriteQuorum), p.getTargetQuorum(final)), len(final))
 }
 
 func (set *replicaSet) hasBusySource() bool {
@@ -87,18 +96,18 @@ func (p *planner) checkCopies(set *replicaSet) (writeQuorum int, isComplete bool
 	}
 	copyCount := countIf(final, set.hasCopy)
 	if set.shard != nil {
-		return 0, copyCount >= max(1, min(len(final), countIf(set.members, set.hasCopy)))
+		return 0, copyCount >= max(1, min(len(final), countIf(set.members, set.hasCopy))) && p.keepsShardHosts(set, final, set.hasCopy)
 	}
 	// A joining node has every write, and so has a member that has compared its inventory since the
 	// move stopped the writes. Without that, each leaving member may take a copy of a write with it.
-	oldQuorum, targetQuorum := int(set.group.WriteQuorum), GetWriteQuorum(p.targetTolerance, len(final))
+	oldQuorum, targetQuorum := int(set.group.WriteQuorum), p.getTargetQuorum(final)
 	if copyCount == len(final) {
-		return targetQuorum, true
+		return targetQuorum, p.keepsGroupHosts(set, final, targetQuorum)
 	}
 	// The quorum does not fall before every member has confirmed its copy, since a lower quorum needs
 	// more members to supply the data.
-	writeQuorum = min(max(copyCount, oldQuorum+len(set.joining)-len(set.leaving)), max(oldQuorum, targetQuorum), len(final))
-	if writeQuorum <= len(final)-countIf(final, (*member).isUp) {
+	writeQuorum = p.limitQuorum(set, final, max(copyCount, oldQuorum+len(set.joining)-len(set.leaving)))
+	if writeQuorum <= len(final)-countIf(final, (*member).isUp) || !p.keepsGroupHosts(set, final, writeQuorum) {
 		return 0, false
 	}
 	return writeQuorum, writeQuorum == targetQuorum || writeQuorum >= p.getRequiredQuorum() && !isEvery(final, (*member).isUp)

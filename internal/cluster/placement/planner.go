@@ -48,6 +48,9 @@ func (m *member) isResponsive() bool { return !m.isFailed && m.Silence < abortDe
 
 func (m *member) isUp() bool { return m.IsUp }
 
+// isMember is false for a retired id.
+func (m *member) isMember() bool { return m.Address != "" }
+
 // planner modifies next, a copy of the current map.
 type planner struct {
 	Input
@@ -58,6 +61,9 @@ type planner struct {
 	zoneIndexes map[string]int
 	// targetTolerance is the fault tolerance that the roles and copies are placed for.
 	targetTolerance uint32
+	capacity        capacity
+	// Each write is on requiredHostCount hosts at the map's fault tolerance, and on targetHostCount at targetTolerance.
+	requiredHostCount, targetHostCount int
 	// storageCount counts the storage nodes, and includes the failed ones.
 	storageCount int
 
@@ -98,6 +104,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	if p.isTargetProvided() {
 		p.next.FaultTolerance = p.targetTolerance
 	}
+	p.updateHostTolerance()
 
 	p.next.Epoch--
 	// Marshaling fails only for a buffer of the wrong size, which MarshalVT allocates itself.
@@ -128,7 +135,15 @@ func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 		}
 		p.members, p.membersByID[node.Id] = append(p.members, m), m
 	}
+	if isSingleHost(next.Nodes) {
+		for _, m := range p.members {
+			m.host = m.index + 1
+		}
+	}
+	p.capacity = countCapacity(next.Nodes, next.StatedFaultTolerance)
 	p.targetTolerance = p.computeTargetTolerance()
+	p.targetHostCount = p.capacity.getWriteHostCount(p.targetTolerance)
+	p.requiredHostCount = min(p.capacity.getWriteHostCount(min(next.FaultTolerance, p.targetTolerance)), p.targetHostCount)
 	return p
 }
 

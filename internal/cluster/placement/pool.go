@@ -29,13 +29,17 @@ type pool struct {
 	copyCount int
 	// minConflicts is the cost of the best spread that the candidates allow.
 	minConflicts int
+	// requiredHostCount is that of the planner.
+	requiredHostCount int
+	// In a well spread set, any baseQuorum members are on spreadHostCount hosts and in spreadZoneCount zones.
+	baseQuorum, spreadHostCount, spreadZoneCount int
 	// maxMoveCount applies to each node, and totalTargetCount is the sum of targetCounts.
 	maxMoveCount, totalTargetCount int
 	// These are by member index. loads is the weight that a node has once all moves have finished.
 	loads                      []float64
 	targetCounts, sourceCounts []int
-	// combinationCounts is set if the pool should have a set on every combination of its nodes. It
-	// counts the sets by getCombination.
+	// combinationCounts is set if the pool should have a set on every well spread combination of its nodes.
+	// It counts the sets by getCombination.
 	combinationCounts map[uint64]int
 }
 
@@ -74,7 +78,16 @@ func (p *planner) newPool(hasRole func(*member) bool, maxMoveCount int) *pool {
 		pl.minConflicts += countConflicts(best, spread)
 		spread = append(spread, best)
 	}
+	pl.requiredHostCount, pl.baseQuorum = p.requiredHostCount, GetWriteQuorum(p.targetTolerance, pl.copyCount)
+	pl.spreadHostCount = min(p.targetHostCount, countByDomain(spread, getHost).countSpanned(pl.baseQuorum))
+	pl.spreadZoneCount = min(2, countByDomain(spread, getZone).countSpanned(pl.baseQuorum))
 	return pl
+}
+
+// isWellSpread reports whether a set on members survives the loss of as many failure domains as the best one of pl.
+func (pl *pool) isWellSpread(members []*member) bool {
+	return countByDomain(members, getHost).countSpanned(pl.baseQuorum) >= pl.spreadHostCount &&
+		countByDomain(members, getZone).countSpanned(pl.baseQuorum) >= pl.spreadZoneCount
 }
 
 func (pl *pool) hasCandidate(m *member) bool { return pl.isCandidate[m.index] }
@@ -126,8 +139,9 @@ func (r targetRank) isBetterThan(other targetRank) bool {
 func (set *replicaSet) chooseTarget(kept []*member) (best *member, isBusy bool) {
 	pl, keptCombination := set.pool, getCombination(kept)
 	var bestRank targetRank
+	needsNewHost := countHosts(kept)+pl.copyCount-len(kept) <= pl.requiredHostCount
 	for _, m := range pl.candidates {
-		if !m.IsUp && !m.isStarting || m.isFull || slices.Contains(kept, m) || slices.Contains(set.members, m) {
+		if !m.IsUp && !m.isStarting || m.isFull || slices.Contains(kept, m) || slices.Contains(set.members, m) || needsNewHost && countHostPeers(m, kept) > 0 {
 			continue
 		}
 		rank := targetRank{

@@ -111,7 +111,7 @@ func (set *replicaSet) acceptsChunks() bool { return set.canStoreChunks() && !se
 
 // canStoreChunks is acceptsChunks without regard to a seal.
 func (set *replicaSet) canStoreChunks() bool {
-	return set.group != nil && !set.group.IsForBundles && !set.isMoving() &&
+	return set.group != nil && !set.group.IsForBundles && !set.isMoving() && isQuorumSafe(set.members, set.group, set.pool.requiredHostCount) &&
 		countIf(set.members, func(m *member) bool { return m.IsUp && !m.isFull || m.isStarting }) >= int(set.group.WriteQuorum)
 }
 
@@ -152,8 +152,21 @@ func (set *replicaSet) hasCopy(m *member) bool {
 	return !slices.Contains(m.Report.IncompleteGroups, set.id)
 }
 
-// isAtTarget reports whether set has the copies for targetTolerance.
+// isMisplaced reports whether members of set share a failure domain that a move can and must separate.
+func (set *replicaSet) isMisplaced() bool {
+	if set.pool.isWellSpread(set.members) {
+		return false
+	}
+	_, target := set.findSpreadMove()
+	return target != nil
+}
+
+// isAtTarget reports whether set has the copies for targetTolerance, in the right failure domains.
 func (p *planner) isAtTarget(set *replicaSet) bool {
+	return p.hasAllCopies(set) && set.countHolderHosts((*member).isMember) >= p.targetHostCount && !set.isMisplaced()
+}
+
+func (p *planner) hasAllCopies(set *replicaSet) bool {
 	copyCount := set.pool.copyCount
 	if set.shard != nil {
 		return countIf(set.members, set.isServedBy) >= copyCount

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -56,62 +57,18 @@ func canTakeRole(node *topologypb.Node, role string) bool {
 	return !node.IsDraining && (node.DeclaredRole == "" || node.DeclaredRole == role)
 }
 
-// capacity counts the nodes that are not draining, and those of them that can take each role.
-type capacity struct{ nodeCount, voterCount, storageCount int }
-
-func (c *capacity) addNode(node *topologypb.Node) {
-	c.nodeCount += convertBool(!node.IsDraining)
-	c.voterCount += convertBool(canTakeRole(node, RoleVoter))
-	c.storageCount += convertBool(canTakeRole(node, RoleStorage))
-}
-
-func countCapacity(nodes []*topologypb.Node) (c capacity) {
-	for _, node := range nodes {
-		c.addNode(node)
-	}
-	return c
-}
-
-// getTolerance returns the stated or default fault tolerance, as far as the nodes allow it.
-func (c capacity) getTolerance(stated *uint32) uint32 {
-	tolerance := uint32(max(0, min((c.voterCount-1)/2, c.storageCount-1)))
-	if stated != nil {
-		return min(tolerance, *stated)
-	}
-	return min(tolerance, (MaxSmallClusterNodes-1)/2)
-}
-
-// validateCapacity returns an error unless the nodes of clusterMap allow its stated fault tolerance.
-func validateCapacity(clusterMap *topologypb.ClusterMap) error {
-	c, tolerance := countCapacity(clusterMap.Nodes), int(clusterMap.GetStatedFaultTolerance())
-	switch {
-	case clusterMap.StatedFaultTolerance == nil && c.nodeCount > MaxSmallClusterNodes:
-		return errcode.New(errcode.InvalidArgument, "a cluster of %d nodes needs an explicit --fault-tolerance (2 suits most); only up to %d nodes is there a default",
-			c.nodeCount, MaxSmallClusterNodes)
-	case c.voterCount < 2*tolerance+1:
-		return errcode.New(errcode.InvalidArgument, "fault tolerance %d needs %d voters, but only %d nodes could vote", tolerance, 2*tolerance+1, c.voterCount)
-	case c.storageCount < tolerance+1:
-		return errcode.New(errcode.InvalidArgument, "fault tolerance %d needs %d storage nodes, but only %d nodes could store data", tolerance, tolerance+1, c.storageCount)
-	}
-	return nil
-}
-
 // computeTargetTolerance lets a failure neither lower the fault tolerance nor count toward a rise.
 func (p *planner) computeTargetTolerance() uint32 {
-	var live capacity
-	for _, m := range p.members {
-		if !m.isFailed {
-			live.addNode(m.Node)
-		}
-	}
-	stated := p.next.StatedFaultTolerance
-	return min(countCapacity(p.next.Nodes).getTolerance(stated), max(p.next.FaultTolerance, live.getTolerance(stated)))
+	liveNodes := filterItems(p.next.Nodes, func(node *topologypb.Node) bool { return !p.getMember(node.Id).isFailed })
+	return min(p.capacity.getTolerance(), max(p.next.FaultTolerance, countCapacity(liveNodes, p.capacity.stated).getTolerance()))
 }
 
 func (p *planner) assignRoles() {
 	p.assignVoters()
-	c := countCapacity(p.next.Nodes)
-	isSeparated := c.nodeCount >= minSeparatedRoleNodes && c.storageCount >= minStorageNodesPerVoter*(2*int(p.targetTolerance)+1)
+	c, voterCount := p.capacity, 2*int(p.targetTolerance)+1
+	nonVoters := filterItems(p.members, func(m *member) bool { return canTakeRole(m.Node, RoleStorage) && (!m.IsVoter || m.IsLeavingVoter) })
+	isSeparated := c.nodeCount >= minSeparatedRoleNodes && c.storageCount >= minStorageNodesPerVoter*voterCount &&
+		countHosts(nonVoters) >= min(max(3, voterCount), len(c.storageHosts))
 	isDeclaredGateway := func(m *member) bool { return m.DeclaredRole == RoleGateway && !m.IsDraining }
 	hasDeclaredGateways := slices.ContainsFunc(p.members, func(m *member) bool { return isDeclaredGateway(m) && !m.isFailed })
 	for _, m := range p.members {
@@ -144,13 +101,16 @@ func (p *planner) assignVoters() {
 	}
 	if isSettled && len(kept) == voterCount && len(unfit) == 0 {
 		// The loop below takes the same voter again unless another one is strictly better.
-		kept = subtractItems(kept, p.findWorstVoter(kept))
+		unfit = []*member{p.findWorstVoter(kept)}
+		kept = subtractItems(kept, unfit...)
 	}
 	for len(kept) < voterCount {
 		if candidate := p.findBestVoter(kept); candidate != nil {
 			kept = append(kept, candidate)
 		} else if unfit = subtractItems(unfit, kept...); len(unfit) > 0 {
-			kept = append(kept, slices.MaxFunc(unfit, func(a, b *member) int { return convertBool(a.IsUp) - convertBool(b.IsUp) }))
+			kept = append(kept, slices.MaxFunc(unfit, func(a, b *member) int {
+				return cmp.Or(convertBool(p.isSafeVoter(a, kept))-convertBool(p.isSafeVoter(b, kept)), convertBool(a.IsUp)-convertBool(b.IsUp))
+			}))
 		} else {
 			break
 		}
@@ -168,21 +128,40 @@ func setDesiredVoter(node *topologypb.Node, isDesired bool) {
 func (p *planner) compareVoters(a, b *member, voters []*member) int {
 	getRank := func(m *member) []int {
 		return []int{
-			convertBool(!m.IsUp), convertBool(m.DeclaredRole != RoleVoter), countConflicts(m, voters),
+			convertBool(!m.IsUp), countHostPeers(m, voters), convertBool(m.DeclaredRole != RoleVoter), countConflicts(m, voters),
 			convertBool(!m.IsVoter), convertBool(m.Id != p.LeaderID), m.index,
 		}
 	}
 	return slices.Compare(getRank(a), getRank(b))
 }
 
-func (p *planner) findWorstVoter(voters []*member) *member {
-	return slices.MaxFunc(voters, func(a, b *member) int { return p.compareVoters(a, b, voters) })
+// isSafeVoter reports whether a vote for m beside the other voters leaves a quorum after the destruction of as
+// many hosts as the cluster can tolerate. A voter that is down is better than an unsafe one, since it may return.
+func (p *planner) isSafeVoter(m *member, voters []*member) bool {
+	if countHostPeers(m, voters) == 0 {
+		return true
+	}
+	f, sizes := int(p.targetTolerance), countByDomain(append(subtractItems(voters, m), m), getHost)
+	voteCount := 0
+	for _, size := range sizes[:min(len(sizes), p.capacity.getHostTolerance(p.targetTolerance))] {
+		voteCount += size
+	}
+	// Each further host gets at least one vote.
+	return voteCount+max(0, p.capacity.getHostTolerance(p.targetTolerance)-len(sizes)) <= f
 }
 
-// findBestVoter returns nil if no other node that is up can vote.
+func (p *planner) findWorstVoter(voters []*member) *member {
+	candidates := filterItems(voters, func(m *member) bool { return !p.isSafeVoter(m, voters) })
+	if len(candidates) == 0 {
+		candidates = voters
+	}
+	return slices.MaxFunc(candidates, func(a, b *member) int { return p.compareVoters(a, b, voters) })
+}
+
+// findBestVoter returns nil if no other node that is up is a safe voter.
 func (p *planner) findBestVoter(voters []*member) *member {
 	candidates := filterItems(p.members, func(m *member) bool {
-		return m.IsUp && canTakeRole(m.Node, RoleVoter) && (m.IsVoter || !m.isFull) && !slices.Contains(voters, m)
+		return m.IsUp && canTakeRole(m.Node, RoleVoter) && (m.IsVoter || !m.isFull) && !slices.Contains(voters, m) && p.isSafeVoter(m, voters)
 	})
 	if len(candidates) == 0 {
 		return nil

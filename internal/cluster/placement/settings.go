@@ -85,7 +85,7 @@ func ConfigureCluster(current *topologypb.ClusterMap, request *quirev1.Configure
 	}
 	if request.FaultTolerance != nil || request.UseDefaultFaultTolerance {
 		next.StatedFaultTolerance = request.FaultTolerance
-		if err := validateCapacity(next); err != nil {
+		if err := validateStatedTolerance(next); err != nil {
 			return nil, err
 		}
 	}
@@ -94,9 +94,4 @@ func ConfigureCluster(current *topologypb.ClusterMap, request *quirev1.Configure
 	}
 	next.Epoch++
 	return next, nil
-}
-
-// GetTargetTolerance returns the fault tolerance that clusterMap is configured for.
-func GetTargetTolerance(clusterMap *topologypb.ClusterMap) uint32 {
-	return countCapacity(clusterMap.Nodes).getTolerance(clusterMap.StatedFaultTolerance)
 }

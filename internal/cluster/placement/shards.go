@@ -161,7 +161,7 @@ func (p *planner) alignMergingShards(limits shardLimits) {
 	surplusCount := len(p.shards) - limits.minShardCount
 	for index := 1; index < len(p.shards) && surplusCount > 0; index++ {
 		moved, fixed := p.shards[index-1], p.shards[index]
-		if moved.isReserved || fixed.isReserved || !p.shouldMerge(limits, moved.shard, fixed.shard) {
+		if moved.isReserved || fixed.isReserved || !p.shouldMerge(limits, moved.shard, fixed.shard) || moved.isMisplaced() || fixed.isMisplaced() {
 			continue
 		}
 		moved.isReserved, fixed.isReserved = true, true

@@ -54,7 +54,7 @@ func hasNode(clusterMap *topologypb.ClusterMap, id topology.NodeID) bool {
 
 // validateQuorum requires that the members of next can elect a leader.
 func validateQuorum(input Input, next *topologypb.ClusterMap) error {
-	if c := countCapacity(next.Nodes); c.voterCount == 0 || c.storageCount == 0 {
+	if c := countCapacity(next.Nodes, nil); c.voterCount == 0 || c.storageCount == 0 {
 		return errcode.New(errcode.InvalidArgument, "no node that can vote, or none that can store data, would remain")
 	}
 	upCount := input.Health.countUp(subtractItems(input.RaftVoters, ListRetiredVoters(next, input.RaftVoters)...))
@@ -104,11 +104,20 @@ func validateCopies(current, next *topology.Map, lostIDs []topology.NodeID) erro
 
 // validateTolerance lets the fault tolerance fall only with a change of the stated one.
 func validateTolerance(current, next *topologypb.ClusterMap) error {
-	before, after := countCapacity(current.Nodes), countCapacity(next.Nodes)
-	provided := min(current.FaultTolerance, before.getTolerance(next.StatedFaultTolerance))
-	if remaining := after.getTolerance(next.StatedFaultTolerance); remaining < provided {
-		return errcode.New(errcode.InvalidArgument, "fault tolerance %d would fall to %d; add a node first, or run `quire cluster configure --fault-tolerance %d`",
-			provided, remaining, remaining)
+	before, after := countCapacity(current.Nodes, next.StatedFaultTolerance), countCapacity(next.Nodes, next.StatedFaultTolerance)
+	previousF := min(current.FaultTolerance, before.getTolerance())
+	nextF := min(previousF, after.getTolerance())
+	// The last pair protects the voters of a cluster on two hosts, which survives only the loss of some nodes.
+	for _, pair := range [][2]int{
+		{before.getServiceTolerance(previousF), after.getServiceTolerance(nextF)},
+		{before.getHostTolerance(previousF), after.getHostTolerance(nextF)},
+		{min(1, int(previousF)), int(nextF)},
+	} {
+		// A node on a second host makes hosts the unit, and takes no protection away.
+		if pair[1] < pair[0] && after.nodeCount <= before.nodeCount {
+			return errcode.New(errcode.InvalidArgument, "fault tolerance %d would fall to %d; add a node first, or run `quire cluster configure --fault-tolerance %d`",
+				pair[0], pair[1], pair[1])
+		}
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -117,10 +118,8 @@ func (c *Client) getGroupChoices() *groupChoices {
 		return choices
 	}
 	choices := &groupChoices{clusterMap: clusterMap}
-	for _, group := range clusterMap.BlobGroups {
+	for _, group := range placement.ListWritableGroups(clusterMap.ClusterMap) {
 		switch {
-		case topology.IsGroupFenced(group) || group.WriteQuorum == 0 || len(group.Members) < int(group.WriteQuorum):
-			continue
 		case group.AvoidedZone != "":
 			choices.spare = append(choices.spare, group)
 			continue

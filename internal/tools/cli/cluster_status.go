@@ -48,7 +48,11 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus, load *quire.Clus
 	if slices.ContainsFunc(status.Nodes, func(node quire.NodeStatus) bool { return node.SlowReason != "" }) {
 		health += ", with a slow node"
 	}
-	tolerance := "the loss of " + formatCount(status.ToleratedFailures, "node")
+	unit := "node"
+	if slices.ContainsFunc(status.Nodes, func(node quire.NodeStatus) bool { return node.Host != status.Nodes[0].Host }) {
+		unit = "host"
+	}
+	tolerance := "the loss of " + formatCount(status.ToleratedFailures, unit)
 	if status.ToleratedFailures < 0 {
 		tolerance = "nothing; some data or commits are unavailable"
 	}

@@ -1,0 +1,150 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+// A failure domain is a host or a zone. If all members run on one host, each node counts as a host of its own.
+
+// domainSizes has the number of some nodes in each failure domain, in descending order.
+type domainSizes []int
+
+func getHost(m *member) int { return m.host }
+
+func getZone(m *member) int { return m.zone }
+
+func countByDomain(members []*member, getDomain func(*member) int) domainSizes {
+	var buffer [16]int
+	domains, sizes := buffer[:0], make(domainSizes, 0, len(members))
+	for _, m := range members {
+		domains = append(domains, getDomain(m))
+	}
+	slices.Sort(domains)
+	for index, domain := range domains {
+		if index == 0 || domain != domains[index-1] {
+			sizes = append(sizes, 0)
+		}
+		sizes[len(sizes)-1]++
+	}
+	return sortSizes(sizes)
+}
+
+func sortSizes(sizes []int) domainSizes {
+	slices.Sort(sizes)
+	slices.Reverse(sizes)
+	return sizes
+}
+
+// countSpanned returns the least number of domains that any nodeCount of the nodes span.
+func (sizes domainSizes) countSpanned(nodeCount int) (domainCount int) {
+	for ; nodeCount > 0 && domainCount < len(sizes); domainCount++ {
+		nodeCount -= sizes[domainCount]
+	}
+	return domainCount
+}
+
+// getTolerance returns how many domains can be lost while requiredCount nodes remain, which is at least 1.
+// It is negative if there are fewer now.
+func (sizes domainSizes) getTolerance(requiredCount int) int {
+	spareCount := -requiredCount
+	for _, size := range sizes {
+		spareCount += size
+	}
+	return min(spareCount, sizes.countSpanned(spareCount+1)-1)
+}
+
+// spreadEvenly returns the sizes of the most even choice of nodeCount nodes.
+func (sizes domainSizes) spreadEvenly(nodeCount int) domainSizes {
+	chosen := make(domainSizes, len(sizes))
+	for index, size := range slices.Backward(sizes) {
+		chosen[index] = min(size, nodeCount/(index+1))
+		nodeCount -= chosen[index]
+	}
+	return chosen
+}
+
+func countHosts(members []*member) int { return len(countByDomain(members, getHost)) }
+
+// countHostPeers returns the number of other members on the host of m.
+func countHostPeers(m *member, members []*member) int {
+	return countIf(members, func(other *member) bool { return other != m && other.host == m.host })
+}
+
+func isSingleHost(nodes []*topologypb.Node) bool {
+	return isEvery(nodes, func(node *topologypb.Node) bool { return node.Host == nodes[0].Host })
+}
+
+// countHolderHosts returns the least number of hosts on which a write that is on quorum of members has a
+// copy that isHolder accepts.
+func countHolderHosts(members []*member, quorum int, isHolder func(*member) bool) int {
+	holders := filterItems(members, isHolder)
+	return countByDomain(holders, getHost).countSpanned(quorum - (len(members) - len(holders)))
+}
+
+// countHolderHosts is the function of that name for the members of set. Any replica can supply a shard.
+func (set *replicaSet) countHolderHosts(isHolder func(*member) bool) int {
+	return countHolderHosts(set.members, cmp.Or(int(set.group.GetWriteQuorum()), len(set.members)), isHolder)
+}
+
+// spansDomains reports whether any quorum of holders, which are among members, is on hostCount hosts and in
+// two zones, as far as the members allow that. Zones count only if the loss of one can leave a majority.
+func (p *planner) spansDomains(holders []*member, quorum int, members []*member, hostCount int) bool {
+	return countByDomain(holders, getHost).countSpanned(quorum) >= min(hostCount, countHosts(members)) &&
+		(len(p.zoneIndexes) < minZoneCount || countByDomain(holders, getZone).countSpanned(quorum) >= min(2, len(countByDomain(members, getZone))))
+}
+
+// getTargetQuorum returns the write quorum of a blob group on members. Where members share a failure domain it
+// is higher than GetWriteQuorum, so that writers and holders only need to count nodes.
+func (p *planner) getTargetQuorum(members []*member) int {
+	quorum := GetWriteQuorum(p.targetTolerance, len(members))
+	for quorum < len(members) && !p.spansDomains(members, quorum, members, p.targetHostCount) {
+		quorum++
+	}
+	return quorum
+}
+
+// isQuorumSafe reports whether each write quorum of group, which is on members, spans hostCount hosts.
+func isQuorumSafe(members []*member, group *topologypb.BlobGroup, hostCount int) bool {
+	return countByDomain(members, getHost).countSpanned(int(group.WriteQuorum)) >= hostCount
+}
+
+// keepsGroupHosts reports whether the group of set, on final and with quorum, has each write on the required hosts, or on as many as now.
+func (p *planner) keepsGroupHosts(set *replicaSet, final []*member, quorum int) bool {
+	return countHolderHosts(final, quorum, (*member).isMember) >= min(p.requiredHostCount, set.countHolderHosts((*member).isMember))
+}
+
+// keepsShardHosts is keepsGroupHosts for a shard. A leaving replica counts whether or not hasCopy accepts it,
+// since the feed floor may rely on it.
+func (p *planner) keepsShardHosts(set *replicaSet, final []*member, hasCopy func(*member) bool) bool {
+	holders := filterItems(set.members, func(m *member) bool { return hasCopy(m) || m.isMember() && !slices.Contains(final, m) })
+	return countHosts(filterItems(final, hasCopy)) >= min(p.requiredHostCount, countHosts(holders))
+}
+
+// ListWritableGroups returns the blob groups in which a write may be acknowledged.
+func ListWritableGroups(clusterMap *topologypb.ClusterMap) []*topologypb.BlobGroup {
+	p := newPlanner(Input{Map: clusterMap}, clusterMap)
+	// A new node counts from the planner's next map, which gives it the role and adds a group.
+	p.requiredHostCount = min(p.requiredHostCount, countHosts(filterItems(p.members, func(m *member) bool { return m.IsStorage })))
+	return filterItems(clusterMap.BlobGroups, func(group *topologypb.BlobGroup) bool {
+		return !topology.IsGroupFenced(group) && group.WriteQuorum > 0 && len(group.Members) >= int(group.WriteQuorum) &&
+			isQuorumSafe(p.getMembers(group.Members), group, p.requiredHostCount)
+	})
+}
+
+// updateHostTolerance lowers the map's host tolerance at once, and raises it as far as the placement provides it.
+func (p *planner) updateHostTolerance() {
+	tolerance := p.capacity.getHostTolerance(p.next.FaultTolerance) * convertBool(!isSingleHost(p.next.Nodes))
+	if current := int(p.next.HostTolerance); tolerance > current {
+		voters := filterItems(p.getMembers(p.RaftVoters), (*member).isMember)
+		tolerance = min(tolerance, countByDomain(voters, getHost).getTolerance(len(p.RaftVoters)/2+1))
+		for _, set := range slices.Concat(p.shards, p.groups) {
+			tolerance = min(tolerance, set.countHolderHosts((*member).isMember)-1)
+		}
+		tolerance = max(tolerance, current)
+	}
+	p.next.HostTolerance = uint32(tolerance)
+}

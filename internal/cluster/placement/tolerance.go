@@ -1,0 +1,69 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+)
+
+// isDependable reports whether m is up, can sync, and holds what it reports.
+func (m *member) isDependable() bool { return m.IsUp && !m.IsOutdated && !m.Report.IsDiskStalled }
+
+// isCompleteOn reports whether m can supply every write to set that it has acknowledged.
+func (set *replicaSet) isCompleteOn(m *member) bool {
+	return m.isDependable() && set.isServedBy(m) && (set.shard != nil || set.isVerifiedOn(m) && !slices.Contains(m.Report.IncompleteGroups, set.id))
+}
+
+// countToleratedFailures returns Assessment.ToleratedFailures. A node that is up and in doubt lowers it
+// to no less than 0, since a negative number states that something is unavailable.
+func (p *planner) countToleratedFailures() int {
+	countHostsOf := func(members []*member, isCounted func(*member) bool) domainSizes {
+		return countByDomain(filterItems(members, isCounted), getHost)
+	}
+	tolerance := countHostsOf(p.members, (*member).isUp).getTolerance(len(p.members)/2 + 1)
+	applyLimit := func(limitIfAllUp, certainLimit int) { tolerance = min(tolerance, limitIfAllUp, max(0, certainLimit)) }
+
+	voters, voterQuorum := p.getMembers(p.RaftVoters), len(p.RaftVoters)/2+1
+	canVote := func(m *member) bool { return m.isDependable() && !m.IsVoterBehind }
+	applyLimit(countHostsOf(voters, (*member).isUp).getTolerance(voterQuorum), countHostsOf(voters, canVote).getTolerance(voterQuorum))
+
+	f := min(p.next.FaultTolerance, p.targetTolerance)
+	mayStore := func(m *member) bool {
+		return m.IsUp && (m.IsStorage || m.DeclaredRole == "" || m.DeclaredRole == RoleStorage)
+	}
+	canStore := func(m *member) bool { return m.IsStorage && !m.IsDraining && m.isDependable() && !m.isFull }
+	applyLimit(p.capacity.getWriteTolerance(f, countHostsOf(p.members, mayStore)), p.capacity.getWriteTolerance(f, countHostsOf(p.members, canStore)))
+
+	for _, set := range slices.Concat(p.shards, p.groups) {
+		applyLimit(set.getMargin(set.members), (set.countHolderHosts(set.isCompleteOn)-1)*convertBool(len(set.pendingHandoffs) == 0))
+	}
+	return tolerance
+}
+
+// assessTolerance sets the fault tolerances of a, and explains them where they are below the expected ones.
+// It runs last, since one of its problems applies only if no other one explains the shortfall.
+func (p *planner) assessTolerance(a *Assessment) {
+	c := p.capacity
+	a.FaultTolerance, _ = DescribeTolerance(p.Map)
+	a.TargetTolerance, a.ToleratedFailures = c.getReportedTolerance(p.targetTolerance, len(p.members)), p.countToleratedFailures()
+	switch {
+	case a.FaultTolerance < a.TargetTolerance:
+		a.addProblem("the fault tolerance rises from %d to %d once the copies are made; wait for the moves", a.FaultTolerance, a.TargetTolerance)
+	case p.Map.FaultTolerance != p.targetTolerance:
+		a.addProblem("the number of voters changes from %d to %d; wait for the moves", 2*p.Map.FaultTolerance+1, 2*p.targetTolerance+1)
+	case slices.ContainsFunc(p.members, func(m *member) bool { return m.IsVoterBehind || m.IsOutdated && !a.Assignments[m.Id].IsEmpty }):
+		// The caller adds the problem.
+	case len(a.Problems) == 0 && a.ToleratedFailures < int(a.FaultTolerance):
+		a.addProblem("only %d of %d nodes and %d of %d voters are up, and %d disks are full; replace or remove the dead nodes, or add nodes",
+			countIf(p.members, (*member).isUp), len(p.members), p.Health.countUp(p.RaftVoters), len(p.RaftVoters), countIf(p.members, func(m *member) bool { return m.isFull }))
+	}
+	if stated := p.Map.GetStatedFaultTolerance(); stated > p.targetTolerance {
+		a.Notices = append(a.Notices, fmt.Sprintf("too few nodes are available for the stated fault tolerance %d", stated))
+	}
+	if a.TargetTolerance < p.targetTolerance {
+		a.Notices = append(a.Notices, fmt.Sprintf("the fault tolerance is %d and not %d, because the loss of %d of the %d hosts can leave no majority of the nodes or of the voters, "+
+			"or no write quorum; add hosts, or spread the nodes and their roles more evenly", a.TargetTolerance, p.targetTolerance, a.TargetTolerance+1, len(c.memberHosts)))
+	}
+	if len(p.members) > 1 && isSingleHost(p.Map.Nodes) {
+		a.Notices = append(a.Notices, fmt.Sprintf("all nodes run on host %q, so the fault tolerance counts nodes, and the loss of that host loses everything", p.members[0].Host))
+	}
+}
