@@ -168,7 +168,7 @@ func (p *planner) describeRepair(m *member, assignment *Assignment) string {
 // hasRepairTarget reports whether another node can take some data of m, or its vote if it has no data.
 func (p *planner) hasRepairTarget(m *member, assignment *Assignment) bool {
 	if assignment.ShardCount+assignment.GroupCount == 0 {
-		return !m.IsVoter || m.IsLeavingVoter || p.findBestVoter(subtractItems(p.getMembers(p.RaftVoters), m)) != nil
+		return !m.IsVoter || m.IsLeavingVoter || p.findBestVoter(subtractItems(p.getMembers(p.RaftVoters), m), p.targetTolerance) != nil
 	}
 	hasTarget := func(set *replicaSet) bool {
 		if !slices.Contains(set.members, m) {

@@ -60,7 +60,7 @@ func AdmitNode(current *topologypb.ClusterMap, node *topologypb.Node) (*topology
 	member := appendNode(next, node)
 	p := newPlanner(Input{Map: next}, next)
 	member.IsVoter = retired.IsVoter && !retired.IsLeavingVoter && canTakeRole(member, RoleVoter) &&
-		p.isSafeVoter(p.getMember(member.Id), p.getMembers(GetDesiredVoters(next)))
+		p.isSafeVoter(p.getMember(member.Id), p.getMembers(GetDesiredVoters(next)), p.targetTolerance)
 	member.IsCommitGateway = retired.IsCommitGateway && node.DeclaredRole != RoleStorage
 	member.IsStorage = retired.IsStorage && canTakeRole(member, RoleStorage)
 	// A cluster that a forced removal has left too small may grow again.

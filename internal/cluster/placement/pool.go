@@ -31,8 +31,9 @@ type pool struct {
 	minConflicts int
 	// requiredHostCount is that of the planner.
 	requiredHostCount int
-	// In a well spread set, any baseQuorum members are on spreadHostCount hosts and in spreadZoneCount zones.
-	baseQuorum, spreadHostCount, spreadZoneCount int
+	// A well spread set is on memberHostCount hosts, and any baseQuorum of its members are on spreadHostCount
+	// hosts and in spreadZoneCount zones.
+	memberHostCount, baseQuorum, spreadHostCount, spreadZoneCount int
 	// maxMoveCount applies to each node, and totalTargetCount is the sum of targetCounts.
 	maxMoveCount, totalTargetCount int
 	// These are by member index. loads is the weight that a node has once all moves have finished.
@@ -79,6 +80,7 @@ func (p *planner) newPool(hasRole func(*member) bool, maxMoveCount int) *pool {
 		spread = append(spread, best)
 	}
 	pl.requiredHostCount, pl.baseQuorum = p.requiredHostCount, GetWriteQuorum(p.targetTolerance, pl.copyCount)
+	pl.memberHostCount = min(p.targetHostCount, countHosts(spread))
 	pl.spreadHostCount = min(p.targetHostCount, countByDomain(spread, getHost).countSpanned(pl.baseQuorum))
 	pl.spreadZoneCount = min(2, countByDomain(spread, getZone).countSpanned(pl.baseQuorum))
 	return pl
@@ -86,7 +88,8 @@ func (p *planner) newPool(hasRole func(*member) bool, maxMoveCount int) *pool {
 
 // isWellSpread reports whether a set on members survives the loss of as many failure domains as the best one of pl.
 func (pl *pool) isWellSpread(members []*member) bool {
-	return countByDomain(members, getHost).countSpanned(pl.baseQuorum) >= pl.spreadHostCount &&
+	hosts := countByDomain(members, getHost)
+	return len(hosts) >= pl.memberHostCount && hosts.countSpanned(pl.baseQuorum) >= pl.spreadHostCount &&
 		countByDomain(members, getZone).countSpanned(pl.baseQuorum) >= pl.spreadZoneCount
 }
 

@@ -49,6 +49,12 @@ func (p *planner) isFit(set *replicaSet, m *member) bool {
 func (p *planner) repairSet(set *replicaSet) {
 	pl := set.pool
 	kept := filterItems(set.members, func(m *member) bool { return p.isFit(set, m) })
+	for _, m := range slices.Backward(kept) {
+		// A member that shares its host makes room for one on a further host.
+		if countHostPeers(m, kept) > 0 && countHosts(kept)+pl.copyCount-len(kept) < pl.requiredHostCount {
+			kept = subtractItems(kept, m)
+		}
+	}
 	unfit := subtractItems(set.members, kept...)
 	for len(kept) > pl.copyCount {
 		kept = subtractItems(kept, set.findWorstMember(kept))

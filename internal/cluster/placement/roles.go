@@ -90,34 +90,45 @@ func (p *planner) assignVoters() {
 			voters = append(voters, m)
 		}
 	}
-	isSettled := slices.Equal(getSortedIDs(voters), p.RaftVoters) && isEvery(voters, (*member).isUp)
-	voterCount := 2*int(p.targetTolerance) + 1
+	kept := p.chooseVoters(voters, p.targetTolerance)
+	if len(kept) <= 2*int(p.targetTolerance) && p.next.FaultTolerance < p.targetTolerance {
+		// A part of the further voters could give some hosts half of the votes.
+		kept = p.chooseVoters(voters, p.next.FaultTolerance)
+	}
+	for _, m := range p.members {
+		setDesiredVoter(m.Node, slices.Contains(kept, m))
+	}
+}
+
+// chooseVoters returns the voters for fault tolerance f that follow the current voters, or fewer if there are too few nodes.
+func (p *planner) chooseVoters(voters []*member, f uint32) []*member {
+	voterCount := 2*int(f) + 1
 	kept := filterItems(voters, func(m *member) bool {
 		return canTakeRole(m.Node, RoleVoter) && !m.isFailed && (m.isResponsive() || slices.Contains(p.RaftVoters, m.Id))
 	})
-	unfit := subtractItems(voters, kept...)
-	for len(kept) > voterCount {
-		kept = subtractItems(kept, p.findWorstVoter(kept))
+	isSafe := func(m *member) bool { return p.isSafeVoter(m, kept, f) }
+	for !isEvery(kept, isSafe) {
+		kept = subtractItems(kept, p.findWorstVoter(subtractItems(kept, filterItems(kept, isSafe)...), kept))
 	}
-	if isSettled && len(kept) == voterCount && len(unfit) == 0 {
+	for len(kept) > voterCount {
+		kept = subtractItems(kept, p.findWorstVoter(kept, kept))
+	}
+	if len(kept) == voterCount && len(voters) == voterCount && slices.Equal(getSortedIDs(voters), p.RaftVoters) && isEvery(voters, (*member).isUp) {
 		// The loop below takes the same voter again unless another one is strictly better.
-		unfit = []*member{p.findWorstVoter(kept)}
-		kept = subtractItems(kept, unfit...)
+		kept = subtractItems(kept, p.findWorstVoter(kept, kept))
 	}
 	for len(kept) < voterCount {
-		if candidate := p.findBestVoter(kept); candidate != nil {
+		if candidate := p.findBestVoter(kept, f); candidate != nil {
 			kept = append(kept, candidate)
-		} else if unfit = subtractItems(unfit, kept...); len(unfit) > 0 {
+		} else if unfit := subtractItems(voters, kept...); len(unfit) > 0 {
 			kept = append(kept, slices.MaxFunc(unfit, func(a, b *member) int {
-				return cmp.Or(convertBool(p.isSafeVoter(a, kept))-convertBool(p.isSafeVoter(b, kept)), convertBool(a.IsUp)-convertBool(b.IsUp))
+				return cmp.Or(convertBool(isSafe(a))-convertBool(isSafe(b)), convertBool(a.IsUp)-convertBool(b.IsUp))
 			}))
 		} else {
 			break
 		}
 	}
-	for _, m := range p.members {
-		setDesiredVoter(m.Node, slices.Contains(kept, m))
-	}
+	return kept
 }
 
 func setDesiredVoter(node *topologypb.Node, isDesired bool) {
@@ -137,31 +148,23 @@ func (p *planner) compareVoters(a, b *member, voters []*member) int {
 
 // isSafeVoter reports whether a vote for m beside the other voters leaves a quorum after the destruction of as
 // many hosts as the cluster can tolerate. A voter that is down is better than an unsafe one, since it may return.
-func (p *planner) isSafeVoter(m *member, voters []*member) bool {
+func (p *planner) isSafeVoter(m *member, voters []*member, f uint32) bool {
 	if countHostPeers(m, voters) == 0 {
 		return true
 	}
-	f, sizes := int(p.targetTolerance), countByDomain(append(subtractItems(voters, m), m), getHost)
-	voteCount := 0
-	for _, size := range sizes[:min(len(sizes), p.capacity.getHostTolerance(p.targetTolerance))] {
-		voteCount += size
-	}
-	// Each further host gets at least one vote.
-	return voteCount+max(0, p.capacity.getHostTolerance(p.targetTolerance)-len(sizes)) <= f
+	// Each vote that is still missing may go to a host of its own.
+	sizes := append(countByDomain(append(subtractItems(voters, m), m), getHost), slices.Repeat(domainSizes{1}, int(f))...)
+	return sizes.countSpanned(int(f)+1) > p.capacity.getHostTolerance(f)
 }
 
-func (p *planner) findWorstVoter(voters []*member) *member {
-	candidates := filterItems(voters, func(m *member) bool { return !p.isSafeVoter(m, voters) })
-	if len(candidates) == 0 {
-		candidates = voters
-	}
+func (p *planner) findWorstVoter(candidates, voters []*member) *member {
 	return slices.MaxFunc(candidates, func(a, b *member) int { return p.compareVoters(a, b, voters) })
 }
 
 // findBestVoter returns nil if no other node that is up is a safe voter.
-func (p *planner) findBestVoter(voters []*member) *member {
+func (p *planner) findBestVoter(voters []*member, f uint32) *member {
 	candidates := filterItems(p.members, func(m *member) bool {
-		return m.IsUp && canTakeRole(m.Node, RoleVoter) && (m.IsVoter || !m.isFull) && !slices.Contains(voters, m) && p.isSafeVoter(m, voters)
+		return m.IsUp && canTakeRole(m.Node, RoleVoter) && (m.IsVoter || !m.isFull) && !slices.Contains(voters, m) && p.isSafeVoter(m, voters, f)
 	})
 	if len(candidates) == 0 {
 		return nil

@@ -1,0 +1,24 @@
+# `tolerated_failures` counted nodes that could not stand in
+
+Found by model-made tests of membership, storage and the operator's tools. The number counted a node that was still copying, so that destroying that many
+lost bodies; a node with a stalled disk; and, with two of five nodes declared as voters, storage nodes of which every write needed all three.
+
+## Cause
+
+It was derived from heartbeats and member counts alone.
+
+## Fix
+
+It is the minimum, in hosts, over the majority of nodes, the voters, the write quorum, and every shard and group. A node that is copying,
+unverified, stalled, full, lagging or restarted since its heartbeat does not count where that matters. Each node syncs one byte every 3 s, so that an idle
+disk's stall shows, and reports a stall after 3 s. Syncing inside the status request was rejected, because one slow sync would fail it.
+An unstated f is at most half of the storage nodes, so the five nodes above have f = 1 and survive one.
+
+## Evidence
+
+`TestToleratedFailuresExcludeDoubtfulNodes`, `TestStatusReportsStalledDiskOfIdleNode` and `TestReportedToleranceOfLayouts`. The reproduction scripts
+`copying-node-counted-as-tolerance`, `stalled-disk-counted-as-tolerance` and `voter-roles-overstate-tolerance` pass.
+
+## Cost
+
+One small sync every 3 s on each node. A stall shows after up to 7 s. A cluster whose full disks leave fewer than f spare hosts is not healthy.
