@@ -206,11 +206,12 @@ func (p *planner) assessSets(a *Assessment, sets []*replicaSet, noun string) (co
 	if counts.UnavailableCount > 0 {
 		a.addProblem("%d of %d %s have data that no running node can supply, such as %s; start those nodes on their current disks", counts.UnavailableCount, len(sets), noun, firstUnavailable)
 	}
-	if misplacedCount > 0 && misplacedCount == counts.DegradedCount {
+	switch {
+	case misplacedCount > 0 && misplacedCount == counts.DegradedCount:
 		a.addProblem("%d of %d %s have copies that share a host or a zone, and %d are being moved; wait for the moves, or add nodes elsewhere", misplacedCount, len(sets), noun, repairingCount)
-	} else if repairingCount > 0 {
+	case repairingCount > 0:
 		a.addProblem("%d of %d %s lack a copy, and %d are being repaired; wait for the repair", counts.DegradedCount, len(sets), noun, repairingCount)
-	} else if counts.DegradedCount > 0 {
+	case counts.DegradedCount > 0:
 		a.addProblem("%d of %d %s lack a copy, and none is being repaired; start the nodes that are down, or add nodes", counts.DegradedCount, len(sets), noun)
 	}
 	return counts
