@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/gateway/writedigest"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -38,7 +39,24 @@ func (g *Gateway) getLeaseEpoch(ctx context.Context) (uint64, error) {
 	return uint64(logTime / time.Second), err
 }
 
-func (g *Gateway) getLeaseMs() uint64 { return g.config.View.GetState().Map.Settings.UploadLeaseMs }
+func (g *Gateway) getLeaseMs() uint64 {
+	return min(g.config.View.GetState().Map.Settings.UploadLeaseMs, certifier.MaxTTLMs)
+}
+
+// holdLease renews the lease of the uploads of epoch, and returns its duration.
+func (g *Gateway) holdLease(ctx context.Context, epoch uint64) (leaseMs uint64, err error) {
+	hold := &certifierpb.HoldLease{Epoch: epoch, TtlMs: g.getLeaseMs()}
+	return hold.TtlMs, g.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_HoldLease{HoldLease: hold}})
+}
+
+// obtainInheritedLease returns what remains of the lease that began at epoch, and renews it if that is less than half.
+func (g *Gateway) obtainInheritedLease(ctx context.Context, epoch uint64) (leaseMs uint64, err error) {
+	leaseMs, nowMs := g.getLeaseMs(), g.config.View.GetState().Watermarks.LogTimeMs
+	if elapsedMs := nowMs - min(nowMs, epoch*1000); elapsedMs <= leaseMs/2 {
+		return leaseMs - elapsedMs, nil
+	}
+	return g.holdLease(ctx, epoch)
+}
 
 // UploadPart stores one chunk of a body.
 func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartRequest) (*quirev1.UploadPartResponse, error) {
@@ -75,8 +93,14 @@ func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartReq
 	if err != nil {
 		return nil, err
 	}
+	leaseMs := g.getLeaseMs()
+	if len(request.PreviousPart) > 0 {
+		if leaseMs, err = g.obtainInheritedLease(ctx, part.LeaseEpoch); err != nil {
+			return nil, err
+		}
+	}
 	sealed, err := g.sealToken(ctx, part)
-	return &quirev1.UploadPartResponse{Part: sealed, LeaseMs: g.getLeaseMs()}, err
+	return &quirev1.UploadPartResponse{Part: sealed, LeaseMs: leaseMs}, err
 }
 
 // beginPart returns the token of a part with its lease epoch and start state.
@@ -181,8 +205,7 @@ func (g *Gateway) RenewUpload(ctx context.Context, request *quirev1.RenewUploadR
 	}
 	leaseMs := g.getLeaseMs()
 	if len(token.Chunks) > 0 {
-		hold := &certifierpb.HoldLease{Epoch: token.LeaseEpoch, TtlMs: leaseMs}
-		err = g.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_HoldLease{HoldLease: hold}})
+		leaseMs, err = g.holdLease(ctx, token.LeaseEpoch)
 	}
 	return &quirev1.RenewUploadResponse{LeaseMs: leaseMs}, err
 }
