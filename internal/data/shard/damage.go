@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -24,6 +25,9 @@ const (
 	maxSkippedBytes = 64 << 20
 	// repairTimeout is the time for which a damaged store may become readable again before it is reset.
 	repairTimeout = time.Second
+	// A start that meets EIO is repeated after startRereadDelay, until startRereadTimeout has passed.
+	startRereadDelay   = 700 * time.Millisecond
+	startRereadTimeout = 2 * time.Second
 )
 
 var errCheckpointBlocked = errors.New("a checkpoint would discard a damaged page of the shard store")
@@ -95,6 +99,7 @@ func (r *Replica) getQuarantine() durable.Quarantine {
 func (r *Replica) readStoreMetadata(directory string) (*shardpb.Checkpoint, error) {
 	opened, metadata, err := r.openStore(directory)
 	if errors.Is(err, store.ErrCorrupt) {
+		r.hasStartReadError = r.hasStartReadError || errors.Is(err, syscall.EIO)
 		return nil, nil
 	} else if err != nil {
 		return nil, err

@@ -167,3 +167,19 @@ func TestJournalIsTrimmedWhileAWriteWaits(t *testing.T) {
 		c.waitUntil("the journal has shrunk", func() bool { return c.replicas[1].journal.GetDiskBytes() < byteCount })
 	})
 }
+
+func TestStartOutlastsAShortReadError(t *testing.T) {
+	runReadErrorCluster(t, func(c *readErrorCluster) {
+		c.fillAndTruncate(20)
+		for index := range c.devices {
+			var firstReadTime time.Time
+			c.devices[index].FailReads(func(string, int64) bool {
+				if firstReadTime.IsZero() {
+					firstReadTime = time.Now()
+				}
+				return time.Since(firstReadTime) < time.Second
+			})
+		}
+		c.restartNodes(false)
+	})
+}

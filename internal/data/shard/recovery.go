@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,6 +48,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	if errors.Is(err, store.ErrCorrupt) {
 		r.env.Logger.Error("shard store is damaged; starting with an empty one. A restart restores it if it is readable then", "kept_in", quarantine.GetPath(), "error", err)
 		r.isDamaged.Store(false)
+		r.hasStartReadError = errors.Is(err, syscall.EIO)
 		if err = quarantine.MoveDirectory(); err == nil {
 			opened, metadata, err = r.openStore(quarantine.Directory)
 		}
@@ -68,6 +70,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	}
 	r.ranges.Store(&rangeState{held: held, tracked: held, floors: r.store.GetFloors()})
 	r.progress.publish(applied)
+	r.hasStartReadError = r.hasStartReadError || errors.Is(r.journal.GetSegmentDamage(), syscall.EIO)
 	// The next start could repeat this replay only from a journal without a gap.
 	start := metadata.AppliedVersion
 	isRepeatable := start > 0 && r.journal.GetThrough() == applied && len(held.Subtract(r.journal.GetStarts().GetRangesBelow(start+1))) == 0

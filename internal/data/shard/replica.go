@@ -116,6 +116,8 @@ type Replica struct {
 	damage    atomic.Pointer[error]
 	// incompleteRecovery is nil once the replica has everything that its disk had at the start.
 	incompleteRecovery *incompleteRecovery
+	// hasStartReadError is set if EIO kept recoverState from opening the store or replaying the journal.
+	hasStartReadError bool
 
 	sampler      keySampler
 	shardReports atomic.Pointer[topologypb.ShardReports]
@@ -125,6 +127,19 @@ type Replica struct {
 
 // RecoverReplica restores the replica in directory to its last durable version. The caller then calls Start or Close.
 func RecoverReplica(env environment.Environment, directory string, options Options) (*Replica, error) {
+	for deadline := time.Now().Add(startRereadTimeout); ; time.Sleep(startRereadDelay) {
+		r, err := openReplica(env, directory, options)
+		if err != nil || !r.hasStartReadError || time.Now().After(deadline) {
+			return r, err
+		}
+		r.tasks.Stop()
+		if err := r.closeFiles(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func openReplica(env environment.Environment, directory string, options Options) (*Replica, error) {
 	if options.OpenStore == nil {
 		options.OpenStore = openPageStore
 	}

@@ -1,0 +1,14 @@
+# A pinned folder became unreadable after many rewrites
+
+Found by a model-made test of commits. After 100,000 rewrites of 32 KB manifests, a listing at a pinned version exceeded the 3 s
+of a call to a replica, every time. A read decoded each later old value in the chain of its pages.
+
+A read at version V needs only values that start at or below V. For each run of 256 records or 512 KiB, the writer now notes the
+link below the run and the lowest start in it, and a read skips the runs that start above V. Skip links in the records would have
+survived a restart, but need a new format and would not cover stored history.
+
+`TestOldReadSkipsLaterRewrites` counts file reads, compares with a model, and fails on 0.3.0. The reproduction script
+`pinned-read-timeout` passes: the listing took 0.02 s after 50,000 rewrites and 0.06 s after 350,000.
+
+The cost is 32 bytes of memory for each page and a map entry for each run. After a restart, the first read of a chain still decodes
+all of it and may time out. It leaves the shortcuts for its retry.

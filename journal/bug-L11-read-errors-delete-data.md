@@ -1,0 +1,50 @@
+# A transient read error deleted intact data
+
+Found by a model-made test of storage. Reads returned EIO for 0.5 s on every copy, and no byte changed. The holders dropped a
+body's index rows, compaction removed its packs, and the status stayed healthy. A put into an uncached page lost the page's
+older keys.
+
+## Cause
+
+EIO had been made equal to a failed checksum ([device-errors.md](device-errors.md)), and each repair began by discarding the
+local copy. The tests damaged one node at a time, so a peer always had the data. An audit found the same order in most stores.
+
+| Path | Before | Now |
+|---|---|---|
+| Read, scrub or compaction of a chunk; read of a batch | Dropped the index entry | Marks it. Inventories omit it, its pack stays, and it is read again with backoff |
+| Replay of packs or the bundle log, index rebuild | Skipped records looked like garbage | The segment stays until it reads, or until comparisons prove every group complete |
+| Handoff, sealed groups, verification | Ignored dropped items | Count unreadable ones |
+| Recovery of a log's last segment | Stored a length that EIO had determined; an unreadable header became invalid for good | Stores nothing, and is repeated |
+| Write to a page | The next checkpoint stored the page as lost | The write waits in memory, and no checkpoint begins |
+| Store that does not open | Quarantined, and never tried again | Restored by a start at which it opens |
+| Journal | Erased after a short replay; truncated at a failed read | Kept until the replica has caught up; the block is read again |
+| Raft log | Cut to its readable prefix at the open | The prefix is copied, and the metadata switches at the first write, which follows admission |
+| Certifier state, outcome runs | Quarantined; a second error deleted the quarantine | Restored once it verifies, at a start or while there is no leader |
+
+The status has a problem for each node with unreadable items or blob files that no member has replaced.
+
+## Options
+
+- Retrying reads in `internal/storage/disk` only moves the threshold. It was not tried.
+- Storing the skipped writes in the checkpoint would let a sole replica run for ever with a bad page. It needs a new format,
+  and the journal already has those writes.
+- The first version restored the certifier's state at once. `TestUnreadableFiles` then looped, because its fault does not
+  follow a renamed directory. A running voter now waits for a leader first.
+
+## Tests
+
+`TestTransientReadErrorOnEveryCopyLosesNothing`, `TestFormerMemberKeepsAnUnreadableSoleCopy`,
+`TestTransientReadErrorInOpenLosesNoRecord`, `TestCommitsIntoUnreadablePagesLoseNoKey`, `TestReadErrorsDuringAStartLoseNoCommit`,
+`TestReadsRecoverFromTransientReadErrors`, `TestTransientReadErrorsAtStartLoseNothing` and
+`TestTransientReadErrorOnEveryVoterKeepsTheOutcomes` fail on 0.3.0. The reproduction scripts `transient-read-error-deletes-body`
+and `transient-read-error-destroys-page` pass with one and three nodes.
+
+## Cost and limits
+
+- Formats: one more byte in a damaged chunk's index row, and one more kind of Raft record.
+- A sole replica with a page that stays damaged stops applying commits at 64 MiB of skipped writes, or at twice the journal's limit.
+- A damaged replica waits 1 s before it copies from a peer, and a start that meets EIO takes about 2 s longer.
+- If errors outlast those 2 s on every replica, the shard returns only with a restart.
+- A damaged replica still empties its store once an undamaged peer reports a durable copy, and not after the transfer.
+- If as many holders as the write quorum have a damaged blob file, nothing proves that the files lack a common item. The status
+  stays unhealthy until an operator moves them away.
