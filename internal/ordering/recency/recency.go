@@ -34,12 +34,14 @@ const (
 	currentDuration = 50 * time.Millisecond
 )
 
-// visitAncestors calls visit with the bucket of each folder above key, the outermost first.
-func visitAncestors(key string, visit func(bucket uint32)) {
+// visitAncestors calls visit with the bucket of each folder above key whose path exceeds skippedLength, the outermost first.
+func visitAncestors(key string, skippedLength int, visit func(bucket uint32)) {
 	var checksum uint32
 	for length := strings.IndexByte(key, keyspace.Delimiter) + 1; length > 0; length = strings.IndexByte(key, keyspace.Delimiter) + 1 {
 		checksum = codec.UpdateChecksum(checksum, unsafe.Slice(unsafe.StringData(key), length))
-		visit(checksum % bucketCount)
+		if skippedLength -= length; skippedLength < 0 {
+			visit(checksum % bucketCount)
+		}
 		key = key[length:]
 	}
 }
@@ -48,8 +50,10 @@ func visitAncestors(key string, visit func(bucket uint32)) {
 // of each folder that the entry writes. A summary is the concatenation of such encodings.
 func SummarizeEntry(version keyspace.Version, keys []string) []byte {
 	buckets := make([]uint32, 0, 4*len(keys))
+	previousKey := ""
 	for _, key := range keys {
-		visitAncestors(key, func(bucket uint32) { buckets = append(buckets, bucket) })
+		visitAncestors(key, keyspace.GetCommonPrefixLength(previousKey, key), func(bucket uint32) { buckets = append(buckets, bucket) })
+		previousKey = key
 	}
 	slices.Sort(buckets)
 	buckets = slices.Compact(buckets)
