@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
@@ -47,8 +48,9 @@ func (s Selector) getHistoryKey() historyKey { return historyKey{s.PartitionID, 
 // NewCatalog returns an empty Catalog.
 func NewCatalog() *Catalog {
 	return &Catalog{
-		histories: map[historyKey][]*entry{}, published: make(chan struct{}), retainedByteLimit: defaultRetainedByteLimit,
-		restoreSlots: make(chan struct{}, maxConcurrentRestores),
+		histories: map[historyKey][]*entry{}, published: make(chan struct{}),
+		retainedByteLimit: min(heapsize.GetMemoryLimit()/retainedMemoryDivisor, defaultRetainedByteLimit),
+		restoreSlots:      make(chan struct{}, maxConcurrentRestores),
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	// Superseded generations may use defaultRetainedByteLimit plus the memory of the current
 	// bindings, so that one lease fits whatever the size of its partition.
 	defaultRetainedByteLimit = 256 << 20
+	// On a small node, the memory divided by retainedMemoryDivisor replaces that limit.
+	retainedMemoryDivisor = 16
 	// entryBytes is the fixed cost of a retained generation.
 	entryBytes = 1 << 10
 )
