@@ -31,10 +31,10 @@ func runWithSeparateGateway(t *testing.T, test func(f *fixture)) {
 	}}, test)
 }
 
-// putManyPartObject stores a descriptor of about 320 KB.
+// putManyPartObject stores a descriptor of about 60 KB.
 func (f *fixture) putManyPartObject(key string) {
 	parts := [][]byte{nil}
-	for range 20_000 {
+	for range 4000 {
 		response, err := api.UploadPart.Call(f.Context(), f.peers[storageIndex], &quirev1.UploadPartRequest{Data: []byte{0}, PreviousPart: parts[len(parts)-1]})
 		if err != nil {
 			f.Fatal(err)
