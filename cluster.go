@@ -40,7 +40,7 @@ type ClusterStatus struct {
 	// LogTimeMs is the time for which the cluster has had a leader. It ignores wall clocks, and is not
 	// before the commit of Version.
 	LogTimeMs uint64 `json:"log_time_ms"`
-	// VersionGaps has one element for each restore and forced recovery, oldest first.
+	// VersionGaps has one element for the creation, and for each restore and forced recovery, oldest first.
 	VersionGaps []VersionGap `json:"version_gaps,omitempty"`
 }
 
@@ -175,6 +175,9 @@ type InitOptions struct {
 	RepairDelay time.Duration
 	// A shard or an index partition above these sizes always splits.
 	MaxShardBytes, MaxIndexPartitionObjects uint64
+	// CountFromOne gives the first commit version 2, for a disposable cluster. Otherwise the version first
+	// jumps to a random range, so that the cluster refuses the versions of any that it replaces.
+	CountFromOne bool
 }
 
 // InitResult describes a new cluster.
@@ -206,7 +209,7 @@ func InitCluster(ctx context.Context, config Config, options InitOptions) (InitR
 
 func buildInitRequest(endpoints []string, options InitOptions) (*quirev1.InitClusterRequest, error) {
 	settings := &quirev1.ClusterSettings{MaxShardBytes: options.MaxShardBytes, MaxIndexPartitionObjects: options.MaxIndexPartitionObjects}
-	request := &quirev1.InitClusterRequest{Endpoints: endpoints, Settings: settings}
+	request := &quirev1.InitClusterRequest{Endpoints: endpoints, Settings: settings, CountFromOne: options.CountFromOne}
 	if faultTolerance := options.FaultTolerance; faultTolerance != nil {
 		if *faultTolerance < 0 || *faultTolerance > math.MaxUint16 {
 			return nil, newError(CodeInvalidArgument, "fault tolerance is %d; expected 0 to %d", *faultTolerance, math.MaxUint16)

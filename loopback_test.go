@@ -26,7 +26,7 @@ func startLoopbackNode(key *auth.ClusterKey) (config quire.Config, stopNode func
 	if key != nil {
 		config.Token, config.CACertificate = key.GetRootToken(), key.GetCertificatePEM()
 	}
-	if _, err := quire.InitCluster(context.Background(), config, quire.InitOptions{}); err != nil {
+	if _, err := quire.InitCluster(context.Background(), config, quire.InitOptions{CountFromOne: true}); err != nil {
 		log.Fatal(err)
 	}
 	return config, func() { _ = started.Close() }

@@ -37,7 +37,7 @@ func startNode(t *testing.T, key *auth.ClusterKey) *node.Node {
 // initCluster makes a cluster and puts "docs/a".
 func initCluster(t *testing.T, config quire.Config) {
 	t.Helper()
-	if _, err := quire.InitCluster(t.Context(), config, quire.InitOptions{}); err != nil {
+	if _, err := quire.InitCluster(t.Context(), config, quire.InitOptions{CountFromOne: true}); err != nil {
 		t.Fatal(err)
 	}
 	client, err := quire.Connect(t.Context(), config)

@@ -20,8 +20,11 @@ import (
 
 var skipVersionsMethod = transport.NewMethod[controllerpb.SkipVersionsRequest, quirev1.BeginHistoryResponse]("controller.SkipVersions", transport.LaneRead)
 
+// initialGapID is the id of the gap that separates a new cluster from all others. No request has it.
+const initialGapID = 0
+
 // GapGate keeps a leader from assigning or reporting versions until the map has the version gap of every
-// forced recovery that its node has adopted.
+// forced recovery that its node has adopted, and the initial gap of a new cluster.
 type GapGate struct {
 	restartGate       *RestartGate
 	view              *topology.View
@@ -42,11 +45,14 @@ func (g *GapGate) CheckRecorded() error {
 		return nil
 	}
 	g.restartGate.markRequests.Send()
-	return errcode.New(errcode.Unavailable, "the leader has not yet skipped the versions that a forced recovery may have dropped")
+	return errcode.New(errcode.Unavailable, "the leader has not yet skipped the versions that another history may have assigned")
 }
 
 // findMissingGap returns the Id and LastShared of a gap that the map lacks, or nil.
 func (g *GapGate) findMissingGap() *topologypb.VersionGap {
+	if machine := g.restartGate.machine; machine.GetVersion() == keyspace.InitialVersion && machine.GetMap().GetNeedsInitialGap() {
+		return &topologypb.VersionGap{Id: initialGapID, LastShared: keyspace.InitialVersion}
+	}
 	// A node stores a set of recoveries before it publishes the digest.
 	digest := g.view.GetState().Map.GetRecoveryDigest()
 	if digest == g.recordedDigest.Load() {
@@ -81,7 +87,9 @@ func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
 
 // appendVersionGap completes gap, and returns the next map. The other history has reached foreignVersion.
 func appendVersionGap(input placement.Input, gap *topologypb.VersionGap, foreignVersion keyspace.Version) *topologypb.ClusterMap {
-	gap.LastAssigned, gap.TimeMs = input.Watermarks.Version, uint64(time.Now().UnixMilli())
+	if gap.LastAssigned = input.Watermarks.Version; gap.Id != initialGapID {
+		gap.TimeMs = uint64(time.Now().UnixMilli())
+	}
 	gap.End = topology.ChooseGapEnd(max(gap.LastAssigned, foreignVersion), rand.Uint64())
 	next := input.Map.CloneVT()
 	next.Epoch++

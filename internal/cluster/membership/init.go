@@ -39,6 +39,7 @@ func (m *Member) InitCluster(ctx context.Context, request *quirev1.InitClusterRe
 	if err != nil {
 		return nil, err
 	}
+	initialMap.NeedsInitialGap = !request.CountFromOne
 	offer := &membershippb.Identity{InitialMap: initialMap, Map: initialMap}
 	err = m.callEach(context.WithoutCancel(ctx), request.Endpoints, func(ctx context.Context, _ int, peer *transport.Peer) error {
 		_, err := adoptMethod.Call(ctx, peer, offer)

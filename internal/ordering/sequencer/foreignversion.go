@@ -40,7 +40,7 @@ func (c *Client) CheckOwnVersion(ctx context.Context, version keyspace.Version) 
 		return nil
 	}
 	err := errcode.New(errcode.SnapshotTooOld,
-		"version %d may belong to another history: after a restore or a forced recovery, this cluster continued at version %d", version, lastGapEnd)
+		"version %d may belong to another history: after its creation, a restore or a forced recovery, this cluster continued at version %d", version, lastGapEnd)
 	err.OldestVersion = max(lastGapEnd, state.Watermarks.ReadFloor)
 	return err
 }

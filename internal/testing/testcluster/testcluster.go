@@ -36,6 +36,8 @@ type Options struct {
 	NodeCount int
 	Seed      uint64
 	Init      quire.InitOptions
+	// HasInitialGap clears Init.CountFromOne, which is otherwise set.
+	HasInitialGap bool
 	// ConfigureNode, if set, may change a node's configuration before each start.
 	ConfigureNode func(index int, config *node.Config)
 	// OnNodeFailure, if set, receives a node's fatal error, which otherwise fails the test.
@@ -81,6 +83,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	for index := range options.NodeCount {
 		c.Restart(index)
 	}
+	options.Init.CountFromOne = !options.HasInitialGap
 	if _, err := quire.InitCluster(t.Context(), c.GetClientConfig(), options.Init); err != nil {
 		t.Fatalf("initialize the cluster: %v", err)
 	}

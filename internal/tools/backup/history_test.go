@@ -126,3 +126,32 @@ func TestBeginHistoryRefusesAClusterWithObjects(t *testing.T) {
 		}
 	})
 }
+
+func TestNewClusterRefusesVersionsOfAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, HasInitialGap: true})
+		client := cluster.Connect()
+		first := putNotes(t, client, "first/", 1)
+		cluster.CutPower(0, 1, 2)
+		for index := range 3 {
+			cluster.Restart(index)
+		}
+		cluster.WaitUntilHealthy(time.Minute)
+		if last := putNotes(t, client, "new/", 10); last.Version != first.Version+10 {
+			t.Fatalf("10 commits after version %d ended at version %d", first.Version, last.Version)
+		}
+		for _, hasInitialGap := range []bool{false, true} {
+			foreign := putNotes(t, testcluster.Start(t, testcluster.Options{NodeCount: 1, HasInitialGap: hasInitialGap}).Connect(), "old/", 5).Version
+			_, watchErr := readFirstEvent(t, client, foreign)
+			_, readErr := client.SnapshotAt(t.Context(), foreign)
+			tx := client.Begin(quire.AtSnapshot(foreign))
+			tx.DependOnKey("old/0")
+			if _, commitErr := tx.Commit(t.Context()); watchErr == nil || readErr == nil || commitErr == nil {
+				t.Fatalf("at version %d the watch, read and commit have the errors %v, %v and %v, expected three refusals", foreign, watchErr, readErr, commitErr)
+			}
+		}
+		if event, err := readFirstEvent(t, client, 1); event.Version != first.Version {
+			t.Fatalf("the first event after the empty store is %+v with error %v, expected version %d", event, err, first.Version)
+		}
+	})
+}

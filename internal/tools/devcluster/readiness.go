@@ -79,6 +79,7 @@ func (c *Cluster) initialize(ctx context.Context, options quire.InitOptions) err
 		c.reportProgress("Above %d nodes the fault tolerance must be stated: using f = %d, so any %[2]d nodes may be destroyed",
 			maxSmallClusterNodeCount, largeClusterFaultTolerance)
 	}
+	options.CountFromOne = true
 	config := quire.Config{Timeout: initTimeout}
 	for _, node := range c.nodes {
 		config.Endpoints = append(config.Endpoints, node.AdvertiseAddress)

@@ -1,7 +1,9 @@
 package s3gateway_test
 
 import (
+	"crypto/sha256"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,13 +14,13 @@ import (
 
 func TestRestoreKeepsLastModifiedAndMatchesNoDroppedDate(t *testing.T) {
 	f := startFixture(t)
-	f.putObject("live/key", []byte("older"))
+	older := quire.ObjectInfo{SHA256: sha256.Sum256([]byte("older")), ChangeTime: time.Unix(1_000_000_000, 0)}
+	f.requireNoError(discardResult(f.native.Put(f.ctx, "acme/live/key", []byte("older"), quire.RestoreAttributes(older))))
 	input := newGetInput("live/key")
 	input.IfModifiedSince = f.headObject("live/key").LastModified
 	options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
 	_, err := backup.Create(f.ctx, f.native, options)
 	f.requireNoError(err)
-	waitForNextSecond()
 	f.putObject("live/key", []byte("newer"))
 	droppedDate := f.headObject("live/key").LastModified
 	f.requireNoError(discardResult(f.native.DeletePrefix(f.ctx, "", quire.AllowWholeStore())))

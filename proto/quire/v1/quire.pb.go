@@ -2879,7 +2879,9 @@ type InitClusterRequest struct {
 	// Required above 9 nodes. The default is (node count - 1) / 2.
 	FaultTolerance *uint32 `protobuf:"varint,2,opt,name=fault_tolerance,json=faultTolerance,proto3,oneof" json:"fault_tolerance,omitempty"`
 	// Unset fields take their defaults.
-	Settings      *ClusterSettings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *ClusterSettings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Gives the first commit version 2. Otherwise the version first jumps to a range that no other cluster uses.
+	CountFromOne  bool `protobuf:"varint,9,opt,name=count_from_one,json=countFromOne,proto3" json:"count_from_one,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2933,6 +2935,13 @@ func (x *InitClusterRequest) GetSettings() *ClusterSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *InitClusterRequest) GetCountFromOne() bool {
+	if x != nil {
+		return x.CountFromOne
+	}
+	return false
 }
 
 type ClusterSettings struct {
@@ -4928,11 +4937,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"-\n" +
 	"\x14UnpinSnapshotRequest\x12\x15\n" +
 	"\x06pin_id\x18\x01 \x01(\tR\x05pinId\"\x17\n" +
-	"\x15UnpinSnapshotResponse\"\xab\x01\n" +
+	"\x15UnpinSnapshotResponse\"\xd1\x01\n" +
 	"\x12InitClusterRequest\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12,\n" +
 	"\x0ffault_tolerance\x18\x02 \x01(\rH\x00R\x0efaultTolerance\x88\x01\x01\x125\n" +
-	"\bsettings\x18\x03 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettingsB\x12\n" +
+	"\bsettings\x18\x03 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12$\n" +
+	"\x0ecount_from_one\x18\t \x01(\bR\fcountFromOneB\x12\n" +
 	"\x10_fault_tolerance\"\x80\x03\n" +
 	"\x0fClusterSettings\x12,\n" +
 	"\x12conflict_window_ms\x18\x01 \x01(\x04R\x10conflictWindowMs\x12$\n" +

@@ -118,8 +118,10 @@ type ClusterMap struct {
 	VersionGaps []*VersionGap `protobuf:"bytes,80,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
 	// Set from a BeginHistory request until the last page of outcomes.
 	OutcomeImport *OutcomeImport `protobuf:"bytes,81,opt,name=outcome_import,json=outcomeImport,proto3" json:"outcome_import,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// No version is assigned until there is a version gap.
+	NeedsInitialGap bool `protobuf:"varint,82,opt,name=needs_initial_gap,json=needsInitialGap,proto3" json:"needs_initial_gap,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -311,6 +313,13 @@ func (x *ClusterMap) GetOutcomeImport() *OutcomeImport {
 		return x.OutcomeImport
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetNeedsInitialGap() bool {
+	if x != nil {
+		return x.NeedsInitialGap
+	}
+	return false
 }
 
 // VersionGap is the jump of the version counter at a restore or a forced recovery. Another history may have
@@ -2207,7 +2216,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x83\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xaf\n" +
 	"\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
@@ -2237,7 +2246,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rrestart_marks\x18< \x03(\v2$.quire.internal.topology.RestartMarkR\frestartMarks\x12+\n" +
 	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddresses\x12F\n" +
 	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGaps\x12M\n" +
-	"\x0eoutcome_import\x18Q \x01(\v2&.quire.internal.topology.OutcomeImportR\routcomeImportB\x19\n" +
+	"\x0eoutcome_import\x18Q \x01(\v2&.quire.internal.topology.OutcomeImportR\routcomeImport\x12*\n" +
+	"\x11needs_initial_gap\x18R \x01(\bR\x0fneedsInitialGapB\x19\n" +
 	"\x17_stated_fault_tolerance\"\xb4\x01\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
