@@ -27,6 +27,8 @@ const (
 	// busyHedgeFactor multiplies the hedge delay while the gateway completes other calls, so that
 	// hedges do not add to an overload.
 	busyHedgeFactor = 5
+	// transferTimeFactor covers the unmeasured gaps between the frames of a saturated connection.
+	transferTimeFactor = 2
 
 	minRetryBackoff  = 5 * time.Millisecond
 	maxRetryBackoff  = 250 * time.Millisecond
@@ -83,6 +85,7 @@ type call[Request, Response any] struct {
 	send    SendFunc[Request, Response]
 	request *Request
 	hedges  sync.WaitGroup
+	meter   transport.TransferMeter
 
 	mutex   sync.Mutex
 	options Options
@@ -112,7 +115,8 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 		return nil, errors.Join(errcode.New(errcode.Unavailable, "%v", ctx.Err()), ctx.Err())
 	}
 	c := &call[Request, Response]{router: router, send: send, request: request, options: *options}
-	c.ctx, c.cancel = context.WithCancel(ctx)
+	c.meter.Context = ctx
+	c.ctx, c.cancel = context.WithCancel(&c.meter)
 	c.options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
 	c.records = c.inlineRecords[:0]
 	now := time.Now()
@@ -324,6 +328,7 @@ func (c *call[Request, Response]) beginHedge() *Gateway {
 		return nil
 	}
 	now := time.Now()
+	c.discountTransferTime(now)
 	if progress := c.options.Progress; progress != nil && progress.Load() != c.seenProgress {
 		c.seenProgress, c.deadline = progress.Load(), now.Add(c.router.timeout)
 	}
@@ -342,6 +347,14 @@ func (c *call[Request, Response]) beginHedge() *Gateway {
 		c.hedgeTime, c.options.HedgeDelay = now, 2*c.options.HedgeDelay
 	}
 	return target
+}
+
+// discountTransferTime stops the timeout and the hedge delay while the call's bytes, or those ahead of them,
+// are flowing. A hedge would only share the same link. It requires c.mutex.
+func (c *call[Request, Response]) discountTransferTime(now time.Time) {
+	discount := transferTimeFactor * c.meter.TakeTransferTime(c.router.timeout+c.options.ServerWait)
+	c.deadline = c.deadline.Add(min(discount, now.Add(c.router.timeout+c.options.ServerWait).Sub(c.deadline)))
+	c.hedgeTime = c.hedgeTime.Add(min(discount, now.Sub(c.hedgeTime)))
 }
 
 func (c *call[Request, Response]) isGivingUp(now time.Time) bool {

@@ -14,12 +14,12 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
+	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const (
-	// writeBytes is how much a caller must receive within stallTimeout.
-	writeBytes = 256 << 10
 	// minPinDelay applies to a snapshot of unknown age. It spares a short download two log entries.
 	minPinDelay  = 100 * time.Millisecond
 	pinTimeout   = 2 * time.Second
@@ -76,6 +76,7 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 		header.Set("Content-Range", fmt.Sprintf("bytes */%d", object.Size))
 		return err
 	}
+	slowlink.LimitUnsentBytes(latewrite.GetConnection(request.Context()))
 	body := &bodyWriter{writer: writer, object: object, selected: selected, isPartial: isPartial}
 	if attached := response.Gets[0].Body; !isGet || !isPartial && uint64(len(attached)) == object.Size {
 		err = body.writeData(attached)
@@ -137,15 +138,8 @@ func (w *bodyWriter) writeData(data []byte) error {
 	controller := http.NewResponseController(w.writer)
 	// Both protocols of the node's server support deadlines.
 	defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
-	for len(data) > 0 {
-		_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout))
-		count, err := w.writer.Write(data[:min(len(data), writeBytes)])
-		if err != nil {
-			return err
-		}
-		data = data[count:]
-	}
-	return nil
+	_, err := slowlink.Writer{Destination: w.writer, SetDeadline: controller.SetWriteDeadline, Timeout: stallTimeout}.Write(data)
+	return err
 }
 
 // streamBody writes the selected range while it fetches the next chunks.

@@ -3,12 +3,13 @@ package publicapi
 import (
 	"context"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
+	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -27,7 +28,8 @@ type rpcCall struct {
 
 func (c *rpcCall) Write(data []byte) (int, error) {
 	c.releaseCodecSlot()
-	return c.ResponseWriter.Write(data)
+	// The server clears the deadline after each response.
+	return slowlink.Writer{Destination: c.ResponseWriter, SetDeadline: c.body.controller.SetWriteDeadline, Timeout: stallTimeout}.Write(data)
 }
 
 // Flush implements http.Flusher. An error means that the caller has gone.
@@ -46,10 +48,9 @@ func (c *rpcCall) releaseCodecSlot() {
 func (c *rpcCall) admitResponse(byteCount int) error {
 	err := c.admitted.AdmitResponse(byteCount)
 	if err == nil && byteCount >= minCodecBytes {
+		slowlink.LimitUnsentBytes(latewrite.GetConnection(c.admitted))
 		err = c.acquireCodecSlot()
 	}
-	// JSON is larger than byteCount. The server clears the deadline after each response.
-	_ = c.body.controller.SetWriteDeadline(time.Now().Add(transport.GetBodyTimeout(2 * byteCount)))
 	return err
 }
 

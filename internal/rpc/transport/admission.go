@@ -10,7 +10,7 @@ import (
 const (
 	// A request must arrive within baseBodyTimeout, plus a second for each minBodyBytesPerSecond.
 	baseBodyTimeout       = 30 * time.Second
-	minBodyBytesPerSecond = 32 << 10
+	minBodyBytesPerSecond = 1 << 10
 	// Above maxUnchargedResponseBytes of unwritten responses, calls keep their admission until theirs is written.
 	maxUnchargedResponseBytes = 64 << 10
 )
@@ -60,10 +60,12 @@ func (c *serverConnection) admitCall(oneWayContext context.Context, reader *fram
 		return errcode.New(errcode.InvalidArgument, "unexpected frame of kind %d with %d payload bytes", header.kind, header.payloadBytes)
 	}
 	if header.payloadBytes > len(reader.unread) {
-		// The later deadlineSetTime keeps handleReceive from extending the deadline.
-		c.deadlineSetTime = time.Now().Add(GetBodyTimeout(header.payloadBytes))
-		_ = c.socket.SetReadDeadline(c.deadlineSetTime)
-		defer func() { c.extendReadDeadline(time.Now()) }()
+		c.isReadingBody = true
+		_ = c.socket.SetReadDeadline(time.Now().Add(baseBodyTimeout))
+		defer func() {
+			c.isReadingBody = false
+			c.extendReadDeadline(time.Now())
+		}()
 	}
 	ctx, cancel := context.WithCancel(parent)
 	var admitted AdmittedCall

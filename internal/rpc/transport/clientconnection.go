@@ -44,11 +44,13 @@ type clientConnection struct {
 	calls     map[uint64]*outgoingCall
 	freeCalls []*outgoingCall
 	liveness  livenessState
+	transfer  transferState
 }
 
 type outgoingCall struct {
 	connection *clientConnection
 	id         uint64
+	startTime  time.Time
 	result     chan callResult
 }
 
@@ -115,6 +117,7 @@ func (c *clientConnection) getServerClusterID() string {
 
 func (c *clientConnection) readReplies(socket net.Conn) error {
 	reader := newFrameReader(newDirectReader(socket), c.recordReceive)
+	reader.onPayloadRead = c.addReplyTime
 	for {
 		reply, err := reader.readFrame()
 		if err != nil {
@@ -126,6 +129,9 @@ func (c *clientConnection) readReplies(socket net.Conn) error {
 				call.result <- callResult{reply: reply}
 			}
 		case kindPong:
+			if reply.methodID > 0 {
+				c.addRequestTime(reply.callID, time.Duration(reply.methodID)*time.Millisecond)
+			}
 		case kindFatal:
 			return fmt.Errorf("server closed the connection: %w", decodeError(reply.payload))
 		default:
@@ -209,7 +215,7 @@ func (c *clientConnection) allocateCallLocked() *outgoingCall {
 		call = &outgoingCall{connection: c, result: make(chan callResult, 1)}
 	}
 	c.lastCallID++
-	call.id = c.lastCallID
+	call.id, call.startTime = c.lastCallID, time.Now()
 	return call
 }
 

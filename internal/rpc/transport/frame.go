@@ -16,7 +16,7 @@ import (
 //	8       1      kind
 //	9       7      call id
 //	16      4      method id: CRC-32C of the method name
-//	               (errorFlagLasting or 0 in an error)
+//	               (errorFlagLasting or 0 in an error; in a pong, the milliseconds spent receiving payloads)
 //	20      4      CRC-32C of bytes 0 to 19
 //
 // The header has its own checksum so that a damaged length is detected before the reader

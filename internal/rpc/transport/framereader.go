@@ -2,6 +2,7 @@ package transport
 
 import (
 	"io"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -18,11 +19,22 @@ type frameReader struct {
 	source io.Reader
 	// onReceive runs after each read of source that returned bytes.
 	onReceive func()
+	// onPayloadRead, if set, follows onReceive if the reader was waiting for the rest of a payload.
+	onPayloadRead func(payloadProgress)
+	isInPayload   bool
+	progress      payloadProgress
 
 	unread      []byte // aliases idleBuffer or burstBuffer
 	isBurst     bool
 	burstBuffer *buffer
 	idleBuffer  []byte
+}
+
+// payloadProgress describes the reads of the source since the header of the current frame.
+type payloadProgress struct {
+	callID              uint64
+	receivedBytes       int
+	lastWait, totalWait time.Duration
 }
 
 func newFrameReader(source io.Reader, onReceive func()) *frameReader {
@@ -48,6 +60,7 @@ type receivedHeader struct {
 
 // readHeader must be followed by readBody or discardPayload.
 func (r *frameReader) readHeader() (header receivedHeader, err error) {
+	r.isInPayload = false
 	for len(r.unread) < frameHeaderBytes {
 		if err := r.fillBuffer(); err != nil {
 			return header, err
@@ -55,6 +68,7 @@ func (r *frameReader) readHeader() (header receivedHeader, err error) {
 	}
 	if header.frameHeader, header.payloadBytes, header.payloadChecksum, err = decodeFrameHeader(r.unread); err == nil {
 		r.unread = r.unread[frameHeaderBytes:]
+		r.isInPayload, r.progress = true, payloadProgress{callID: header.callID}
 	}
 	return header, err
 }
@@ -125,10 +139,22 @@ func (r *frameReader) fillBuffer() error {
 
 // readSource defers an error that accompanies data: the next read returns it again.
 func (r *frameReader) readSource(destination []byte) (int, error) {
+	var startTime time.Time
+	isMeasured := r.isInPayload && r.onPayloadRead != nil
+	if isMeasured {
+		startTime = time.Now()
+	}
 	length, err := r.source.Read(destination)
 	if length == 0 {
 		return 0, err
 	}
-	r.onReceive()
+	if isMeasured {
+		r.progress.lastWait = time.Since(startTime)
+		r.progress.totalWait += r.progress.lastWait
+		r.progress.receivedBytes += length
+	}
+	if r.onReceive(); isMeasured {
+		r.onPayloadRead(r.progress)
+	}
 	return length, nil
 }

@@ -76,15 +76,20 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 		return nil, newTooLargeError(method.name+" request", requestBytes)
 	}
 	var call *outgoingCall
+	meter, _ := ctx.Value(transferMeterKey{}).(*TransferMeter)
 	err := p.useConnection(method.lane, func(connection *clientConnection) (err error) {
 		if err = connection.waitUntilDialed(ctx); err == nil {
-			call, err = connection.startCall(method.id, request, requestBytes)
+			if call, err = connection.startCall(method.id, request, requestBytes); err != nil {
+				meter.addCall(connection, unqueuedCallID)
+			}
 		}
 		return err
 	})
 	if err != nil {
 		return nil, newNotSentError(method.name, p.target, err).withContextError(ctx.Err())
 	}
+	meter.addCall(call.connection, call.id)
+	defer meter.removeCall(call.connection)
 	reply, err := call.waitForReply(ctx)
 	switch {
 	case err != nil:

@@ -109,7 +109,7 @@ func (s *recordSocket) hasUnsentRecords() bool {
 }
 
 // flushRecords writes the collected records. It must not run concurrently with itself or writeDirect.
-func (s *recordSocket) flushRecords() error {
+func (s *recordSocket) flushRecords(queue *sendQueue) error {
 	if s == nil {
 		return nil
 	}
@@ -121,6 +121,5 @@ func (s *recordSocket) flushRecords() error {
 		return nil
 	}
 	defer releaseBuffer(unsent)
-	_, err := s.Conn.Write(unsent.data[unsent.writtenBytes:])
-	return err
+	return queue.writeVector(s.Conn, &net.Buffers{unsent.data[unsent.writtenBytes:]})
 }

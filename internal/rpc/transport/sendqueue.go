@@ -15,7 +15,7 @@ const (
 	// maxDirectCallCount is the number of concurrent calls on a connection up to which each frame
 	// is written at once. Above it, batching saves more than the goroutine handoff costs.
 	maxDirectCallCount = 4
-	// One write has at most maxWriteBytes, and fails after between half of writeTimeout and all of it.
+	// One write has at most maxWriteBytes, and fails after writeTimeout without progress.
 	maxWriteBytes = 512 << 10
 	writeTimeout  = time.Minute
 )
@@ -56,6 +56,8 @@ type sendQueue struct {
 	lane       Lane
 	writers    sync.WaitGroup
 	pacer      *writePacer
+	// firstWaiter is held by the frame that has waited longest for room.
+	firstWaiter chan struct{}
 
 	mutex   sync.Mutex
 	hasRoom sync.Cond
@@ -82,7 +84,7 @@ type sendQueue struct {
 }
 
 func newSendQueue(limitBytes int, lane Lane) *sendQueue {
-	queue := &sendQueue{limitBytes: limitBytes, lane: lane, pacer: newWritePacer(lane), isWriting: true}
+	queue := &sendQueue{limitBytes: limitBytes, lane: lane, pacer: newWritePacer(lane), firstWaiter: make(chan struct{}, 1), isWriting: true}
 	queue.hasRoom.L = &queue.mutex
 	return queue
 }
@@ -133,8 +135,12 @@ func (q *sendQueue) enqueueControl(kind frameKind, callID uint64) {
 func (q *sendQueue) enqueue(header frameHeader, message encoder, messageBytes int, policy overflowPolicy, mode flushMode) error {
 	frameBytes := frameHeaderBytes + messageBytes
 	q.mutex.Lock()
-	if policy == overflowWait {
+	if policy == overflowWait && q.queuedBytes >= q.limitBytes {
+		q.mutex.Unlock()
+		q.firstWaiter <- struct{}{}
+		q.mutex.Lock()
 		q.waitForRoomLocked()
+		<-q.firstWaiter
 	}
 	var err error
 	switch {
@@ -281,14 +287,11 @@ func (q *sendQueue) writeBatch() error {
 	// An empty batch writes the records that a direct write has left.
 	for remaining := q.batch; len(remaining) > 0 || q.records.hasUnsentRecords(); {
 		completeCount, byteCount := q.fillVector(remaining)
-		if err := q.extendWriteDeadline(); err != nil {
-			return err
-		}
 		socketWriteCounts[q.lane].Add(1)
-		if _, err := q.vector.WriteTo(q.socket); err != nil {
+		if err := q.writeVector(q.socket, &q.vector); err != nil {
 			return err
 		}
-		if err := q.records.flushRecords(); err != nil {
+		if err := q.records.flushRecords(q); err != nil {
 			return err
 		}
 		for index, written := range remaining[:completeCount] {
@@ -301,16 +304,6 @@ func (q *sendQueue) writeBatch() error {
 		q.mutex.Unlock()
 	}
 	return nil
-}
-
-// extendWriteDeadline leaves at least half of writeTimeout, without a timer operation for each write.
-// After an idle period a direct write fails on the expired deadline, and is repeated here.
-func (q *sendQueue) extendWriteDeadline() error {
-	if time.Until(q.writeDeadline) > writeTimeout/2 {
-		return nil
-	}
-	q.writeDeadline = time.Now().Add(writeTimeout)
-	return q.socket.SetWriteDeadline(q.writeDeadline)
 }
 
 // fillVector sets q.vector to the next bytes of buffers and marks them as written. It returns the

@@ -38,6 +38,10 @@ type serverConnection struct {
 	unansweredSince  time.Time // the first receive after the last queued frame
 	deadlineSetTime  time.Time
 	hasReportedDrops bool
+	// isReadingBody is true while GetBodyTimeout determines the read deadline.
+	isReadingBody bool
+	// unreportedWait is the time spent receiving payloads that no pong has reported.
+	unreportedWait time.Duration
 
 	mutex sync.Mutex
 	// calls maps the ids of running calls to their cancel functions. It is nil once closed.
@@ -87,6 +91,7 @@ func (c *serverConnection) close() {
 // readRequests returns an *errcode.Error for a protocol violation, or the error of the socket.
 func (c *serverConnection) readRequests(source io.Reader) error {
 	reader := newFrameReader(source, c.handleReceive)
+	reader.onPayloadRead = c.handlePayloadRead
 	// oneWayContext ends when the connection does.
 	oneWayContext, cancel := context.WithCancel(c.valueContext)
 	defer cancel()
@@ -135,8 +140,20 @@ func (c *serverConnection) handleReceive() {
 		c.queue.enqueueControl(kindPong, 0)
 		c.lastFrameCount, c.unansweredSince = frameCount+1, now
 	}
-	if now.Sub(c.deadlineSetTime) >= time.Minute {
+	if !c.isReadingBody && now.Sub(c.deadlineSetTime) >= time.Minute {
 		c.extendReadDeadline(now)
+	}
+}
+
+// handlePayloadRead feeds the caller's TransferMeter, and extends the deadline of a body.
+func (c *serverConnection) handlePayloadRead(progress payloadProgress) {
+	if c.unreportedWait += progress.lastWait; c.unreportedWait >= transferReportInterval {
+		report := frameHeader{kind: kindPong, callID: progress.callID, methodID: uint32(c.unreportedWait.Milliseconds())}
+		_ = c.queue.enqueue(report, rawPayload(nil), 0, overflowAccept, flushDirect)
+		c.unreportedWait %= time.Millisecond
+	}
+	if c.isReadingBody {
+		_ = c.socket.SetReadDeadline(time.Now().Add(min(baseBodyTimeout, GetBodyTimeout(progress.receivedBytes)-progress.totalWait)))
 	}
 }
 

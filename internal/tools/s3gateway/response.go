@@ -7,10 +7,9 @@ import (
 	"io"
 	"net"
 	"time"
-)
 
-// maxWriteBytes is the most that one write must send within idleTimeout.
-const maxWriteBytes = 1 << 20
+	"github.com/palisade-docs/quire/internal/rpc/slowlink"
+)
 
 // responseStream is a response body that outlives its handler, and so owns the request's resources.
 type responseStream struct {
@@ -21,6 +20,7 @@ type responseStream struct {
 
 // sendStream takes ownership of source. A negative size is unknown.
 func (r *request) sendStream(source io.ReadCloser, size int64) {
+	slowlink.LimitUnsentBytes(r.wire.connection)
 	stream := &responseStream{source: source, connection: r.wire.connection, resources: r.resources}
 	r.resources = resources{server: r.server}
 	r.exchange.Response().SetBodyStream(stream, int(size))
@@ -35,29 +35,13 @@ func (s *responseStream) Read(buffer []byte) (int, error) {
 
 // WriteTo implements io.WriterTo, so that a source that implements it too is not copied.
 func (s *responseStream) WriteTo(writer io.Writer) (int64, error) {
-	return io.Copy(deadlineWriter{writer: writer, connection: s.connection}, s.source)
+	return io.Copy(slowlink.Writer{Destination: writer, SetDeadline: s.connection.SetWriteDeadline, Timeout: idleTimeout}, s.source)
 }
 
 // Close implements io.Closer.
 func (s *responseStream) Close() error {
 	defer s.resources.releaseAll()
 	return s.source.Close()
-}
-
-// deadlineWriter extends the deadline of a connection while writes make progress.
-type deadlineWriter struct {
-	writer     io.Writer
-	connection net.Conn
-}
-
-func (w deadlineWriter) Write(data []byte) (writtenBytes int, err error) {
-	for writtenBytes < len(data) && err == nil {
-		_ = w.connection.SetWriteDeadline(time.Now().Add(idleTimeout))
-		var count int
-		count, err = w.writer.Write(data[writtenBytes:min(len(data), writtenBytes+maxWriteBytes)])
-		writtenBytes += count
-	}
-	return writtenBytes, err
 }
 
 // pendingResult is the body of a response whose operation is still running. Closing done publishes

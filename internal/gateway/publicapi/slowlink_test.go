@@ -1,0 +1,44 @@
+package publicapi_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+func TestSlowResponseEndsOnlyIfItStalls(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		f.putText("video", generateBody(8<<20))
+		var bodies []io.Reader
+		for _, request := range []*http.Request{
+			f.newRequest(http.MethodGet, "/v1/objects/video", nil),
+			f.newRequest(http.MethodGet, "/v1/objects/video", nil),
+			f.newRequest(http.MethodPost, "/quire.v1.StoreService/ReadBody", strings.NewReader(`{"key": "video"}`), "Content-Type: application/json", "Accept-Encoding: identity"),
+		} {
+			response, err := f.http.Do(request)
+			f.requireNoError(err)
+			defer response.Body.Close()
+			bodies = append(bodies, response.Body)
+		}
+		stalledBody, slowBodies := bodies[0], bodies[1:]
+		for range 30 {
+			time.Sleep(10 * time.Second)
+			for _, body := range slowBodies {
+				_, err := io.CopyN(io.Discard, body, 20_000)
+				f.requireNoError(err)
+			}
+		}
+		for _, body := range slowBodies {
+			_, err := io.Copy(io.Discard, body)
+			f.requireNoError(err)
+		}
+		if _, err := io.Copy(io.Discard, stalledBody); !errors.Is(err, io.ErrUnexpectedEOF) {
+			f.Errorf("the stalled download ended with %v, expected %v", err, io.ErrUnexpectedEOF)
+		}
+	})
+}

@@ -1,0 +1,135 @@
+package quire_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const packetBytes = 2 << 10
+
+// rateLimiter is one direction of a link that all connections of a client share.
+type rateLimiter struct {
+	bytesPerSecond int
+	mutex          sync.Mutex
+	idleTime       time.Time
+}
+
+func (l *rateLimiter) waitForBytes(byteCount int) {
+	l.mutex.Lock()
+	delay := max(time.Until(l.idleTime), 0) + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond)
+	l.idleTime = time.Now().Add(delay)
+	l.mutex.Unlock()
+	time.Sleep(delay)
+}
+
+type limitedConnection struct {
+	net.Conn
+	upstream, downstream *rateLimiter
+}
+
+func (c limitedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer[:min(len(buffer), packetBytes)])
+	c.downstream.waitForBytes(count)
+	return count, err
+}
+
+func (c limitedConnection) Write(data []byte) (writtenBytes int, err error) {
+	for count := 0; writtenBytes < len(data) && err == nil; writtenBytes += count {
+		packet := data[writtenBytes:min(len(data), writtenBytes+packetBytes)]
+		c.upstream.waitForBytes(len(packet))
+		count, err = c.Conn.Write(packet)
+	}
+	return writtenBytes, err
+}
+
+func (m *mockCluster) connectOverSlowLink(t *testing.T, bytesPerSecond int) *quire.Client {
+	config := m.getConfig()
+	dial, upstream, downstream := config.Dial, &rateLimiter{bytesPerSecond: bytesPerSecond}, &rateLimiter{bytesPerSecond: bytesPerSecond}
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := dial(ctx, address)
+		return limitedConnection{socket, upstream, downstream}, err
+	}
+	client, err := quire.Connect(t.Context(), config)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func TestSlowTransfersAreNeitherHedgedNorTimedOut(t *testing.T) {
+	const pieceCount = 2
+	body := createRandomBody(pieceCount * 4 << 20)
+	for _, bytesPerSecond := range []int{8_000, 1_000_000} {
+		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				mock := startMockCluster(t, 3)
+				mock.setStore(map[string][]byte{"video": body}, 0)
+				client := mock.connectOverSlowLink(t, bytesPerSecond)
+				_, err := client.Get(t.Context(), "video")
+				requireNoError(t, err)
+				_, err = client.PutStream(t.Context(), "copy", bytes.NewReader(body))
+				requireNoError(t, err)
+				if bytesPerSecond < 1_000_000 {
+					// A handshake alone may outlast the hedge delay.
+					return
+				}
+				calls := mock.takeCalls()
+				requireEqual(t, "ReadBody count", len(selectRequests[quirev1.ReadBodyRequest](calls)), pieceCount)
+				requireEqual(t, "UploadPart count", len(selectRequests[quirev1.UploadPartRequest](calls)), pieceCount)
+			})
+		})
+	}
+}
+
+// Each direction takes over three times the timeout.
+func TestCallsQueuedOnASlowLinkDoNotTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mock, body := startMockCluster(t, 1), createRandomBody(1<<20)
+		mock.setStore(map[string][]byte{"photo": body}, 0)
+		client := mock.connectOverSlowLink(t, 1_000_000)
+		for _, transferBody := range []func() error{
+			func() error { _, err := client.Get(t.Context(), "photo"); return err },
+			func() error { _, err := client.Put(t.Context(), "photo", body); return err },
+		} {
+			results := make(chan error, 32)
+			for range cap(results) {
+				go func() { results <- transferBody() }()
+			}
+			for range cap(results) {
+				requireNoError(t, <-results)
+			}
+		}
+	})
+}
+
+func TestStalledCallTimesOutBesideFlowingReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mock := startMockCluster(t, 1)
+		mock.setStore(map[string][]byte{"photo": createRandomBody(100_000)}, 0)
+		client := mock.connectOverSlowLink(t, 100_000)
+		mock.scriptReplies("Read", func(ctx context.Context, _ mockCall, _ func() (any, error)) (any, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		result := make(chan error, 1)
+		go func() {
+			_, err := client.Stat(t.Context(), "photo")
+			result <- err
+		}()
+		time.Sleep(time.Second)
+		for range 25 {
+			_, err := client.Get(t.Context(), "photo")
+			requireNoError(t, err)
+		}
+		requireEqual(t, "count of ended calls", len(result), 1)
+		requireError(t, <-result, quire.ErrUnavailable)
+	})
+}
