@@ -10,3 +10,6 @@ because [its snapshots are always fresh](bug-W10-stale-attempt.md); a caller tha
 
 **Test.** `TestHomeBelowTheReadFloorReadsAfresh` fails 10 of 10 times without the fix. **Wrong guess:** a restart on an old image under a read every
 millisecond does not show it. The test has to cut the node from the followers, so that the floor arrives first.
+
+**The failure of an unreleased build** on `nodes=1,seed=1` most likely had this cause. Its output was cut before the violation. Repeated on that build, the seed failed with exactly this
+message in 1 of 400 runs, and in no other way. A seed fixes the faults but not the interleaving.

@@ -26,9 +26,13 @@ const (
 	minSyncWeight      = 3.0 / 16
 
 	timerProbeInterval = 20 * time.Millisecond
-	timerProbeCount    = 64
+	// The short window detects frequent pauses quickly, and the long one those that are seconds apart.
+	timerProbeCount     = 64
+	longTimerProbeCount = 256
 	// minPause is the time slice of the Go scheduler. A timer of a running process can be that late.
 	minPause = 10 * time.Millisecond
+	// minLongPause is the shortest pause that counts in the long window.
+	minLongPause = 200 * time.Millisecond
 )
 
 type sample struct {
@@ -86,7 +90,7 @@ type signalMeter struct {
 	syncLatencies, cpuTimes sampleWindow
 	schedulerDelays         sampleWindow
 	// pauses is a ring buffer with the lateness of each timer probe, or 0 if that was below minPause.
-	pauses         [timerProbeCount]time.Duration
+	pauses         [longTimerProbeCount]time.Duration
 	nextPauseIndex int
 }
 
@@ -112,7 +116,7 @@ func (m *signalMeter) recordTimerProbe(lateness, schedulerDelay time.Duration, n
 	defer m.mutex.Unlock()
 	m.schedulerDelays = m.schedulerDelays.addSample(schedulerDelay, 1, now)
 	m.pauses[m.nextPauseIndex] = lateness
-	m.nextPauseIndex = (m.nextPauseIndex + 1) % timerProbeCount
+	m.nextPauseIndex = (m.nextPauseIndex + 1) % longTimerProbeCount
 }
 
 func (m *signalMeter) recordRoundTrip(voter topology.NodeID, roundTrip time.Duration, now time.Time) {
@@ -141,13 +145,21 @@ func (m *signalMeter) takeSignals(syncs disk.SyncTotals, cpuTime time.Duration, 
 	if oldest := m.cpuTimes[0]; now.After(oldest.time) {
 		signals.CpuUtilization = min(1, float32(cpuTime-oldest.value)/float32(now.Sub(oldest.time))/float32(runtime.GOMAXPROCS(0)))
 	}
-	// One pause predicts no other, so the longest does not count.
-	pausedTime := -slices.Max(m.pauses[:])
-	for _, pause := range m.pauses {
-		pausedTime += pause
-	}
 	// Timers are also late while the process itself occupies every core.
 	idleFraction := max(0, 1-signals.CpuUtilization/outlier.BusyUtilization)
-	signals.PausedFraction = min(float32(pausedTime)/float32(pausedTime+timerProbeCount*timerProbeInterval), idleFraction)
+	signals.PausedFraction = min(max(m.computePausedFraction(timerProbeCount, minPause), m.computePausedFraction(longTimerProbeCount, minLongPause)), idleFraction)
 	return signals
+}
+
+// computePausedFraction counts the pauses of at least minDuration among the last probeCount probes.
+func (m *signalMeter) computePausedFraction(probeCount int, minDuration time.Duration) float32 {
+	var pausedTime, longestPause time.Duration
+	for age := 1; age <= probeCount; age++ {
+		if pause := m.pauses[(m.nextPauseIndex+len(m.pauses)-age)%len(m.pauses)]; pause >= minDuration {
+			pausedTime, longestPause = pausedTime+pause, max(longestPause, pause)
+		}
+	}
+	// One pause predicts no other, so the longest does not count.
+	pausedTime -= longestPause
+	return float32(pausedTime) / float32(pausedTime+time.Duration(probeCount)*timerProbeInterval)
 }

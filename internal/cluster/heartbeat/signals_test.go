@@ -105,6 +105,19 @@ func TestShortBurstsAndOnePauseAreNotMarked(t *testing.T) {
 	}
 }
 
+func TestLongPausesSecondsApartAreMarked(t *testing.T) {
+	s := newSignalSimulation()
+	for pauseCount := 1; pauseCount <= 20; pauseCount++ {
+		s.meters[0].recordTimerProbe(time.Second, 0, s.input.Now)
+		for endTime := s.input.Now.Add(2 * time.Second); s.input.Now.Before(endTime); {
+			s.runUntilChange(nodeModel{}, endTime.Sub(s.input.Now))
+		}
+		if evidence := s.verdict.FindEvidence(1); pauseCount >= 3 && (evidence == nil || evidence.Cause != outlier.CausePauses) {
+			t.Fatalf("after %d pauses the evidence against node 1 is %+v, expected pauses", pauseCount, evidence)
+		}
+	}
+}
+
 func TestSlowNodeIsMarkedOnceAndUnmarkedOnce(t *testing.T) {
 	for cause, model := range map[outlier.Cause]nodeModel{
 		outlier.CauseNetwork: {sendDelay: 40 * time.Millisecond, isBusy: true},

@@ -61,9 +61,11 @@ func printIndexStatus(writer io.Writer, status *quire.IndexStatus) error {
 		if partition.IsRangeHidden {
 			firstKey = "hidden"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", partition.ID, firstKey, partition.Builder, partition.Standby,
-			partition.ObjectCount, partition.TokenizedCount, formatBytes(int64(partition.MemoryBytes)), formatBytes(int64(partition.DiskBytes)),
-			partition.LastRecovery, state)
+		figures := fmt.Sprintf("%d\t%d\t%s\t%s", partition.ObjectCount, partition.TokenizedCount, formatBytes(int64(partition.MemoryBytes)), formatBytes(int64(partition.DiskBytes)))
+		if partition.State == "unreachable" {
+			figures = "-\t-\t-\t-"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%s\t%s\t%s\n", partition.ID, firstKey, partition.Builder, partition.Standby, figures, partition.LastRecovery, state)
 	}
 	fmt.Fprintln(table, "\nPARTITION\tINDEX\tGENERATION\tVERSIONS\tLAG\tSTAMP (SHARD@NODE:VERSION)")
 	for _, partition := range status.Partitions {

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { startBrowser, testOptions, waitUntil, Workspace } from "./fixture.js";
@@ -70,6 +71,8 @@ test("the console shows the cause of a problem", testOptions, async (suite) => {
     const signalMajority = (signal) => nodes.slice(1).forEach(({ pid }) => process.kill(pid, signal));
     signalMajority("SIGSTOP");
     try {
+      // A signal takes effect only when its process next runs.
+      await waitUntil(() => nodes.slice(1).every(({ pid }) => execFileSync("ps", ["-o", "state=", "-p", String(pid)], { encoding: "utf8" }).startsWith("T")), "the nodes have stopped");
       const failedRead = callStore("Read", { gets: [{ key: "acme/a" }] });
       await page.getByText("No leader", { exact: true }).waitFor();
       await page.getByText("Start a majority of the voters").waitFor();

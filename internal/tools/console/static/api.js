@@ -5,6 +5,7 @@
 const tokenStorageKey = "quire-token";
 const callTimeoutMs = 15_000;
 const pollIntervalMs = 2000;
+const maxResponseAgeMs = 5000;
 
 /** Fired on window when the node refuses the credential, or requires one. */
 export const unauthenticatedEvent = "quire-unauthenticated";
@@ -59,14 +60,24 @@ export async function callMethod(method, request, signal) {
 }
 
 /**
- * Calls method periodically while the tab is visible, until signal aborts.
+ * Calls method periodically while the tab is visible, until signal aborts. onError also runs when
+ * the last response reaches maxResponseAgeMs.
  * @template {keyof Responses} Method
  * @param {Method} method @param {AbortSignal} signal
  * @param {(response: Responses[Method]) => void} onResponse @param {(error: unknown) => void} onError
  */
 export async function pollMethod(method, signal, onResponse, onError) {
+  const expiryError = new ApiError("unreachable", `The node at ${location.host} has sent no update for ${maxResponseAgeMs / 1000} s.`);
+  let expiryTimer;
   while (!signal.aborted) {
-    await callMethod(method, {}, signal).then(onResponse).catch(onError);
+    try {
+      onResponse(await callMethod(method, {}, signal));
+      clearTimeout(expiryTimer);
+      expiryTimer = setTimeout(() => onError(expiryError), maxResponseAgeMs);
+    } catch (error) {
+      clearTimeout(expiryTimer);
+      onError(error);
+    }
     await new Promise((resolve) => setTimeout(resolve, pollIntervalMs));
     if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
   }

@@ -106,16 +106,16 @@ export function openRoute(route) {
 }
 
 /**
- * Shows one page of results at a time. The first page's cursor is "".
- * @param {(cursor: string) => Promise<{ content: Node, summary: string, nextCursor?: string }>} loadPage
+ * Shows one page of results at a time. The first page's cursor is "". isRestart is false after Previous and Next.
+ * @param {(cursor: string, isRestart: boolean) => Promise<{ content: Node, summary: string, nextCursor?: string }>} loadPage
  */
 export function createPager(loadPage) {
   const container = createBlock("pager");
   /** @param {string[]} cursors those of the page to show and of all pages before it */
-  async function showPage(cursors) {
+  async function showPage(cursors, isRestart = false) {
     container.replaceChildren(createPlaceholder("Loading…"));
     try {
-      const { content, summary, nextCursor } = await loadPage(cursors[cursors.length - 1]);
+      const { content, summary, nextCursor } = await loadPage(cursors[cursors.length - 1], isRestart);
       const toolbar = createBlock("pager-toolbar", createSpan("muted summary", summary));
       if (nextCursor || cursors.length > 1) {
         toolbar.append(
@@ -126,9 +126,9 @@ export function createPager(loadPage) {
       }
       container.replaceChildren(toolbar, content);
     } catch (error) {
-      container.replaceChildren(createErrorMessage(error, createElement("button", { onclick: () => showPage([""]) }, "Reload")));
+      container.replaceChildren(createErrorMessage(error, createElement("button", { onclick: () => showPage([""], true) }, "Reload")));
     }
   }
-  void showPage([""]);
+  void showPage([""], true);
   return container;
 }

@@ -35,6 +35,12 @@ function createStateCell({ state, progress }) {
   return cell;
 }
 
+/** Returns the figures that only the builder knows. @param {IndexPartition} partition */
+function createBuilderCells(partition) {
+  const cells = [formatCount(partition.object_count), formatBytes(partition.disk_bytes), ...createGenerationCells(partition.path), ...createGenerationCells(partition.text)];
+  return partition.state === "unreachable" ? cells.map(() => "–") : cells;
+}
+
 /** @param {Responses["SearchService/GetIndexStatus"]} status */
 function createPartitionCard({ version, partitions = [] }) {
   const rows = partitions.map((partition) => [
@@ -44,10 +50,7 @@ function createPartitionCard({ version, partitions = [] }) {
       ? createBlock("", createBound(partition.range.start, "first key"), createSpan("muted", " to "), createBound(partition.range.end, "last key"))
       : createBlock("muted", "Needs the read right"),
     createBlock("", `Node ${partition.builder}`, createBlock("muted", partition.standby ? `standby ${partition.standby}` : "no standby")),
-    formatCount(partition.object_count),
-    formatBytes(partition.disk_bytes),
-    ...createGenerationCells(partition.path),
-    ...createGenerationCells(partition.text),
+    ...createBuilderCells(partition),
   ]);
   const numberColumns = ["Objects", "Disk", "Path generation", "Path lag", "Text generation", "Text lag"].map((label) => /** @type {[string, string]} */ ([label, "number"]));
   return createCard(

@@ -72,6 +72,11 @@ function createDetailsSlot(reference, showLatest, signal) {
   return slot;
 }
 
+/** @param {string | undefined} nextStart */
+function describeEmptyPage(nextStart) {
+  return nextStart ? "No objects on this page" : "No further objects";
+}
+
 /** @param {string} prefix */
 function createBreadcrumbs(prefix) {
   let ancestor = "";
@@ -122,7 +127,7 @@ export function createObjectsView(signal, parameters) {
     ];
     const content = rows.length
       ? createTable([["Name", "wide"], ["Size", "number"], ["Version", "number"], ["Written", "number"]], rows)
-      : createPlaceholder(prefix ? "No objects under this prefix" : "The store is empty");
+      : createPlaceholder(start || listing.next_start ? describeEmptyPage(listing.next_start) : prefix ? "No objects under this prefix" : "The store is empty");
     return { content, summary: `At version ${formatCount(snapshot)}`, nextCursor: listing.next_start };
   });
 

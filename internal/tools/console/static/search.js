@@ -4,7 +4,7 @@ import { callMethod } from "./api.js";
 import { createBlock, createCard, createElement, createForm, createPager, createPlaceholder, createSpan, formatRoute, getParentPrefix, openRoute } from "./dom.js";
 import { formatBytes, formatCount, formatQuantity } from "./format.js";
 
-/** @import { SearchHit } from "../types.js" */
+/** @import { Responses, SearchHit } from "../types.js" */
 
 const pageSize = 25;
 
@@ -38,8 +38,11 @@ function createHit(hit, snapshot) {
 
 /** @param {object} query @param {AbortSignal} signal */
 function createResults(query, signal) {
-  return createPager(async (pageToken) => {
-    const answer = await callMethod("SearchService/Search", { ...query, limit: pageSize, page_token: pageToken }, signal);
+  /** The first page has no token, so another call would choose another version. @type {Responses["SearchService/Search"] | undefined} */
+  let firstAnswer;
+  return createPager(async (pageToken, isRestart) => {
+    const answer = firstAnswer && !pageToken && !isRestart ? firstAnswer : await callMethod("SearchService/Search", { ...query, limit: pageSize, page_token: pageToken }, signal);
+    if (!pageToken) firstAnswer = answer;
     return {
       content: answer.hits ? createElement("ol", { className: "hits" }, ...answer.hits.map((hit) => createHit(hit, answer.version))) : createPlaceholder("No objects match"),
       summary: `${formatQuantity(answer.total, "object")}, ${formatBytes(answer.total_bytes)}, at version ${formatCount(answer.version)}` +
