@@ -15,9 +15,11 @@ import (
 func TestRestoreKeepsLastModifiedAndMatchesNoDroppedDate(t *testing.T) {
 	f := startFixture(t)
 	older := quire.ObjectInfo{SHA256: sha256.Sum256([]byte("older")), ChangeTime: time.Unix(1_000_000_000, 0)}
-	f.requireNoError(discardResult(f.native.Put(f.ctx, "acme/live/key", []byte("older"), quire.RestoreAttributes(older))))
-	input := newGetInput("live/key")
-	input.IfModifiedSince = f.headObject("live/key").LastModified
+	for _, key := range []string{"acme/live/key", "acme/unchanged"} {
+		f.requireNoError(discardResult(f.native.Put(f.ctx, key, []byte("older"), quire.RestoreAttributes(older))))
+	}
+	input := newGetInput("unchanged")
+	input.IfModifiedSince = &older.ChangeTime
 	options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
 	_, err := backup.Create(f.ctx, f.native, options)
 	f.requireNoError(err)
