@@ -18,7 +18,8 @@ on its first 1,000 destinations, so that its record stays small; a repeated comm
 
 `latewrite.Guard` runs between the snapshot and the commit of every attempt of both gateways. It asks the kernel whether
 the caller has closed the connection. A partition of the gateway's host hides that, so a request with a step of over 1 s
-also gets 503 once it has had a conflict or sees an object that is newer than itself.
+also gets 503 once it has had a conflict or sees an object that is newer than itself. An absent key shows no newer
+delete, so such a request commits at a version that the gateway knew before it arrived.
 
 Rejected:
 
@@ -28,12 +29,12 @@ Rejected:
 - The signed date: it may be 15 minutes off.
 
 Two cases remain, both only while the disconnect is hidden from the gateway. A request that is delayed before it reaches the
-gateway looks like a new one. A put that stalls before its first read cannot see that its absent key was put and deleted
+gateway looks like a new one. An S3 put of over 256 KiB that stalls between its last byte and its snapshot cannot see that its absent key was put and deleted
 meanwhile. The Go client's `Put` and `Delete`, JSON commits and `txn` stay blind, since their callers have an id to resolve.
 
 ## Tests
 
-`TestLateWriteUndoesNoNewerWrite` (S3), `TestStalledWriteUndoesNoNewerWrite` (HTTP) and
+`TestLateWriteUndoesNoNewerWrite` and `TestPutThatStallsBeforeItsSnapshotUndoesNoDelete` (S3), `TestStalledWriteUndoesNoNewerWrite` (HTTP) and
 `TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite` fail without the fix. The reproduction script
 `s3-late-delete-removes-acknowledged-put` passes.
 

@@ -68,6 +68,9 @@ func getPrincipalName(ctx context.Context) string {
 	return principal.Name
 }
 
+// GetKnownVersion returns a version that is certainly committed, without a call.
+func (g *Gateway) GetKnownVersion() keyspace.Version { return g.config.Sequencer.GetKnownVersion() }
+
 // ChooseSnapshot returns a fresh snapshot for 0, and otherwise requested if it is neither in the future
 // nor of another history.
 func (g *Gateway) ChooseSnapshot(ctx context.Context, requested keyspace.Version) (keyspace.Version, error) {

@@ -152,6 +152,11 @@ func (w *objectWrite) buildDependency() *quirev1.ReadDependency {
 // commitWrite commits write if its conditions hold at the commit, and evaluates them again after a
 // conflict. It names the last attempt in header, so that the caller can resolve an unknown outcome.
 func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (*quirev1.Outcome, error) {
+	backend, err := o.getBackend()
+	if err != nil {
+		return nil, err
+	}
+	knownVersion := backend.GetKnownVersion()
 	unlock, err := o.writeLocks.lockKey(ctx, write.key)
 	if err != nil {
 		return nil, err
@@ -166,6 +171,9 @@ func (o *objectServer) commitWrite(ctx context.Context, header http.Header, writ
 		write.guard.ObserveTarget(time.UnixMilli(int64(cmp.Or(current.GetChangeTimeMs(), current.GetWriteTimeMs()))))
 		if err := write.guard.CheckAttempt(ctx); err != nil {
 			return nil, err
+		}
+		if write.guard.HasStalled() && current == nil {
+			snapshot = cmp.Or(knownVersion, snapshot)
 		}
 		id := keyspace.FormatGeneratedID(snapshot, rand.Uint32(), rand.Uint64())
 		header.Set(transactionIDHeader, id)

@@ -48,6 +48,10 @@ func (g *Guard) CheckAttempt(ctx context.Context) error {
 	return nil
 }
 
+// HasStalled reports whether the attempt that CheckAttempt has accepted took its snapshot late. A newer
+// delete may then be invisible at it, so the attempt should depend on a version from before ReceiveTime.
+func (g *Guard) HasStalled() bool { return g.hasStalled }
+
 // isDisconnected asks the kernel whether the peer has closed connection. Unlike a read, that also works
 // behind unread bytes, such as a TLS alert, and does not depend on when another goroutine runs.
 func isDisconnected(connection net.Conn) (isClosed bool) {

@@ -121,7 +121,7 @@ func (c *completion) assembleObject() (digests, error) {
 	}
 	defer upload.Release()
 	// The assembly is no stall, since its caller receives heartbeats.
-	c.guard.ReceiveTime = time.Now()
+	c.guard.ReceiveTime, c.knownVersion = time.Now(), 0
 	stored := attributes{contentType: c.upload.metadata[recordContentTypeName], metadata: maps.Clone(c.upload.metadata)}
 	maps.DeleteFunc(stored.metadata, func(name, _ string) bool { return strings.HasPrefix(name, recordNamePrefix) })
 	stored.metadata[uploadIDName] = c.computeIdentity()

@@ -48,6 +48,7 @@ func (s *Server) expireUploadsPeriodically(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = lifetime.Sleep(ctx, min(s.uploadExpiry/minPassesPerExpiry, maxExpiryInterval)) {
 		status, err := s.callers.root.GetClusterStatus(ctx)
 		if err == nil {
+			s.knownVersion.CompareAndSwap(0, status.Version)
 			pass := expiryPass{server: s, status: status, unsavedStamps: unsavedStamps}
 			// The upload of a stamp of twice the expiry has been removed.
 			maps.DeleteFunc(unsavedStamps, func(_ string, stamp unsavedStamp) bool {

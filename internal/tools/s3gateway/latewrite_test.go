@@ -127,3 +127,46 @@ func checkLateWrite(t *testing.T, writes [2]writeFunc, isDisconnectVisible bool)
 	t.Log("result of the late request:", <-result)
 	f.requireEqual("the set of key versions", f.getKeyVersions(), expected)
 }
+
+// stallingConnection calls beforeWrite with the data of each write.
+type stallingConnection struct {
+	net.Conn
+	beforeWrite func(data []byte)
+}
+
+func (c stallingConnection) Write(data []byte) (int, error) {
+	c.beforeWrite(data)
+	return c.Conn.Write(data)
+}
+
+func TestPutThatStallsBeforeItsSnapshotUndoesNoDelete(t *testing.T) {
+	f := startFixture(t, withCommitDelays)
+	f.putObject("other", nil)
+	stalled, markStalled := context.WithCancel(f.ctx)
+	defer markStalled()
+	released, release := context.WithCancel(f.ctx)
+	defer release()
+	f.config.StallThreshold = time.Nanosecond
+	f.config.Cluster.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return stallingConnection{connection, func(data []byte) {
+			if strings.Contains(string(data), "acme/key") {
+				markStalled()
+				<-released.Done()
+			}
+		}}, err
+	}
+	f.startGateway()
+	f.putObject("first", nil)
+	result := make(chan error, 1)
+	go func() { result <- newPutWrite("late")(f.ctx, f.client, nil) }()
+	<-stalled.Done()
+	f.putNativeObjects("acme/key")
+	f.requireNoError(discardResult(f.native.Delete(f.ctx, "acme/key")))
+	release()
+	f.requireCode(<-result, "ServiceUnavailable")
+	// Every request of this gateway counts as stalled, and one that nothing overtook still commits.
+	f.putNativeObjects("beta/key")
+	f.putObject("last", nil)
+	f.requireNativeKeys("acme/first", "acme/last", "acme/other", "beta/key")
+}

@@ -194,7 +194,7 @@ func (r *request) receiveBody(source *payload) (*receivedBody, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.guard.ReceiveTime = source.readTime
+	r.guard.ReceiveTime, r.knownVersion = source.readTime, 0
 	body := &receivedBody{upload: upload, sha256: upload.SHA256}
 	if body.digests, err = source.verifyDigests(upload.SHA256); err != nil {
 		upload.Release()

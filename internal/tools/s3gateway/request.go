@@ -6,7 +6,6 @@ import (
 	"encoding/xml"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"strconv"
 	"time"
 
@@ -14,15 +13,12 @@ import (
 	"github.com/versity/versitygw/s3api/middlewares"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 )
 
 const (
 	xmlContentType             = "application/xml"
 	maxUnreservedResponseBytes = 32 << 10
-	// transactionTimeout bounds the retries after conflicts.
-	transactionTimeout = 30 * time.Second
 )
 
 // request is the state of one S3 request.
@@ -45,6 +41,8 @@ type request struct {
 	resources   resources
 	// guard is nil for the expiry of uploads, which has no caller.
 	guard *latewrite.Guard
+	// knownVersion was committed before the request arrived. It is 0 after an upload, which may outlast it.
+	knownVersion quire.Version
 }
 
 func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *request {
@@ -53,6 +51,7 @@ func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *reques
 		id: strconv.FormatUint(rand.Uint64(), 16), resources: resources{server: server},
 	}
 	r.guard = &latewrite.Guard{Connection: r.wire.connection, StallThreshold: server.stallThreshold, ReceiveTime: r.startTime}
+	r.knownVersion = server.knownVersion.Load()
 	// SDKs take the names of metadata from the headers, with their case.
 	exchange.Response().Header.DisableNormalizing()
 	exchange.Response().Header.SetNoDefaultContentType(true)
@@ -103,35 +102,5 @@ func (r *request) sendDocument(encoded []byte) {
 		r.sendStream(io.NopCloser(bytes.NewReader(encoded)), int64(len(encoded)))
 	} else {
 		r.exchange.Response().SetBody(encoded)
-	}
-}
-
-// runTransaction commits function, which may run several times. function must read each key that it
-// replaces or deletes, so that a commit that arrives after a newer write aborts.
-func (r *request) runTransaction(function func(ctx context.Context, tx *quire.Tx) error) error {
-	_, err := r.commitTransaction(function)
-	return err
-}
-
-// commitTransaction is runTransaction with the version of the commit.
-func (r *request) commitTransaction(function func(ctx context.Context, tx *quire.Tx) error) (quire.Version, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, transactionTimeout)
-	defer cancel()
-	result, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
-		if err := function(ctx, tx); err != nil || r.guard == nil {
-			return err
-		}
-		if err := r.guard.CheckAttempt(ctx); err != nil {
-			return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "%s", errcode.From(err).Message)
-		}
-		return nil
-	})
-	return result.Version, err
-}
-
-// observeTarget takes an object that the transaction replaces or deletes, or nil for an absent one.
-func (r *request) observeTarget(info *quire.ObjectInfo) {
-	if info != nil {
-		r.guard.ObserveTarget(info.ChangeTime)
 	}
 }

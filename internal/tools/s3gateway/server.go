@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
@@ -57,6 +58,8 @@ type Server struct {
 	stallThreshold    time.Duration
 	callers           *callerCache
 	recordedDates     dateCache
+	// knownVersion is a committed version that the gateway has seen recently.
+	knownVersion atomic.Uint64
 	queues
 	// unusedRoot is the built-in account that versitygw requires. Nobody knows its keys.
 	unusedRoot middlewares.RootUserConfig
