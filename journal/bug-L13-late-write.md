@@ -18,19 +18,17 @@ on its first 1,000 destinations, so that its record stays small; a repeated comm
 
 `latewrite.Guard` runs between the snapshot and the commit of every attempt of both gateways. It asks the kernel whether
 the caller has closed the connection. A partition of the gateway's host hides that, so a request with a step of over 1 s
-also gets 503 once it has had a conflict or sees an object that is newer than itself. An absent key shows no newer
-delete, so such a request commits at a version that the gateway knew before it arrived.
+gets one attempt, at a version that the gateway knew before the stall, and 503 if that aborts.
 
 Rejected:
 
 - Resolving the id before answering 500: the stalled link also stalls that, and a killed gateway does nothing.
 - Answering success without writing: not linearizable if the newer write had a condition.
 - Refusing every slow request: each leader change would fail writes that nobody overtook.
-- The signed date: it may be 15 minutes off.
+- The signed date, which may be 15 minutes off, and the change time of the target. The latter was tried; it depends on wall clocks and misses a newer delete.
 
-Two cases remain, both only while the disconnect is hidden from the gateway. A request that is delayed before it reaches the
-gateway looks like a new one. An S3 put of over 256 KiB that stalls between its last byte and its snapshot cannot see that its absent key was put and deleted
-meanwhile. The Go client's `Put` and `Delete`, JSON commits and `txn` stay blind, since their callers have an id to resolve.
+A request that is delayed before it reaches the gateway, and whose disconnect stays hidden, still looks like a new one.
+The Go client's `Put` and `Delete`, JSON commits and `txn` stay blind, since their callers have an id to resolve.
 
 ## Tests
 
@@ -41,5 +39,7 @@ meanwhile. The Go client's `Put` and `Delete`, JSON commits and `txn` stay blind
 ## Cost
 
 Unconditional HTTP writes read their key, so they need its shard, and those of one key commit one at a time. A key whose queue
-exceeds a second gives 503. An S3 caller that half-closes its connection before the response gets 503;
+exceeds a second gives 503, and so may the first S3 write after a leader change.
+On three local nodes, 600 HTTP puts of one key by 64 clients took 1.8 s instead of 0.5 s, and an import of 20,000 files 0.9 s instead of 0.7 s (one run each).
+An S3 caller that half-closes its connection before the response gets 503;
 `TestDamagedBodiesChangeNothing` did so, and now half-closes only after a short body.

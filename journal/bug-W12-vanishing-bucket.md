@@ -14,3 +14,4 @@ Tests: `TestBucketOutlivesANativeDeleteOfItsLastObject`, `TestPutFailsIfItsBucke
 The reproduction scripts `bucket-vanishes-at-native-delete` and `s3-listing-hides-object` pass.
 
 Cost: one more read for each S3 put and each missing key. A bucket of an earlier release has no record until its next S3 put, and backups lack the records.
+So a restore loses a bucket that native writes had emptied, which `TestKnownIssueBackupKeepsANativelyEmptiedBucket` shows.

@@ -64,6 +64,14 @@ func ValidateKey(key string) error {
 	return validateText("key", key)
 }
 
+// ValidateVisibility refuses a hidden key or prefix as the destination of a user's objects.
+func ValidateVisibility(key string) error {
+	if IsHidden(key) {
+		return errcode.New(errcode.InvalidArgument, "key %q is not valid UTF-8", key)
+	}
+	return nil
+}
+
 // ValidatePrefix is ValidateKey for a prefix, which may be empty.
 func ValidatePrefix(prefix string) error {
 	return validateText("prefix", prefix)

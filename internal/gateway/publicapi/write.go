@@ -30,6 +30,16 @@ type objectWrite struct {
 	expected conditions
 	writes   []*quirev1.Write
 	guard    latewrite.Guard
+	// knownVersion was committed before the request had arrived in full. It is 0 on a node that is starting.
+	knownVersion uint64
+}
+
+// markReceived is called when the caller of write begins to wait for the response.
+func (o *objectServer) markReceived(write *objectWrite) {
+	write.guard.BeginStep()
+	if backend, err := o.getBackend(); err == nil {
+		write.knownVersion = backend.GetKnownVersion()
+	}
 }
 
 func newObjectWrite(request *http.Request, key string, write *quirev1.Write) (*objectWrite, error) {
@@ -41,7 +51,7 @@ func newObjectWrite(request *http.Request, key string, write *quirev1.Write) (*o
 		return nil, err
 	}
 	writes := []*quirev1.Write{write}
-	guard := latewrite.Guard{Connection: latewrite.GetConnection(request.Context()), StallThreshold: latewrite.DefaultStallThreshold, ReceiveTime: time.Now()}
+	guard := latewrite.Guard{Connection: latewrite.GetConnection(request.Context()), StallThreshold: latewrite.DefaultStallThreshold}
 	return &objectWrite{key: key, expected: expected, writes: writes, guard: guard}, authorizeEarly(request.Context(), api.Commit.GetName(), &quirev1.CommitRequest{Writes: writes})
 }
 
@@ -53,6 +63,7 @@ func (o *objectServer) deleteObject(writer http.ResponseWriter, request *http.Re
 	if err := validateFraming(request); err != nil {
 		return err
 	}
+	o.markReceived(write)
 	outcome, err := o.commitWrite(request.Context(), writer.Header(), write)
 	if err == nil {
 		writeOutcome(writer, outcome)
@@ -66,6 +77,9 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
+	if err := keyspace.ValidateVisibility(key); err != nil {
+		return err
+	}
 	if put.Metadata, err = parseMetadata(request.Header); err != nil {
 		return err
 	}
@@ -75,17 +89,17 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 	}
 	if !write.expected.isEmpty() && (body.size < 0 || body.size > maxEmbeddedBodyBytes) {
 		// A condition that is already false saves the transfer. The commit checks it again.
-		if _, _, err := o.checkConditions(ctx, write); err != nil {
+		if _, err := o.checkConditions(ctx, write); err != nil {
 			return err
 		}
 	}
+	body.onEnd = func() { o.markReceived(write) }
 	renewals := lifetime.NewGroup()
 	defer renewals.Stop()
 	digest, err := o.receiveBody(ctx, body, put, renewals)
 	if err != nil {
 		return err
 	}
-	write.guard.ReceiveTime = body.endTime
 	outcome, err := o.commitWrite(ctx, writer.Header(), write)
 	if err == nil {
 		writer.Header().Set("Etag", formatETag(&quirev1.ObjectInfo{Sha256: digest, ContentType: put.ContentType, ContentTypeDeclared: put.ContentType != "", Metadata: put.Metadata}))
@@ -126,18 +140,19 @@ func (o *objectServer) receiveBody(ctx context.Context, body *requestBody, put *
 	return finished.GetSha256(), err
 }
 
-// checkConditions returns a fresh snapshot at which the conditions of write hold, and the object at it or nil.
-func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) (snapshot uint64, current *quirev1.ObjectInfo, err error) {
+// checkConditions returns a fresh snapshot at which the conditions of write hold.
+func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) (snapshot uint64, err error) {
 	response, err := callWithRetry(ctx, o.read, &quirev1.ReadRequest{Gets: []*quirev1.Get{{Key: write.key}}})
 	if err != nil {
-		return 0, nil, err
+		return 0, err
 	}
-	if current = response.Gets[0].Object; write.expected.hasETag() {
+	current := response.Gets[0].Object
+	if write.expected.hasETag() {
 		if current, err = o.resolveDeclaredType(ctx, response); err != nil {
-			return 0, nil, err
+			return 0, err
 		}
 	}
-	return response.Snapshot, current, write.expected.checkWrite(write.key, current)
+	return response.Snapshot, write.expected.checkWrite(write.key, current)
 }
 
 // buildDependency returns the dependency on the written key. That of an unconditional write is a range,
@@ -152,11 +167,6 @@ func (w *objectWrite) buildDependency() *quirev1.ReadDependency {
 // commitWrite commits write if its conditions hold at the commit, and evaluates them again after a
 // conflict. It names the last attempt in header, so that the caller can resolve an unknown outcome.
 func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (*quirev1.Outcome, error) {
-	backend, err := o.getBackend()
-	if err != nil {
-		return nil, err
-	}
-	knownVersion := backend.GetKnownVersion()
 	unlock, err := o.writeLocks.lockKey(ctx, write.key)
 	if err != nil {
 		return nil, err
@@ -164,16 +174,15 @@ func (o *objectServer) commitWrite(ctx context.Context, header http.Header, writ
 	defer unlock()
 	reads := []*quirev1.ReadDependency{write.buildDependency()}
 	for deadline := time.Now().Add(retryTimeout); ; {
-		snapshot, current, err := o.checkConditions(ctx, write)
+		snapshot, err := o.checkConditions(ctx, write)
 		if err != nil {
 			return nil, err
 		}
-		write.guard.ObserveTarget(time.UnixMilli(int64(cmp.Or(current.GetChangeTimeMs(), current.GetWriteTimeMs()))))
 		if err := write.guard.CheckAttempt(ctx); err != nil {
 			return nil, err
 		}
-		if write.guard.HasStalled() && current == nil {
-			snapshot = cmp.Or(knownVersion, snapshot)
+		if write.guard.HasStalled() {
+			snapshot = cmp.Or(write.knownVersion, snapshot)
 		}
 		id := keyspace.FormatGeneratedID(snapshot, rand.Uint32(), rand.Uint64())
 		header.Set(transactionIDHeader, id)

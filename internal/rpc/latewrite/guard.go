@@ -17,17 +17,18 @@ type Guard struct {
 	// Connection is that of the caller, or nil if it is unknown.
 	Connection     net.Conn
 	StallThreshold time.Duration
-	// ReceiveTime is when the caller began to wait for the response.
-	ReceiveTime time.Time
 
-	// attemptTime is the time of the previous CheckAttempt, or zero.
-	attemptTime                    time.Time
-	hasStalled, hasConcurrentWrite bool
+	stepStartTime            time.Time
+	hasStalled, hasAttempted bool
 }
 
-// ObserveTarget takes the change time of an object that the current attempt replaces or deletes.
-func (g *Guard) ObserveTarget(changeTime time.Time) {
-	g.hasConcurrentWrite = g.hasConcurrentWrite || changeTime.After(g.ReceiveTime)
+// BeginStep is called when the request arrives, and after each wait for the caller, which is no stall.
+func (g *Guard) BeginStep() { g.stepStartTime = time.Now() }
+
+// EndStep records whether the current step has stalled, and begins the next.
+func (g *Guard) EndStep() {
+	g.hasStalled = g.hasStalled || time.Since(g.stepStartTime) > g.StallThreshold
+	g.BeginStep()
 }
 
 // CheckAttempt returns Unavailable if an attempt that has taken its snapshot must not commit.
@@ -35,21 +36,16 @@ func (g *Guard) CheckAttempt(ctx context.Context) error {
 	if ctx.Err() != nil || isDisconnected(g.Connection) {
 		return errcode.New(errcode.Unavailable, "the write was not committed, because the caller has closed the connection or the request has timed out")
 	}
-	stepStartTime := g.ReceiveTime
-	if !g.attemptTime.IsZero() {
-		// The previous attempt was aborted.
-		stepStartTime, g.hasConcurrentWrite = g.attemptTime, true
+	// A previous attempt was aborted.
+	if g.EndStep(); g.hasStalled && g.hasAttempted {
+		return errcode.New(errcode.Unavailable, "the write was not committed, because a newer one overtook it during a delay of over %v; send it again", g.StallThreshold)
 	}
-	g.attemptTime = time.Now()
-	if g.hasStalled = g.hasStalled || g.attemptTime.Sub(stepStartTime) > g.StallThreshold; g.hasStalled && g.hasConcurrentWrite {
-		return errcode.New(errcode.Unavailable, "the write was not committed, because a newer one overtook it during a delay of %v; send it again",
-			g.attemptTime.Sub(g.ReceiveTime).Round(time.Millisecond))
-	}
+	g.hasAttempted = true
 	return nil
 }
 
-// HasStalled reports whether the attempt that CheckAttempt has accepted took its snapshot late. A newer
-// delete may then be invisible at it, so the attempt should depend on a version from before ReceiveTime.
+// HasStalled reports whether the attempt that CheckAttempt has accepted took its snapshot late. It must
+// then commit at a version from before the stall instead, so that a newer write aborts it.
 func (g *Guard) HasStalled() bool { return g.hasStalled }
 
 // isDisconnected asks the kernel whether the peer has closed connection. Unlike a read, that also works

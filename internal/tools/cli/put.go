@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -41,7 +42,7 @@ func (inv *invocation) newPutCommand() *cobra.Command {
 		return err
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
-		if err := keyspace.ValidateKey(args[0]); err != nil {
+		if err := cmp.Or(keyspace.ValidateKey(args[0]), keyspace.ValidateVisibility(args[0])); err != nil {
 			return err
 		}
 		body, err := inv.openBody(ctx, args[1])

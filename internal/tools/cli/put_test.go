@@ -46,3 +46,9 @@ func TestFileModifiedDuringItsUploadIsNotStored(t *testing.T) {
 		t.Errorf("key %q exists: %s", key, result.stdout)
 	}
 }
+
+func TestHiddenDestinationIsRefused(t *testing.T) {
+	for _, args := range [][]string{{"put", "\xfehidden/key", "-"}, {"cp", "key", "\xfehidden/key"}, {"mv", "-r", "folder", "\xfehidden"}} {
+		runCommand(t, append(args, "--json")...).requireError(4, "invalid_argument", "UTF-8")
+	}
+}

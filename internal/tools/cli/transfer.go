@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
 )
 
@@ -45,6 +46,9 @@ goes to the same relative path under TO, all in one transaction.`,
 		from, to, transfer := args[0], args[1], transferKey
 		if *isRecursive {
 			from, to, transfer = filetree.NormalizePrefix(from), filetree.NormalizePrefix(to), transferPrefix
+		}
+		if err := keyspace.ValidateVisibility(to); err != nil {
+			return err
 		}
 		var options []quire.TransferOption
 		if *canOverwrite {

@@ -86,6 +86,7 @@ func (r *request) findBucket() (bucketID string, err error) {
 	}
 	tx := r.client.Begin()
 	defer tx.Rollback()
+	defer r.observeSnapshot(tx)
 	return r.readBucket(r.ctx, tx)
 }
 

@@ -18,6 +18,8 @@ const (
 	// tokenCacheDuration bounds the time for which a revoked token still signs requests.
 	tokenCacheDuration = time.Second
 	callerIdleTimeout  = time.Minute
+	// The gateway keeps an idle client for each bufferBytesPerClient of Config.BufferBytes.
+	bufferBytesPerClient = 512 << 10
 	// probeAccessKeyID is looked up to test the gateway's own credential.
 	probeAccessKeyID = "QKAAAAAAAAAAAAAAAAAA"
 )
@@ -35,9 +37,10 @@ type caller struct {
 // callerCache holds the tokens in recent use. It has no entries for unknown access keys, so the
 // cluster's token count bounds it.
 type callerCache struct {
-	config         quire.Config
-	root           *quire.Client
-	lookups, dials singleflight.Group
+	config             quire.Config
+	root               *quire.Client
+	lookups, dials     singleflight.Group
+	maxIdleClientCount int
 	// historyStart is the latest that root has read.
 	historyStart atomic.Pointer[historyStart]
 
@@ -103,6 +106,7 @@ func (c *callerCache) getClient(ctx context.Context, acquired *caller) (*quire.C
 		if c.loadClient(acquired) != nil {
 			return nil, nil
 		}
+		c.evictExcessClients()
 		config := c.config
 		// The configured endpoints may be down, or gone for good.
 		config.Token, config.Endpoints = acquired.token.GetCredential(), c.root.GetEndpoints()
@@ -127,6 +131,18 @@ func (c *callerCache) loadClient(acquired *caller) *quire.Client {
 func (c *callerCache) evictIdleCallers() {
 	c.evictCallers(func(candidate *caller) bool {
 		return candidate.referenceCount == 0 && time.Since(candidate.lookupTime) > callerIdleTimeout
+	})
+}
+
+// evictExcessClients closes arbitrary idle clients above c.maxIdleClientCount.
+func (c *callerCache) evictExcessClients() {
+	idleCount := 0
+	c.evictCallers(func(candidate *caller) bool {
+		if candidate.referenceCount > 0 || candidate.client == nil {
+			return false
+		}
+		idleCount++
+		return idleCount > c.maxIdleClientCount
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
@@ -115,21 +114,24 @@ func (c *completion) assembleObject() (digests, error) {
 
 	source := &partsReader{ctx: c.ctx, snapshot: snapshot, unopened: parts}
 	defer source.closeBodies()
-	upload, err := c.client.Upload(c.ctx, source, quire.ExpectSize(size))
+	upload, err := c.client.Upload(c.ctx, c.trackProgress(source), quire.ExpectSize(size))
 	if err != nil {
 		return digests{}, unwrapReadError(err)
 	}
 	defer upload.Release()
-	// The assembly is no stall, since its caller receives heartbeats.
-	c.guard.ReceiveTime, c.knownVersion = time.Now(), 0
 	stored := attributes{contentType: c.upload.metadata[recordContentTypeName], metadata: maps.Clone(c.upload.metadata)}
 	maps.DeleteFunc(stored.metadata, func(name, _ string) bool { return strings.HasPrefix(name, recordNamePrefix) })
 	stored.metadata[uploadIDName] = c.computeIdentity()
 	body := receivedBody{upload: upload, digests: written, sha256: upload.SHA256}
 	return written, c.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
-		if err := c.upload.deleteState(ctx, tx); err != nil {
+		if err := c.upload.readRecord(ctx, tx); err != nil {
 			return err
 		}
+		// A part may have been replaced during the assembly.
+		if _, _, err := c.findParts(tx); err != nil {
+			return err
+		}
+		c.upload.addDeletes(tx)
 		if err := c.target.prepareWrite(ctx, tx, stored.metadata); err != nil {
 			return err
 		}

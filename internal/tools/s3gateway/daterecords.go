@@ -24,6 +24,7 @@ const (
 	dateKeyName       = internalNamePrefix + "key"
 	dateVersionName   = internalNamePrefix + "version"
 	dateSecondName    = internalNamePrefix + "second"
+	dateIdentityName  = internalNamePrefix + "identity"
 	// openDateDuration is the second of a date, and one more for commits in flight and for clock skew.
 	openDateDuration = 2 * time.Second
 	// dateRecordRetention outlasts every commit that was stamped with the record's date.
@@ -34,18 +35,24 @@ const (
 
 // dateRecord states that a caller may have second as the Last-Modified of key at version.
 type dateRecord struct {
-	key     string
-	version quire.Version
-	second  int64
+	key      string
+	version  quire.Version
+	second   int64
+	identity string
+}
+
+// getObjectIdentity is the same for an object that a restore has given another version.
+func getObjectIdentity(info *quire.ObjectInfo) string {
+	return fmt.Sprintf("%d %x", info.ChangeTime.UnixMilli(), info.SHA256[:digestBindingBytes])
 }
 
 func newDateRecord(key string, info *quire.ObjectInfo) dateRecord {
-	return dateRecord{key: key, version: info.Version, second: info.ChangeTime.Unix()}
+	return dateRecord{key: key, version: info.Version, second: info.ChangeTime.Unix(), identity: getObjectIdentity(info)}
 }
 
 // parseDateRecord leaves malformed numbers at 0, which matches no date.
 func parseDateRecord(stored *quire.ObjectInfo) dateRecord {
-	record := dateRecord{key: stored.Metadata[dateKeyName]}
+	record := dateRecord{key: stored.Metadata[dateKeyName], identity: stored.Metadata[dateIdentityName]}
 	record.version, _ = strconv.ParseUint(stored.Metadata[dateVersionName], 10, 64)
 	record.second, _ = strconv.ParseInt(stored.Metadata[dateSecondName], 10, 64)
 	return record
@@ -60,12 +67,12 @@ func getDateRecordPrefix(key string) string {
 func (d dateRecord) addPut(tx *quire.Tx) {
 	version := strconv.FormatUint(d.version, 10)
 	tx.Put(getDateRecordPrefix(d.key)+version, nil, quire.WithContentType(uploadContentType),
-		quire.WithMetadata(map[string]string{dateKeyName: d.key, dateVersionName: version, dateSecondName: strconv.FormatInt(d.second, 10)}))
+		quire.WithMetadata(map[string]string{dateKeyName: d.key, dateIdentityName: d.identity, dateVersionName: version, dateSecondName: strconv.FormatInt(d.second, 10)}))
 }
 
 // coversDate reports whether a caller may have date from a version before current.
 func (d dateRecord) coversDate(current *quire.ObjectInfo, date time.Time) bool {
-	return d.version < current.Version && d.second >= date.Unix()
+	return d.version < current.Version && d.second >= date.Unix() && d.identity != getObjectIdentity(current)
 }
 
 // dateCache holds, by object key, the latest record that this gateway has committed.

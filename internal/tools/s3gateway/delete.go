@@ -107,7 +107,6 @@ func (r *request) deleteBatch(objects []deletedObject) (failures []error, err er
 		infos := results.Stats
 		for index, object := range objects {
 			if failures[index] == nil {
-				r.observeTarget(infos[0])
 				failures[index], infos = r.requireDeleteConditions(object, infos[0]), infos[1:]
 			}
 			if failures[index] == nil {

@@ -139,3 +139,23 @@ func (c *callerCache) addTestCaller(token quire.Token) *caller {
 	c.callers[token.AccessKeyID] = &caller{token: token}
 	return c.callers[token.AccessKeyID]
 }
+
+func TestIdleClientsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		callers, err := connectCallerCache(t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1}).GetClientConfig())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer callers.closeClients()
+		callers.maxIdleClientCount = 2
+		for range 6 {
+			token, err := callers.root.CreateToken(t.Context(), quire.TokenOptions{ReadOnly: true})
+			if err == nil {
+				_, err = callers.getClient(t.Context(), callers.addTestCaller(token))
+			}
+			if err != nil || len(callers.callers) > 3 {
+				t.Fatalf("%d clients with error %v, expected the new one and at most 2 others", len(callers.callers), err)
+			}
+		}
+	})
+}

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
@@ -32,4 +34,15 @@ func TestRestoreKeepsLastModifiedAndMatchesNoDroppedDate(t *testing.T) {
 	f.requireEqual("Last-Modified", f.headObject("live/key").LastModified.Unix(), input.IfModifiedSince.Unix())
 	f.requireCode(discardResult(f.client.GetObject(f.ctx, input)), "NotModified")
 	f.requireModifiedSince(droppedDate)
+}
+
+func TestKnownIssueBackupKeepsANativelyEmptiedBucket(t *testing.T) {
+	knownissue.ExpectFailure(t, "the set of buckets")
+	f := startFixture(t)
+	f.requireNoError(discardResult(f.native.DeletePrefix(f.ctx, "acme/")))
+	options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
+	f.requireNoError(discardResult(backup.Create(f.ctx, f.native, options)))
+	f.requireNoError(discardResult(f.native.DeletePrefix(f.ctx, keyspace.HiddenPrefix+"acme/")))
+	f.requireNoError(discardResult(backup.Restore(f.ctx, f.native, options)))
+	f.requireBuckets(f.client, "acme")
 }

@@ -95,6 +95,13 @@ func TestLateWriteUndoesNoNewerWrite(t *testing.T) {
 	}
 }
 
+// refreshKnownVersion makes a write that a new gateway refuses if it counts as stalled.
+func (f *fixture) refreshKnownVersion() {
+	if _, err := f.client.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("absent")}); err != nil {
+		f.requireCode(err, "ServiceUnavailable")
+	}
+}
+
 func checkLateWrite(t *testing.T, writes [2]writeFunc, isDisconnectVisible bool) {
 	f := startFixture(t, withCommitDelays)
 	f.putObject("key", []byte("old"))
@@ -105,6 +112,7 @@ func checkLateWrite(t *testing.T, writes [2]writeFunc, isDisconnectVisible bool)
 		f.config.StallThreshold = time.Nanosecond
 	}
 	f.startGateway()
+	f.refreshKnownVersion()
 	connections := make(chan net.Conn, 1)
 	stalledClient := s3.New(f.client.Options(), func(options *s3.Options) {
 		options.HTTPClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
@@ -157,9 +165,10 @@ func TestPutThatStallsBeforeItsSnapshotUndoesNoDelete(t *testing.T) {
 		}}, err
 	}
 	f.startGateway()
+	f.refreshKnownVersion()
 	f.putObject("first", nil)
 	result := make(chan error, 1)
-	go func() { result <- newPutWrite("late")(f.ctx, f.client, nil) }()
+	go func() { result <- newPutWrite(strings.Repeat("late", 100_000))(f.ctx, f.client, nil) }()
 	<-stalled.Done()
 	f.putNativeObjects("acme/key")
 	f.requireNoError(discardResult(f.native.Delete(f.ctx, "acme/key")))

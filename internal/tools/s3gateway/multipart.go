@@ -142,7 +142,6 @@ func (r *request) newPartPreparation(upload *multipartUpload, partNumber int) fu
 		if results.Stats[0] == nil {
 			return s3err.GetNoSuchUploadErr(upload.id)
 		}
-		r.observeTarget(results.Stats[1])
 		return nil
 	}
 }
@@ -226,7 +225,10 @@ func newPartAttributes() attributes {
 // findPart returns the upload and the part number that the request names.
 func (r *request) findPart() (upload *multipartUpload, partNumber int, err error) {
 	if partNumber, err = r.parsePartNumber(); err == nil {
-		upload, err = r.findUpload(r.client)
+		tx := r.client.Begin()
+		defer tx.Rollback()
+		upload, err = r.findUpload(tx)
+		r.observeSnapshot(tx)
 	}
 	return upload, partNumber, err
 }

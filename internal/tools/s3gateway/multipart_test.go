@@ -269,3 +269,16 @@ func TestRequestsThatOverlapACompletionSeeOneState(t *testing.T) {
 		f.requireNoError(requests.Wait())
 	}
 }
+
+func TestCompletionFailsIfAPartIsReplacedDuringIt(t *testing.T) {
+	f := startFixture(t, withCommitDelays)
+	completion, stalledClient := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("key")}, []byte("old")), f.client
+	f.startGateway()
+	delay, result := f.commits.DelayNextCommit(f.ctx), make(chan error, 1)
+	go func() { result <- completeKey(f.ctx, stalledClient, completion) }()
+	delay.WaitForCommit()
+	f.requireNoError(newPartWrite("new")(f.ctx, f.client, completion))
+	delay.ReleaseCommit()
+	f.requireCode(<-result, "InvalidPart")
+	f.requireCode(discardResult(f.copyObject("%FEhidden/acme/.quire-s3/parts/"+*completion.UploadId+"/00001", "copy")), "InvalidBucketName")
+}

@@ -12,7 +12,6 @@ import (
 	"hash"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/middlewares"
@@ -35,8 +34,6 @@ const (
 type payload struct {
 	source          io.Reader
 	size, readBytes int64
-	// readTime is when the latest read ended.
-	readTime time.Time
 	// md5Input is md5, or a writer that feeds it.
 	md5       hash.Hash
 	md5Input  io.Writer
@@ -135,7 +132,6 @@ func getHashType(algorithm types.ChecksumAlgorithm) utils.HashType {
 // Read returns io.EOF only after exactly p.size bytes.
 func (p *payload) Read(buffer []byte) (int, error) {
 	count, err := p.source.Read(buffer[:min(len(buffer), maxReadBytes)])
-	p.readTime = time.Now()
 	_, _ = p.md5Input.Write(buffer[:count])
 	if p.readBytes += int64(count); p.readBytes > p.size || errors.Is(err, io.EOF) && p.readBytes < p.size {
 		return 0, errIncompleteBody
@@ -177,24 +173,16 @@ func (p *payload) readContent() (*receivedBody, error) {
 	return body, err
 }
 
-// receiveContent is source.readContent. Its duration is the caller's own, and so is no stall.
-func (r *request) receiveContent(source *payload) (*receivedBody, error) {
-	startTime := time.Now()
-	body, err := source.readContent()
-	r.guard.ReceiveTime = r.guard.ReceiveTime.Add(time.Since(startTime))
-	return body, err
-}
-
 // receiveBody reads and verifies source. The caller has reserved its buffers, and releases the upload.
 func (r *request) receiveBody(source *payload) (*receivedBody, error) {
+	source.source = r.trackProgress(source.source)
 	if source.size <= maxSmallBodyBytes {
-		return r.receiveContent(source)
+		return source.readContent()
 	}
 	upload, err := r.uploadPayload(source)
 	if err != nil {
 		return nil, err
 	}
-	r.guard.ReceiveTime, r.knownVersion = source.readTime, 0
 	body := &receivedBody{upload: upload, sha256: upload.SHA256}
 	if body.digests, err = source.verifyDigests(upload.SHA256); err != nil {
 		upload.Release()
@@ -231,7 +219,8 @@ func (r *request) readDocument(source *payload, document any) error {
 	if err := r.resources.reserveBuffers(r.ctx, getDocumentBytes(source.size)); err != nil {
 		return err
 	}
-	body, err := r.receiveContent(source)
+	source.source = r.trackProgress(source.source)
+	body, err := source.readContent()
 	if err == nil && (bytes.Count(body.content, []byte("<")) > maxDocumentTagCount || xml.Unmarshal(body.content, document) != nil) {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}

@@ -41,7 +41,7 @@ type request struct {
 	resources   resources
 	// guard is nil for the expiry of uploads, which has no caller.
 	guard *latewrite.Guard
-	// knownVersion was committed before the request arrived. It is 0 after an upload, which may outlast it.
+	// knownVersion was committed while the caller was still waiting.
 	knownVersion quire.Version
 }
 
@@ -50,7 +50,8 @@ func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *reques
 		ctx: ctx, server: server, exchange: exchange, wire: newWireReader(exchange), startTime: time.Now(),
 		id: strconv.FormatUint(rand.Uint64(), 16), resources: resources{server: server},
 	}
-	r.guard = &latewrite.Guard{Connection: r.wire.connection, StallThreshold: server.stallThreshold, ReceiveTime: r.startTime}
+	r.guard = &latewrite.Guard{Connection: r.wire.connection, StallThreshold: server.stallThreshold}
+	r.guard.BeginStep()
 	r.knownVersion = server.knownVersion.Load()
 	// SDKs take the names of metadata from the headers, with their case.
 	exchange.Response().Header.DisableNormalizing()

@@ -150,7 +150,7 @@ func (r *request) hasPayload() bool {
 // validateObjectName checks that bucket and key form a Quire key that S3 callers may use.
 func validateObjectName(bucket, key string) error {
 	switch maxBytes := quire.MaxKeyBytes - len(bucket) - 1; {
-	case bucket == "":
+	case bucket == "" || !utf8.ValidString(bucket):
 		return s3err.GetBucketErr(s3err.ErrInvalidBucketName, bucket)
 	case key == "" || !utf8.ValidString(key):
 		return newInvalidArgumentError("The key %q is empty or is not UTF-8.", key)

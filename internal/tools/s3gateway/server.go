@@ -82,6 +82,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	callers.maxIdleClientCount = int(bufferBytes / bufferBytesPerClient)
 	return &Server{
 		logger:            logger,
 		heartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),

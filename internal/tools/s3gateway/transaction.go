@@ -3,15 +3,19 @@ package s3gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // transactionTimeout bounds the retries after conflicts.
 const transactionTimeout = 30 * time.Second
+
+const versionSampleInterval = 3 * time.Second
 
 var errStalled = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The write was delayed, and a newer one may have overtaken it. Send it again.")
 
@@ -52,7 +56,7 @@ func (r *request) checkAttempt(ctx context.Context, tx *quire.Tx) error {
 	if err := r.guard.CheckAttempt(ctx); err != nil {
 		return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "%s", errcode.From(err).Message)
 	}
-	if r.guard.HasStalled() && r.knownVersion != 0 && r.knownVersion < snapshot {
+	if r.guard.HasStalled() && r.knownVersion < snapshot {
 		return errStalled
 	}
 	return nil
@@ -73,9 +77,38 @@ func (r *request) commitAtKnownVersion(ctx context.Context, function transaction
 	return result, err
 }
 
-// observeTarget takes an object that the transaction replaces or deletes, or nil for an absent one.
-func (r *request) observeTarget(info *quire.ObjectInfo) {
-	if info != nil {
-		r.guard.ObserveTarget(info.ChangeTime)
+// trackedReader reads a body for a write. A wait for source is no stall, and a gap between two reads may be one.
+type trackedReader struct {
+	request *request
+	source  io.Reader
+	// sampledVersion, unless it is 0, was the latest at sampleTime.
+	sampledVersion quire.Version
+	sampleTime     time.Time
+}
+
+func (r *request) trackProgress(source io.Reader) io.Reader {
+	return &trackedReader{request: r, source: source, sampleTime: time.Now()}
+}
+
+// Read keeps the request's knownVersion within the conflict window. It uses a sample only after the transfer
+// has continued for another interval, in which a disconnect before the sample would have shown.
+func (t *trackedReader) Read(buffer []byte) (int, error) {
+	r := t.request
+	if time.Since(t.sampleTime) > versionSampleInterval {
+		r.knownVersion = max(r.knownVersion, t.sampledVersion)
+		if results, err := r.client.Read(r.ctx, quire.Reads{}); err == nil {
+			t.sampledVersion = results.Version
+		}
+		t.sampleTime = time.Now()
+	}
+	r.guard.EndStep()
+	defer r.guard.BeginStep()
+	return t.source.Read(buffer)
+}
+
+// observeSnapshot advances r.knownVersion to the snapshot of a read that tx has made, unless it came late.
+func (r *request) observeSnapshot(tx *quire.Tx) {
+	if snapshot := keyspace.GetEmbeddedSnapshot(tx.ID()); time.Since(r.startTime) < r.server.stallThreshold {
+		r.knownVersion = max(r.knownVersion, snapshot)
 	}
 }

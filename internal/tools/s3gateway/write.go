@@ -68,7 +68,6 @@ func (t *writeTarget) prepareWrite(ctx context.Context, tx *quire.Tx, metadata m
 	if marker != nil && t.request.isMarker(marker) && marker.ContentType == markerContentType {
 		tx.Delete(marker.Key)
 	}
-	t.request.observeTarget(current)
 	recordReplacedTime(metadata, current)
 	return t.request.requireConditions(t.conditions, current)
 }
