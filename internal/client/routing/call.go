@@ -30,14 +30,9 @@ const (
 	// transferTimeFactor covers the unmeasured gaps between the frames of a saturated connection.
 	transferTimeFactor = 2
 
-	minRetryBackoff  = 5 * time.Millisecond
-	maxRetryBackoff  = 250 * time.Millisecond
-	maxBudgetBackoff = 2 * time.Second
-	// After a lasting refusal a call starts no attempt in the last giveUpMargin of its timeout, or in the
-	// last three quarters of a shorter one. Those in flight get lastAttemptTimeout to end, so that none is
-	// abandoned with an unknown effect. With the default timeout that is a definite refusal within 5 s.
-	giveUpMargin       = 7500 * time.Millisecond
-	lastAttemptTimeout = 2200 * time.Millisecond
+	minRetryBackoff    = 5 * time.Millisecond
+	maxRetryBackoff    = 250 * time.Millisecond
+	maxBudgetBackoff   = 2 * time.Second
 	maxCostlyLossCount = 2
 	// maxReportedFailures limits the gateways that one error message names.
 	maxReportedFailures = 3
@@ -95,9 +90,9 @@ type call[Request, Response any] struct {
 	inlineRecords [1]attemptRecord
 	deadline      time.Time
 	hedgeTime     time.Time
-	// giveUpTime is zero until a lasting refusal.
-	giveUpTime time.Time
-	lossCount  int
+	// lastingRefusalTime is when a gateway last began to give lasting refusals, or zero.
+	lastingRefusalTime time.Time
+	lossCount          int
 	// The values of options.Progress and of the newest gateway's successCount at the last check.
 	seenProgress, seenSuccessCount uint64
 	response                       *Response
@@ -154,17 +149,18 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 // ended or the client is closed.
 func (c *call[Request, Response]) runAttempts(target *Gateway) {
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRetryBackoff), maxRetryBackoff) {
-		var budget *retryBudget
+		var overloaded *Gateway
 		if target != nil {
 			response, err := c.send(c.ctx, target.peer, c.request)
 			if isFinal := c.endAttempt(target, response, err); isFinal {
 				return
 			}
 			if errcode.Has(err, errcode.Overloaded) {
-				budget, backoff = &target.budget, max(backoff, minRetryBackoff)
+				overloaded, backoff = target, max(backoff, minRetryBackoff)
 			}
 		}
-		if !c.waitForRetry(backoff, budget) {
+		failover, mayRetry := c.waitForRetry(backoff, overloaded)
+		if !mayRetry {
 			return
 		}
 		c.mutex.Lock()
@@ -176,23 +172,43 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 			<-c.ctx.Done()
 			return
 		}
-		if budget != nil && c.options.IsForHome && !c.records[c.findRecord(target)].isInFlight {
+		switch {
+		case failover != nil && c.findRecord(failover) < 0:
+			target = failover
 			c.beginAttempt(target)
-		} else {
+		case overloaded != nil && c.options.IsForHome && !c.records[c.findRecord(target)].isInFlight:
+			c.beginAttempt(target)
+		default:
 			target = c.beginNextAttempt()
 		}
 		c.mutex.Unlock()
 	}
 }
 
-// waitForRetry returns false if the call has ended. budget is that of an overloaded gateway, or nil.
-func (c *call[Request, Response]) waitForRetry(backoff time.Duration, budget *retryBudget) bool {
+// waitForRetry returns false if the call has ended. overloaded is the gateway that has just refused for
+// its load, or nil. While the budget is empty, the next attempt must go to failover.
+func (c *call[Request, Response]) waitForRetry(backoff time.Duration, overloaded *Gateway) (failover *Gateway, mayRetry bool) {
 	for ; lifetime.Sleep(c.ctx, lifetime.AddJitter(backoff)) && !c.router.IsClosed(); backoff = min(4*backoff, maxBudgetBackoff) {
-		if budget == nil || c.router.takeRetry(budget) {
-			return true
+		if overloaded == nil || c.router.takeRetry(&overloaded.budget) {
+			return nil, true
+		}
+		if failover = c.pickFailover(overloaded); failover != nil {
+			return failover, true
 		}
 	}
-	return false
+	return nil, false
+}
+
+// pickFailover returns an untried commit gateway without a recent overload, or nil.
+func (c *call[Request, Response]) pickFailover(overloaded *Gateway) *Gateway {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.options.IsForHome && overloaded.IsUsable() {
+		return nil
+	}
+	return c.router.pickBest(func(candidate *Gateway) bool {
+		return candidate.getRank() == rankCommitGateway && !candidate.hasRecentOverload() && c.findRecord(candidate) < 0
+	})
 }
 
 func (c *call[Request, Response]) findRecord(target *Gateway) int {
@@ -279,16 +295,20 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 		return true
 	}
 	code := errcode.From(err).Code
+	if code == errcode.Overloaded {
+		target.overloadTime.Store(new(time.Now()))
+	}
 	isUnknown := errors.Is(err, transport.ErrNoReply) || code == errcode.OutcomeUnknown || code == errcode.Internal
 	c.options.HasUnknownEffect = c.options.HasUnknownEffect || isUnknown
 	if c.ctx.Err() != nil {
 		return true
 	}
+	if errcode.From(err).IsLasting && (record.err == nil || !errcode.From(record.err).IsLasting) {
+		c.lastingRefusalTime = time.Now()
+	}
 	record.err = err
-	if timeout := c.router.timeout; errcode.From(err).IsLasting && c.giveUpTime.IsZero() {
-		margin := min(giveUpMargin, timeout*3/4)
-		c.giveUpTime = c.deadline.Add(-margin)
-		c.deadline = c.deadline.Add(min(0, lastAttemptTimeout-min(margin, time.Until(c.deadline))))
+	if isReply(err) && (code == errcode.Unavailable || code == errcode.OutcomeUnknown) && !target.isAdvertised.Load() {
+		target.peer.RetireConnections(minRedialInterval)
 	}
 	if c.options.IsCostly && errors.Is(err, transport.ErrNoReply) {
 		c.lossCount++
@@ -332,11 +352,12 @@ func (c *call[Request, Response]) beginHedge() *Gateway {
 	if progress := c.options.Progress; progress != nil && progress.Load() != c.seenProgress {
 		c.seenProgress, c.deadline = progress.Load(), now.Add(c.router.timeout)
 	}
-	if !now.Before(c.deadline) {
+	remainingTime := c.getRemainingTime(now)
+	if remainingTime <= 0 {
 		c.cancel()
 		return nil
 	}
-	c.timer.Reset(min(checkInterval, c.deadline.Sub(now)))
+	c.timer.Reset(min(checkInterval, remainingTime))
 	if !c.isHedgeDue(now) || c.isGivingUp(now) {
 		return nil
 	}
@@ -355,10 +376,6 @@ func (c *call[Request, Response]) discountTransferTime(now time.Time) {
 	discount := transferTimeFactor * c.meter.TakeTransferTime(c.router.timeout+c.options.ServerWait)
 	c.deadline = c.deadline.Add(min(discount, now.Add(c.router.timeout+c.options.ServerWait).Sub(c.deadline)))
 	c.hedgeTime = c.hedgeTime.Add(min(discount, now.Sub(c.hedgeTime)))
-}
-
-func (c *call[Request, Response]) isGivingUp(now time.Time) bool {
-	return !c.giveUpTime.IsZero() && now.After(c.giveUpTime)
 }
 
 // isHedgeDue reports whether the newest attempt has stalled. It requires c.mutex.
@@ -388,7 +405,7 @@ func (c *call[Request, Response]) buildError(ctx context.Context) error {
 	failure := errcode.New(errcode.Unavailable, "no progress within the timeout of %v", c.router.timeout)
 	if ctx.Err() != nil {
 		failure.Message = ctx.Err().Error()
-	} else if c.isGivingUp(time.Now()) {
+	} else if c.isOutageLasting() {
 		failure.Message = "the reachable nodes have long had no leader"
 	}
 	var details []string

@@ -19,6 +19,10 @@ const (
 	minProbeInterval     = time.Second
 	maxProbeInterval     = 8 * time.Second
 	probeTimeout         = time.Second
+	// minRedialInterval spaces the connections to an address that may be a load balancer.
+	minRedialInterval = time.Second
+	// overloadDuration is how long a gateway counts as overloaded after such a refusal.
+	overloadDuration = 2 * maxBudgetBackoff
 	// otherMemberInterval spaces a client's attempts at other members while commit gateways are reachable.
 	otherMemberInterval = 50 * time.Millisecond
 	// After commitGatewayAttemptCount gateways have failed a call, it alternates between commit gateways
@@ -57,6 +61,15 @@ type Gateway struct {
 	// successCount distinguishes a busy gateway from a stalled one.
 	successCount atomic.Uint64
 	budget       retryBudget
+	// overloadTime is the time of the last overloaded reply, or nil.
+	overloadTime atomic.Pointer[time.Time]
+	// isAdvertised is set if the address is known to be that of one member.
+	isAdvertised atomic.Bool
+}
+
+func (g *Gateway) hasRecentOverload() bool {
+	overloadTime := g.overloadTime.Load()
+	return overloadTime != nil && time.Since(*overloadTime) < overloadDuration
 }
 
 // GetPeer returns the connections to g.
@@ -113,12 +126,15 @@ func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
 			addGateway(endpoint.Address, rankOther)
 		}
 	}
-	seedRank := rankOther
+	advertisedCount, seedRank := len(list.all), rankOther
 	if len(endpoints) == 0 {
 		seedRank = rankCommitGateway
 	}
 	for _, address := range r.seeds {
 		addGateway(address, seedRank)
+	}
+	for index, target := range list.all {
+		target.isAdvertised.Store(index < advertisedCount)
 	}
 	r.list.Store(list)
 }

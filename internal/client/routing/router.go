@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,12 @@ func NewRouter(pool *transport.Pool, tasks *lifetime.Group, seeds []string, time
 // Connect waits for an answer of one seed, and then keeps discovering nodes if shouldDiscover.
 func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 	response, err := r.fetchEndpoints(ctx)
+	if errcode.Has(err, errcode.Unauthenticated) && len(r.seeds) > 1 {
+		// The seed that refused may belong to another cluster.
+		if response = r.queryAllSeeds(ctx); response != nil {
+			err = nil
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -67,6 +74,23 @@ func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 		r.tasks.Start(r.runLocation)
 	}
 	return nil
+}
+
+// queryAllSeeds returns the first answer within probeTimeout, or nil.
+func (r *Router) queryAllSeeds(ctx context.Context) *quirev1.GetEndpointsResponse {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var first atomic.Pointer[quirev1.GetEndpointsResponse]
+	var queries sync.WaitGroup
+	for _, target := range r.list.Load().all {
+		queries.Go(func() {
+			if response, err := api.GetEndpoints.Call(ctx, target.peer, &quirev1.GetEndpointsRequest{}); err == nil && first.CompareAndSwap(nil, response) {
+				cancel()
+			}
+		})
+	}
+	queries.Wait()
+	return first.Load()
 }
 
 // IsClosed reports whether the client's tasks have been stopped.

@@ -20,6 +20,10 @@ func (s *Server) getBackend() (*Backend, error) {
 // Authenticate returns the caller of request. key is nil on a cluster without a key, where a request
 // without a credential is from root.
 func (s *Server) Authenticate(request *http.Request, key *auth.ClusterKey) (auth.Principal, error) {
+	// The refusal of another cluster's credential would end the call instead of moving it to another node.
+	if err := s.framed.CheckExpectedCluster(request); err != nil {
+		return auth.Principal{}, err
+	}
 	switch credential := auth.GetBearerCredential(request.Header); {
 	case auth.ExtractAccessKeyID(credential) != "":
 		backend, err := s.getBackend()

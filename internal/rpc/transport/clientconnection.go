@@ -39,6 +39,7 @@ type clientConnection struct {
 	socket          net.Conn // nil while dialing
 	serverClusterID string
 	closeCause      error // nil while open
+	isRetired       bool
 	lastCallID      uint64
 	// Whoever removes a call from calls, other than its caller, must send it one result.
 	calls     map[uint64]*outgoingCall

@@ -98,6 +98,9 @@ func (c *clientConnection) advanceLivenessLocked() (shouldPing bool, closeCause 
 	if c.closeCause != nil {
 		return false, c.closeCause
 	}
+	if c.isRetired && len(c.calls) == 0 {
+		return false, errIdle
+	}
 	if !state.isExpectingBytes && len(c.calls) == 0 {
 		if state.isTicking {
 			state.isTicking, state.idleDeadline = false, time.Now().Add(idleTimeout)

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ type Peer struct {
 	mutex sync.Mutex
 	// probeDeadline is when the pool stops redialing a silent peer that nobody has asked for.
 	probeDeadline time.Time
+	// retiredConnections take no new calls.
+	retiredConnections []*clientConnection
 }
 
 // dialFailure is the result of the last dial, if it failed.
@@ -79,16 +82,15 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 	meter, _ := ctx.Value(transferMeterKey{}).(*TransferMeter)
 	err := p.useConnection(method.lane, func(connection *clientConnection) (err error) {
 		if err = connection.waitUntilDialed(ctx); err == nil {
-			if call, err = connection.startCall(method.id, request, requestBytes); err != nil {
-				meter.addCall(connection, unqueuedCallID)
-			}
+			call, err = connection.startCall(method.id, request, requestBytes)
+			// A request that finds the send queue full stays metered, since its retry waits for the link.
+			meter.addCall(connection)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, newNotSentError(method.name, p.target, err).withContextError(ctx.Err())
 	}
-	meter.addCall(call.connection, call.id)
 	defer meter.removeCall(call.connection)
 	reply, err := call.waitForReply(ctx)
 	switch {
@@ -163,6 +165,10 @@ func (p *Peer) startConnectionLocked(lane Lane, isProbe bool) *clientConnection 
 func (p *Peer) removeConnection(connection *clientConnection, cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if connection.isRetired {
+		p.retiredConnections = slices.DeleteFunc(p.retiredConnections, func(retired *clientConnection) bool { return retired == connection })
+		return
+	}
 	now, wasEstablished := time.Now(), connection.isEstablished.Load()
 	if !wasEstablished {
 		p.recordDialFailureLocked(now, cause)
@@ -204,5 +210,5 @@ func (p *Peer) appendConnections(connections []*clientConnection) []*clientConne
 			connections = append(connections, connection)
 		}
 	}
-	return connections
+	return append(connections, p.retiredConnections...)
 }

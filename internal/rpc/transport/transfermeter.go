@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -11,24 +10,24 @@ import (
 const (
 	// transferReportInterval is how long a server waits for payload bytes before it tells the caller.
 	transferReportInterval = 50 * time.Millisecond
-	// unqueuedCallID places a request that found the send queue full behind all others.
-	unqueuedCallID = math.MaxUint64
+	// maxEncodingTime is how much later a request may start and still be queued first.
+	maxEncodingTime = 2 * time.Second
 )
 
 // transferState sums the time that the two ends of a connection have waited for payload bytes that then arrived.
 type transferState struct {
 	requestTime, replyTime time.Duration
-	// requestCallID is the call that last added to requestTime.
-	requestCallID uint64
-	// replyCallStart is the start of the call that last added to replyTime.
-	replyCallStart time.Time
+	// The starts of the calls that last added to requestTime and replyTime.
+	requestCallStart, replyCallStart time.Time
 }
 
 func (c *clientConnection) addRequestTime(callID uint64, duration time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.transfer.requestTime += duration
-	c.transfer.requestCallID = callID
+	if call := c.calls[callID]; call != nil {
+		c.transfer.requestCallStart = call.startTime
+	}
 }
 
 func (c *clientConnection) addReplyTime(progress payloadProgress) {
@@ -57,7 +56,6 @@ type TransferMeter struct {
 
 type meteredCall struct {
 	connection *clientConnection
-	id         uint64
 	startTime  time.Time
 	seen       transferState
 }
@@ -81,7 +79,7 @@ func (m *TransferMeter) TakeTransferTime(maxHandlerTime time.Duration) (longest 
 		call := &m.calls[index]
 		state := call.connection.getTransferState()
 		var duration time.Duration
-		if state.requestCallID <= call.id {
+		if state.requestCallStart.Sub(call.startTime) <= maxEncodingTime {
 			duration += state.requestTime - call.seen.requestTime
 		}
 		if state.replyCallStart.Sub(call.startTime) <= maxHandlerTime {
@@ -93,14 +91,14 @@ func (m *TransferMeter) TakeTransferTime(maxHandlerTime time.Duration) (longest 
 }
 
 // addCall replaces any earlier call on connection. A nil meter is allowed.
-func (m *TransferMeter) addCall(connection *clientConnection, id uint64) {
+func (m *TransferMeter) addCall(connection *clientConnection) {
 	if m == nil {
 		return
 	}
 	m.removeCall(connection)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.calls = append(m.calls, meteredCall{connection: connection, id: id, startTime: time.Now(), seen: connection.getTransferState()})
+	m.calls = append(m.calls, meteredCall{connection: connection, startTime: time.Now(), seen: connection.getTransferState()})
 }
 
 // removeCall allows a nil meter.

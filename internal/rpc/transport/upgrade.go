@@ -56,6 +56,16 @@ func (i identity) checkExpected(expected identity) error {
 	}
 }
 
+// CheckExpectedCluster returns Unavailable if request names another cluster. It may precede authentication,
+// and so does not reveal the server's own.
+func (s *Server) CheckExpectedCluster(request *http.Request) error {
+	expected := identity{clusterID: request.Header.Get(clusterIDHeader)}
+	if s.identity.Load().checkExpected(expected) != nil {
+		return errcode.New(errcode.Unavailable, "the address is served by another cluster, expected cluster %.100s", expected.clusterID)
+	}
+	return nil
+}
+
 type refusalBody struct {
 	Code    errcode.Code `json:"code"`
 	Message string       `json:"message"`

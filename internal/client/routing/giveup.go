@@ -1,0 +1,58 @@
+package routing
+
+import (
+	"errors"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// After a lasting refusal a call starts no attempt in the last giveUpMargin of its timeout, or in the
+// last three quarters of a shorter one. Those in flight get lastAttemptTimeout to end, so that none is
+// abandoned with an unknown effect. With the default timeout that is a definite refusal within 5 s.
+const (
+	giveUpMargin       = 7500 * time.Millisecond
+	lastAttemptTimeout = 2200 * time.Millisecond
+)
+
+// isReply reports whether a node's handler returned err.
+func isReply(err error) bool {
+	return err != nil && !errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrNoReply)
+}
+
+// isOutageLasting reports whether every reachable gateway of the call, and at least one, has given a
+// lasting refusal. Otherwise those that did may merely be isolated. It requires c.mutex.
+func (c *call[Request, Response]) isOutageLasting() bool {
+	if c.lastingRefusalTime.IsZero() {
+		return false
+	}
+	for _, record := range c.records {
+		isAwaited := record.err == nil && record.gateway.peer.IsHealthy()
+		if isAwaited || errcode.Has(record.err, errcode.Overloaded) || isReply(record.err) && !errcode.From(record.err).IsLasting {
+			return false
+		}
+	}
+	return true
+}
+
+// getGiveUpTime returns the time after which a call with a lasting refusal starts no attempt.
+func (c *call[Request, Response]) getGiveUpTime() time.Time {
+	margin := lastAttemptTimeout
+	if c.isOutageLasting() {
+		margin = giveUpMargin
+	}
+	return c.deadline.Add(-min(margin, c.router.timeout*3/4))
+}
+
+func (c *call[Request, Response]) isGivingUp(now time.Time) bool {
+	return !c.lastingRefusalTime.IsZero() && now.After(c.getGiveUpTime())
+}
+
+// getRemainingTime returns the time until the attempts in flight are abandoned.
+func (c *call[Request, Response]) getRemainingTime(now time.Time) time.Duration {
+	if !c.isOutageLasting() {
+		return c.deadline.Sub(now)
+	}
+	return min(c.deadline.Sub(now), max(c.getGiveUpTime().Sub(now), c.lastingRefusalTime.Sub(now))+lastAttemptTimeout)
+}
