@@ -149,7 +149,8 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 		checkpoint, changeCount = l.selectCheckpointLocked(isPeriodic)
 		stateBytes = l.getStateBytesLocked(checkpoint.Bindings)
 		manifest.Through, manifest.ObjectCount, manifest.IsReplacement = checkpoint.Through, checkpoint.Bindings.GetCount(), !l.isServing
-		if changeCount == l.persistedChangeCount {
+		// The manifest lists the segments of later rounds too, so the table must know their documents.
+		if changeCount == l.persistedChangeCount && changeCount == l.changeCount {
 			manifest.Bindings, manifest.ContentTable = l.manifest.Bindings, l.manifest.ContentTable
 		} else {
 			encodeBindings, encodedTable = checkpoint.Bindings.Encode, l.tracker.AppendEncoding(nil)
