@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,9 +12,13 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 )
+
+// streamedSizeDivisor scales a streamed body in a backfillBatch, which reads only its descriptor.
+const streamedSizeDivisor = 256
 
 // backfillBatch names missing documents by keys that bind them at a version.
 type backfillBatch struct {
@@ -42,69 +45,92 @@ func (l *lineage) runBackfill(ctx context.Context) {
 		if hasWork && l.progress.backfillStartTime.IsZero() {
 			l.progress.backfillStartTime, l.progress.backfilledCount = time.Now(), 0
 		}
+		lastFailure := l.deferred.lastFailure
 		l.mutex.Unlock()
 		if !hasWork {
-			retries = backoff{}
+			if lastFailure == nil {
+				retries = backoff{}
+			}
 			continue
 		}
-		if err := l.runBackfillPass(ctx, start, missing); err == nil {
+		hasFullQueue, err := l.runBackfillPass(ctx, start, missing)
+		if err = cmp.Or(err, lastFailure); err == nil && !hasFullQueue {
 			retries = backoff{}
 			lifetime.Sleep(ctx, roundInterval)
-		} else if retries.sleep(ctx) {
+		} else if retries.sleep(ctx) && err != nil {
 			l.partition.logger.Warn("the text index waits for unreadable bodies", "error", err)
 		}
 		l.backfillSignal.Send()
 	}
 }
 
-// runBackfillPass tokenizes the documents of unseen that a key binds, and abandons the others.
-func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint, unseen *roaring.Bitmap) error {
+// runBackfillPass tokenizes or defers the documents of unseen that a key binds, and abandons the others.
+// hasFullQueue is set if a document stays missing since the queue of its tenant is full.
+func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint, unseen *roaring.Bitmap) (hasFullQueue bool, err error) {
+	// A postponed document stays in unseen, since the tenant of another of its keys may have capacity.
+	postponed := roaring.New()
+	postponeDocument := func(binding bindings.Binding) (isPostponed bool) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if isPostponed = l.deferred.documents.Contains(binding.Document) && !l.deferred.hasCapacity(getTenant(binding.Key)); isPostponed {
+			postponed.Add(binding.Document)
+		}
+		return isPostponed
+	}
 	var workers errgroup.Group
 	for remaining := l.keyRange; !remaining.IsEmpty() && !unseen.IsEmpty(); {
-		if err := l.acquireTokenizerSlot(ctx, l.host.backfillSlots); err != nil {
-			return cmp.Or(workers.Wait(), err)
+		if err = l.waitForSegmentMemory(ctx); err == nil {
+			err = l.host.backfillSlots.acquire(ctx)
+		}
+		if err != nil {
+			return false, cmp.Or(workers.Wait(), err)
 		}
 		var batch backfillBatch
-		batch, remaining = selectBackfillBatch(l.getCheckpoint(), remaining, unseen)
+		batch, remaining = selectBackfillBatch(l.getCheckpoint(), remaining, unseen, postponeDocument)
 		workers.Go(func() error {
 			defer l.host.backfillSlots.release()
 			return l.backfillDocuments(ctx, batch)
 		})
 	}
+	unseen.AndNot(postponed)
 	l.mutex.Lock()
 	l.tracker.AbandonDocuments(start, unseen)
+	l.deferred.removeDocuments(roaring.AndNot(unseen, l.tracker.SelectLiveDocuments(unseen)))
 	l.publishTextLocked(false)
 	l.mutex.Unlock()
-	return workers.Wait()
+	return !postponed.IsEmpty(), workers.Wait()
 }
 
-// acquireTokenizerSlot also waits until there is memory for another segment.
-func (l *lineage) acquireTokenizerSlot(ctx context.Context, slots semaphore) error {
+// waitForSegmentMemory waits until there is memory for another segment. It fails only when ctx ends.
+func (l *lineage) waitForSegmentMemory(ctx context.Context) error {
 	for l.waitForMemoryBudget(ctx) {
 		l.mutex.Lock()
 		hasMemory := l.getSegmentMemoryBytesLocked() < maxBackfillMemoryBytes
 		l.mutex.Unlock()
-		if hasMemory {
-			return slots.acquire(ctx)
-		}
-		if !lifetime.Sleep(ctx, memoryPollInterval) {
+		if hasMemory || !lifetime.Sleep(ctx, memoryPollInterval) {
 			break
 		}
 	}
 	return ctx.Err()
 }
 
-// selectBackfillBatch moves the first documents of keyRange from unseen into a batch, and returns
-// the part of keyRange that it has not examined.
-func selectBackfillBatch(checkpoint coverage.Checkpoint, keyRange keyspace.Range, unseen *roaring.Bitmap) (batch backfillBatch, remaining keyspace.Range) {
+// selectBackfillBatch moves the first documents of keyRange from unseen into a batch, except where postponeDocument
+// returns true. It returns the part of keyRange that it has not examined.
+func selectBackfillBatch(
+	checkpoint coverage.Checkpoint, keyRange keyspace.Range, unseen *roaring.Bitmap, postponeDocument func(bindings.Binding) bool,
+) (batch backfillBatch, remaining keyspace.Range) {
 	batch.version = checkpoint.Through
 	var byteCount uint64
 	checkpoint.Bindings.Scan(batch.version, keyRange, func(binding bindings.Binding) bool {
-		if binding.Document == 0 || !unseen.CheckedRemove(binding.Document) {
+		if !unseen.Contains(binding.Document) || postponeDocument(binding) {
 			return true
 		}
+		unseen.Remove(binding.Document)
 		key := strings.Clone(binding.Key)
 		batch.keys, batch.documents, batch.sizes = append(batch.keys, key), append(batch.documents, binding.Document), append(batch.sizes, binding.Size)
+		if binding.Size > maxBufferedBodyBytes {
+			binding.Size /= streamedSizeDivisor
+		}
 		if byteCount += binding.Size; len(batch.keys) < maxBatchDocumentCount && byteCount < maxBatchBytes {
 			return !unseen.IsEmpty()
 		}
@@ -122,18 +148,21 @@ func (l *lineage) backfillDocuments(ctx context.Context, batch backfillBatch) er
 	if err != nil {
 		return fmt.Errorf("read %d descriptors at version %d: %w", len(batch.keys), batch.version, err)
 	}
-	jobs := make([]tokenizerJob, len(entries))
+	var jobs []tokenizerJob
+	l.mutex.Lock()
+	l.tracker.MarkQueued(roaring.BitmapOf(batch.documents...))
 	for index, entry := range entries {
-		jobs[index] = tokenizerJob{document: batch.documents[index], size: batch.sizes[index], descriptor: entry.Descriptor}
+		job := tokenizerJob{document: batch.documents[index], isBackfill: true, size: batch.sizes[index], descriptor: entry.Descriptor}
+		var descriptor object.Descriptor
+		if descriptor.DecodeHeader(job.descriptor) == nil && !isDeferred(&descriptor) && !l.deferred.documents.Contains(job.document) {
+			jobs = append(jobs, job)
+		} else if !l.deferJobLocked(batch.keys[index], job) {
+			l.tracker.MarkMissing(job.document)
+		}
 	}
-	slices.SortFunc(jobs, func(a, b tokenizerJob) int { return cmp.Compare(a.document, b.document) })
-	queued := roaring.BitmapOf(batch.documents...)
-	l.mutex.Lock()
-	l.tracker.MarkQueued(queued)
 	l.mutex.Unlock()
-	indexedCount, err := l.tokenizeBatch(ctx, jobs, l.host.config.Background)
-	l.mutex.Lock()
-	l.progress.backfilledCount += uint64(indexedCount)
-	l.mutex.Unlock()
-	return err
+	if len(jobs) > 0 {
+		l.tokenizeBatch(ctx, jobs, unlimitedDuration)
+	}
+	return nil
 }

@@ -88,15 +88,12 @@ func (b *changeBinder) bindPending() {
 		change := &b.changes[b.changeIndexes[index]]
 		var isNew bool
 		if change.Document, isNew = l.tracker.BindContent(content); !isNew {
-			if l.deferred.hasDocument(change.Document) {
-				l.deferred.addKey(change.Document, change.Key)
-			}
 			continue
 		}
 		l.changeCount++
 		l.documentCount++
 		job, isQueued := tokenizerJob{document: change.Document, size: change.Size, descriptor: b.descriptors[index]}, false
-		if b.isQueueing && b.isDeferred[index] {
+		if b.isQueueing && (b.isDeferred[index] || job.size > maxSmallBodyBytes && l.queue.bodyBytes > maxSharedBodyBytes) {
 			isQueued = l.deferJobLocked(change.Key, job)
 		} else if b.isQueueing {
 			isQueued = l.queue.pushJob(job)

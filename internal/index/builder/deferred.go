@@ -4,19 +4,21 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"time"
 
-	"github.com/RaduBerinde/btreemap"
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
-	"github.com/palisade-docs/quire/internal/index/generation"
 )
 
 const (
-	// maxDeferredBatchBytes is small, since a tenant holds a slot for a whole batch.
-	maxDeferredBatchBytes = 256 << 10
-	pendingTreeDegree     = 16
+	// A tenant holds a slot for a whole batch. A batch ends with the document that reaches either limit.
+	maxDeferredBatchBytes    = 256 << 10
+	maxDeferredBatchDuration = time.Second
+	// While the shared queue has over maxSharedBodyBytes of bodies, it takes none above maxSmallBodyBytes.
+	maxSharedBodyBytes = 32 << 20
+	maxSmallBodyBytes  = 16 << 10
 )
 
 // isDeferred reports whether indexing the body of descriptor may take longer than a round.
@@ -24,72 +26,60 @@ func isDeferred(descriptor *object.Descriptor) bool {
 	return !descriptor.IsText || descriptor.IsDocument || descriptor.Size > maxBufferedBodyBytes
 }
 
-type pendingBinding struct {
-	key      string
-	document uint32
-}
+// getTenant returns the first path segment of key, or "" if it has only one.
+func getTenant(key string) string { return key[:strings.IndexByte(key, keyspace.Delimiter)+1] }
 
-// deferredDocuments holds the unindexed documents of the journal that have their own queues, with every
-// key that has bound one. Only a search whose range has such a key waits for them.
+// deferredDocuments holds the unindexed documents that have a queue for each tenant, so that no other body waits behind them.
 type deferredDocuments struct {
-	documents      *roaring.Bitmap
-	keysByDocument map[uint32][]string
-	// bindings is copy-on-write, so that each generation gets a snapshot in constant time.
-	bindings *btreemap.BTreeMap[pendingBinding, struct{}]
-	// queues has an entry for each first path segment with a running worker.
+	// documents includes those that are missing since their queue was full, and all of failed.
+	documents *roaring.Bitmap
+	// failed holds the documents for which an attempt has failed, and lastFailure the latest cause.
+	failed      *roaring.Bitmap
+	lastFailure error
+	// queues has an entry for each tenant with a running worker.
 	queues map[string]*tokenizerQueue
 	// queuedBytes is the sum of the byteCount of queues.
 	queuedBytes int
 }
 
 func newDeferredDocuments() deferredDocuments {
-	return deferredDocuments{
-		documents: roaring.New(), keysByDocument: map[uint32][]string{}, queues: map[string]*tokenizerQueue{},
-		bindings: btreemap.New[pendingBinding, struct{}](pendingTreeDegree, func(a, b pendingBinding) int {
-			return cmp.Or(strings.Compare(a.key, b.key), cmp.Compare(a.document, b.document))
-		}),
+	return deferredDocuments{documents: roaring.New(), failed: roaring.New(), queues: map[string]*tokenizerQueue{}}
+}
+
+func (d *deferredDocuments) recordFailure(documents []uint32, cause error) {
+	d.documents.AddMany(documents)
+	d.failed.AddMany(documents)
+	d.lastFailure = cause
+}
+
+// removeDocuments forgets documents that have been indexed or abandoned.
+func (d *deferredDocuments) removeDocuments(documents *roaring.Bitmap) {
+	d.documents.AndNot(documents)
+	if d.failed.AndNot(documents); d.failed.IsEmpty() {
+		d.lastFailure = nil
 	}
 }
 
-func (d *deferredDocuments) addKey(document uint32, key string) {
-	key = strings.Clone(key)
-	if _, _, isKnown := d.bindings.ReplaceOrInsert(pendingBinding{key, document}, struct{}{}); !isKnown {
-		d.documents.Add(document)
-		d.keysByDocument[document] = append(d.keysByDocument[document], key)
-	}
+// hasCapacity gives the tenants equal shares of half of maxQueueBytes. The other half is for those that arrive later.
+func (d *deferredDocuments) hasCapacity(tenant string) bool {
+	queue := d.queues[tenant]
+	return d.queuedBytes < maxQueueBytes && (queue == nil || queue.byteCount < maxQueueBytes/2/len(d.queues))
 }
 
-func (d *deferredDocuments) hasDocument(document uint32) bool {
-	return d.keysByDocument[document] != nil
-}
-
-func (d *deferredDocuments) removeDocuments(jobs []tokenizerJob) {
-	for _, job := range jobs {
-		if !d.hasDocument(job.document) {
-			continue
-		}
-		for _, key := range d.keysByDocument[job.document] {
-			d.bindings.Delete(pendingBinding{key, job.document})
-		}
-		delete(d.keysByDocument, job.document)
-		d.documents.Remove(job.document)
-	}
-}
-
-// deferJobLocked queues job for the tenant of key. It returns false if the queues are full.
+// deferJobLocked queues job for the tenant of key. It returns false if that queue is full.
 func (l *lineage) deferJobLocked(key string, job tokenizerJob) bool {
-	if l.deferred.queuedBytes >= maxQueueBytes {
+	l.deferred.documents.Add(job.document)
+	l.tracker.MarkDeferred(job.document)
+	if !l.deferred.hasCapacity(getTenant(key)) {
 		return false
 	}
-	tenant := strings.Clone(key[:strings.IndexByte(key, keyspace.Delimiter)+1])
+	tenant := strings.Clone(getTenant(key))
 	queue := cmp.Or(l.deferred.queues[tenant], &tokenizerQueue{})
 	l.deferred.queues[tenant] = queue
 	l.deferred.queuedBytes += job.getQueueBytes()
-	l.deferred.addKey(job.document, key)
 	// The descriptor is part of a whole page of the journal, which the job must not keep in memory.
 	job.descriptor = append([]byte(nil), job.descriptor...)
-	// A tenant leaves one slot to the others.
-	if queue.workerCount < cap(l.host.deferredSlots)-1 && l.tasks.Start(func(ctx context.Context) { l.drainDeferredQueue(ctx, tenant, queue) }) {
+	if queue.workerCount < l.host.deferredSlots.getTenantLimit() && l.tasks.Start(func(ctx context.Context) { l.drainDeferredQueue(ctx, tenant, queue) }) {
 		queue.workerCount++
 	}
 	return queue.pushJob(job)
@@ -97,14 +87,16 @@ func (l *lineage) deferJobLocked(key string, job tokenizerJob) bool {
 
 // drainDeferredQueue waits for a slot before each batch. Slots are granted in order, so tenants alternate.
 func (l *lineage) drainDeferredQueue(ctx context.Context, tenant string, queue *tokenizerQueue) {
-	for hasJobs := true; hasJobs && l.acquireTokenizerSlot(ctx, l.host.deferredSlots) == nil; l.host.deferredSlots.release() {
+	slots := l.host.deferredSlots
+	for hasJobs := true; hasJobs && l.waitForSegmentMemory(ctx) == nil && slots.acquireSlot(ctx, tenant) == nil; slots.releaseSlot(tenant) {
 		batch := l.popDeferredBatch(tenant, queue)
 		if hasJobs = len(batch) > 0 && ctx.Err() == nil; !hasJobs {
 			continue
 		}
-		if _, err := l.tokenizeBatch(ctx, batch, nil); err != nil {
-			l.partition.logger.Debug("left documents to the backfill", "cause", err)
-		}
+		remaining := l.tokenizeBatch(ctx, batch, maxDeferredBatchDuration)
+		l.mutex.Lock()
+		l.deferred.queuedBytes += queue.restoreJobs(remaining)
+		l.mutex.Unlock()
 	}
 }
 
@@ -121,22 +113,4 @@ func (l *lineage) popDeferredBatch(tenant string, queue *tokenizerQueue) []token
 		}
 	}
 	return batch
-}
-
-// publishPartialTextLocked publishes the newest checkpoint if it lacks only deferred documents.
-func (l *lineage) publishPartialTextLocked() {
-	checkpoint, isFound := l.tracker.FindPartialCheckpoint(l.deferred.documents)
-	if !isFound || !l.isServing || checkpoint.Through <= l.published[generation.KindText].through {
-		return
-	}
-	pending := l.deferred.bindings.Clone()
-	l.host.config.Catalog.Publish(l.partition.id, generation.KindText, &generation.Generation{
-		Range: l.keyRange, From: checkpoint.From, Through: checkpoint.Through, Bindings: checkpoint.Bindings, Segments: unwrapSegments(l.segments),
-		HasPendingKey: func(keyRange keyspace.Range) bool {
-			for range pending.Ascend(btreemap.GE(pendingBinding{key: keyRange.Start}), btreemap.LT(pendingBinding{key: keyRange.End})) {
-				return true
-			}
-			return false
-		},
-	})
 }

@@ -7,7 +7,7 @@
 //
 //	follow.go    reads the change journals and publishes path generations; scan.go replaces a gap
 //	tokenize.go  turns new bodies into segments and publishes text generations
-//	deferred.go  does the same for each tenant's slow bodies, for which only searches over their keys wait
+//	deferred.go  does the same for each tenant's slow and unreadable bodies, in the slots of tenantslots.go
 //	backfill.go  finds the bodies that were not tokenized on arrival, through their keys
 //	merge.go     merges the segments in memory; sweep.go forgets unbound content
 //	persist.go   writes segments and manifests, and merges files; scrub.go checks them
@@ -18,6 +18,7 @@
 // Invariants:
 //   - A generation equals the store at every version of its interval. Package coverage decides the
 //     interval of text generations.
+//   - An unindexed document delays only the searches whose range binds it: see partial.go.
 //   - The follower never waits for text. When a queue is full or a read fails, it forgets the
 //     descriptor and the document becomes missing. A bulk rebuild, a comparison, a restart and a
 //     damaged segment all reduce to missing documents, so the backfill is the one recovery of text.

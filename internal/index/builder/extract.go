@@ -76,8 +76,10 @@ func (l *lineage) addExtractedText(ctx context.Context, writer *segment.Writer, 
 
 // addLongText adds text whose postings may spill to files.
 func (l *lineage) addLongText(writer *segment.Writer, document uint32, text io.Reader, contentType string) error {
-	if err := l.host.config.FS.MkdirAll(l.directory.GetSpillPath(), 0o700); err != nil {
-		return err
+	// Most texts need no spill, so an unwritable directory matters only if the writer fails.
+	directoryError := l.host.config.FS.MkdirAll(l.directory.GetSpillPath(), 0o700)
+	if err := writer.AddDocument(document, text, contentType); err != nil {
+		return errors.Join(err, directoryError)
 	}
-	return writer.AddDocument(document, text, contentType)
+	return nil
 }

@@ -74,7 +74,7 @@ type Host struct {
 	// backfillSlots bounds the batches that all partitions tokenize in bulk at a time.
 	backfillSlots semaphore
 	// deferredSlots does the same for the batches of deferred documents.
-	deferredSlots semaphore
+	deferredSlots *tenantSlots
 	writers       writerCache
 	discardSignal lifetime.Signal
 
@@ -99,7 +99,7 @@ func Open(config Config) (*Host, error) {
 		workers:       map[assignment]worker{}, unassignedSince: map[uint64]time.Time{}, retireTimes: map[assignment]time.Time{},
 		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}), discardSignal: lifetime.NewSignal(),
 	}
-	h.deferredSlots = make(semaphore, 1+max(1, runtime.GOMAXPROCS(0)/coresPerExtractor))
+	h.deferredSlots = newTenantSlots(1 + max(1, runtime.GOMAXPROCS(0)/coresPerExtractor))
 	h.metrics = newMetrics(config.Metrics, h)
 	config.Catalog.SetOnCorruption(func(partitionID uint64, err error) {
 		if current := h.findPartition(partitionID).getCurrent(); current != nil {

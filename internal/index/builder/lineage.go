@@ -79,8 +79,10 @@ type lineage struct {
 	// isServing is false while the lineage is a replacement.
 	isServing bool
 	published [2]publication
-	recovery  string
-	progress  recoveryProgress
+	// settledThrough is the newest version whose published text lacks only deferred documents.
+	settledThrough uint64
+	recovery       string
+	progress       recoveryProgress
 
 	// manifest is the last one on disk, or nil. It includes the changes up to persistedChangeCount.
 	manifest             *builderpb.Manifest

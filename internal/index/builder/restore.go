@@ -121,7 +121,7 @@ func (r *generationRestorer) bindEntry(entry object.Entry) (bindings.Binding, er
 
 func (r *generationRestorer) tokenizeAddedContents(ctx context.Context) error {
 	for len(r.queue.jobs) > 0 {
-		built, err := r.lineage.buildSegment(ctx, r.queue.popBatch(maxBatchBytes), nil)
+		built, _, err := r.lineage.buildSegment(ctx, r.queue.popBatch(maxBatchBytes), nil, unlimitedDuration)
 		if built != nil {
 			r.result.Segments = append(r.result.Segments, built)
 		}

@@ -140,7 +140,7 @@ func (h *Host) FillReport(report *topologypb.NodeReport) {
 		if summary := running.summary.Load(); summary != nil {
 			entry.ObjectCount, entry.SplitKey = summary.objectCount, []byte(summary.splitKey)
 			entry.AddedObjectCount = running.growth.measureGrowth(summary.objectCount, time.Now())
-			entry.IsCurrent = summary.textThrough > 0 && h.timeline.getLag(summary.textThrough, time.Now()) <= maxCurrentLag
+			entry.IsCurrent = summary.settledThrough > 0 && h.timeline.getLag(summary.settledThrough, time.Now()) <= maxCurrentLag
 		}
 		report.IndexPartitions = append(report.IndexPartitions, entry)
 	}
@@ -152,11 +152,16 @@ type partitionSummary struct {
 	splitKey    string
 	// textThrough is 0 without a text generation, and never above the path generation's version.
 	textThrough uint64
+	// settledThrough is at least textThrough. The text at it lacks only deferred documents.
+	settledThrough uint64
 }
 
 func (l *lineage) publishSummaryLocked() {
 	if set := l.tracker.GetNewestCheckpoint().Bindings; set != nil && l.isServing {
-		l.partition.summary.Store(&partitionSummary{objectCount: set.GetCount(), splitKey: l.splitKey, textThrough: l.published[generation.KindText].through})
+		textThrough := l.published[generation.KindText].through
+		l.partition.summary.Store(&partitionSummary{
+			objectCount: set.GetCount(), splitKey: l.splitKey, textThrough: textThrough, settledThrough: max(textThrough, l.settledThrough),
+		})
 	}
 }
 

@@ -1,8 +1,10 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -19,22 +21,28 @@ const (
 	maxQueueBytes = 64 << 20
 	// jobOverheadBytes is what a document costs in a queue and at the throttle besides its bytes.
 	jobOverheadBytes = 128
+
+	unlimitedDuration = time.Duration(math.MaxInt64)
 )
 
 // tokenizerJob is a queued document.
 type tokenizerJob struct {
 	document uint32
-	size     uint64
+	// isBackfill subjects the body to the throttle, and counts it as progress of a recovery.
+	isBackfill bool
+	size       uint64
 	// descriptor is an encoded object.Descriptor.
 	descriptor []byte
 }
 
 func (j tokenizerJob) getQueueBytes() int { return len(j.descriptor) + jobOverheadBytes }
 
-// tokenizerQueue holds the new documents of the journal, in ascending order.
+// tokenizerQueue holds documents in order of arrival.
 type tokenizerQueue struct {
-	jobs        []tokenizerJob
-	byteCount   int
+	jobs      []tokenizerJob
+	byteCount int
+	// bodyBytes is the sum of the sizes of jobs.
+	bodyBytes   uint64
 	workerCount int
 }
 
@@ -43,15 +51,30 @@ func (q *tokenizerQueue) pushJob(job tokenizerJob) bool {
 	if q.byteCount >= maxQueueBytes {
 		return false
 	}
-	q.jobs, q.byteCount = append(q.jobs, job), q.byteCount+job.getQueueBytes()
+	q.jobs, q.byteCount, q.bodyBytes = append(q.jobs, job), q.byteCount+job.getQueueBytes(), q.bodyBytes+job.size
 	return true
 }
 
+// restoreJobs puts jobs from popBatch back at the head of q, and returns the growth of byteCount.
+func (q *tokenizerQueue) restoreJobs(jobs []tokenizerJob) (addedBytes int) {
+	for _, job := range jobs {
+		addedBytes += job.getQueueBytes()
+		q.bodyBytes += job.size
+	}
+	q.jobs, q.byteCount = slices.Insert(q.jobs, 0, jobs...), q.byteCount+addedBytes
+	return addedBytes
+}
+
+// popBatch returns a streamed body alone, since a failed spill of its postings fails the whole segment.
 func (q *tokenizerQueue) popBatch(maxBodyBytes uint64) []tokenizerJob {
 	count := 0
 	for bodyBytes := uint64(0); count < min(len(q.jobs), maxBatchDocumentCount) && bodyBytes < maxBodyBytes; count++ {
-		bodyBytes += q.jobs[count].size
-		q.byteCount -= q.jobs[count].getQueueBytes()
+		job := q.jobs[count]
+		if count > 0 && max(job.size, q.jobs[0].size) > maxBufferedBodyBytes {
+			break
+		}
+		bodyBytes += job.size
+		q.byteCount, q.bodyBytes = q.byteCount-job.getQueueBytes(), q.bodyBytes-job.size
 	}
 	batch := slices.Clone(q.jobs[:count])
 	clear(q.jobs[:count])
@@ -79,27 +102,30 @@ func (l *lineage) drainQueue(ctx context.Context) {
 		batch := l.queue.popBatch(maxBatchBytes)
 		l.startTokenizerLocked()
 		l.mutex.Unlock()
-		if _, err := l.tokenizeBatch(ctx, batch, nil); err != nil {
-			l.partition.logger.Debug("left documents to the backfill", "cause", err)
-		}
+		l.tokenizeBatch(ctx, batch, unlimitedDuration)
 	}
 }
 
-// tokenizeBatch adds a segment for jobs, which are in ascending order, and marks those that it
-// lacks as missing. It returns the number of indexed documents and one cause of the others.
-func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, limiter *throttle.Limiter) (indexedCount int, err error) {
+// tokenizeBatch sorts jobs, adds a segment for them, and marks those that fail as missing.
+// It returns the jobs that it did not begin within maxDuration.
+func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, maxDuration time.Duration) (remaining []tokenizerJob) {
 	startTime := time.Now()
-	built, err := l.buildSegment(ctx, jobs, limiter)
+	slices.SortFunc(jobs, func(a, b tokenizerJob) int { return cmp.Compare(a.document, b.document) })
+	var limiter *throttle.Limiter
+	if slices.ContainsFunc(jobs, func(job tokenizerJob) bool { return job.isBackfill }) {
+		limiter = l.host.config.Background
+	}
+	built, attemptedCount, err := l.buildSegment(ctx, jobs, limiter, maxDuration)
 	var failed []uint32
-	var indexedBytes uint64
-	for _, job := range jobs {
-		if built != nil && built.GetDocuments().Contains(job.document) {
-			indexedBytes += job.size
-		} else {
+	var indexedBytes, backfilledCount uint64
+	for _, job := range jobs[:attemptedCount] {
+		if built == nil || !built.GetDocuments().Contains(job.document) {
 			failed = append(failed, job.document)
+		} else if indexedBytes += job.size; job.isBackfill {
+			backfilledCount++
 		}
 	}
-	indexedCount = len(jobs) - len(failed)
+	indexedCount := attemptedCount - len(failed)
 	l.partition.tokenizedCount.Add(uint64(indexedCount))
 	l.host.metrics.tokenizedDocuments.Add(float64(indexedCount))
 	l.host.metrics.tokenizedBytes.Add(float64(indexedBytes))
@@ -107,37 +133,42 @@ func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, limite
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.deferred.removeDocuments(jobs)
+	l.progress.backfilledCount += backfilledCount
 	if len(failed) > 0 {
 		l.host.metrics.unreadableBodies.Add(float64(len(failed)))
 		l.tracker.MarkMissing(failed...)
+		l.deferred.recordFailure(failed, err)
 		l.backfillSignal.Send()
 	}
 	if built != nil {
 		l.tracker.MarkIndexed(built.GetDocuments())
+		l.deferred.removeDocuments(built.GetDocuments())
 		l.replaceSegmentsLocked(nil, &textSegment{Segment: built, youngSince: time.Now()})
 		l.mergeSignal.Send()
 		if l.getSegmentMemoryBytesLocked() >= flushThresholdBytes {
 			l.diskSignal.Send()
 		}
+	} else {
+		l.publishTextLocked(false)
 	}
-	return indexedCount, err
+	return jobs[attemptedCount:]
 }
 
-// buildSegment returns a segment of the readable bodies, or nil if there are none, and one cause
-// if any body is left out.
-func (l *lineage) buildSegment(ctx context.Context, jobs []tokenizerJob, limiter *throttle.Limiter) (*segment.Segment, error) {
+// buildSegment returns a segment of the readable bodies among the first attemptedCount jobs, or nil if there are none,
+// and one cause if any of those is left out. It attempts at least one job, and no further one after maxDuration.
+func (l *lineage) buildSegment(
+	ctx context.Context, jobs []tokenizerJob, limiter *throttle.Limiter, maxDuration time.Duration,
+) (built *segment.Segment, attemptedCount int, failure error) {
 	bodies, err := l.readBodies(ctx, jobs, limiter)
 	if err != nil {
-		return nil, err
+		return nil, len(jobs), err
 	}
 	writer := l.host.writers.acquireWriter()
 	defer l.host.writers.releaseWriter(writer)
 	writer.SetSpill(l.host.config.FS, l.directory.GetSpillPath())
-	var failure error
 	addedCount := 0
-	for index := range bodies {
-		if err := l.addBody(ctx, writer, jobs[index].document, &bodies[index], limiter); err == nil {
+	for startTime := time.Now(); attemptedCount < len(jobs) && (attemptedCount == 0 || time.Since(startTime) < maxDuration); attemptedCount++ {
+		if err := l.addBody(ctx, writer, jobs[attemptedCount].document, &bodies[attemptedCount], limiter); err == nil {
 			addedCount++
 		} else if failure == nil {
 			failure = err
@@ -145,13 +176,12 @@ func (l *lineage) buildSegment(ctx context.Context, jobs []tokenizerJob, limiter
 	}
 	if addedCount == 0 {
 		writer.Reset()
-		return nil, failure
+		return nil, attemptedCount, failure
 	}
-	built, err := writer.Finish()
-	if err != nil {
-		return nil, errors.Join(failure, err)
+	if built, err = writer.Finish(); err != nil {
+		return nil, attemptedCount, errors.Join(failure, err)
 	}
-	return built, failure
+	return built, attemptedCount, failure
 }
 
 func isStreamed(descriptor *object.Descriptor) bool {

@@ -1,7 +1,6 @@
 package generation
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -89,13 +88,20 @@ func (c *Catalog) wakeWaiters() {
 // Publish retains g and makes it the current generation of the partition. g must not be modified afterwards.
 // A complete generation and a newer partial one are current together.
 func (c *Catalog) Publish(partitionID uint64, kind Kind, g *Generation) {
-	c.updateEntries(func() []*entry {
+	c.updateEntries(func() (replaced []*entry) {
 		if c.isClosed {
 			return nil
 		}
 		g.Retain()
 		key := historyKey{partitionID, kind}
-		history := c.histories[key]
+		added := &entry{generation: g}
+		history := slices.DeleteFunc(c.histories[key], func(earlier *entry) bool {
+			isReplaced := g.canReplace(earlier.generation)
+			if isReplaced {
+				added.leaseExpiries, replaced = earlier.leaseExpiries, append(replaced, earlier)
+			}
+			return isReplaced
+		})
 		index := len(history)
 		for index > 0 && history[index-1].generation.isPartial() && history[index-1].generation.Through > g.Through {
 			index--
@@ -105,9 +111,9 @@ func (c *Catalog) Publish(partitionID uint64, kind Kind, g *Generation) {
 				earlier.supersededAt = time.Now()
 			}
 		}
-		c.histories[key] = slices.Insert(history, index, &entry{generation: g})
+		c.histories[key] = slices.Insert(history, index, added)
 		c.wakeWaiters()
-		return c.enforceRetention()
+		return append(replaced, c.enforceRetention()...)
 	})
 }
 
@@ -136,51 +142,5 @@ func (c *Catalog) ReportCorruption(partitionID uint64, err error) {
 	c.mutex.Unlock()
 	if onCorruption != nil {
 		onCorruption(partitionID, err)
-	}
-}
-
-// Acquire returns a retained generation that covers version, or for version 0 the one that covers
-// the highest version. The caller releases it. It returns nil if there is none.
-func (c *Catalog) Acquire(selector Selector, version uint64) *Generation {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var best *Generation
-	for _, candidate := range slices.Backward(c.histories[selector.getHistoryKey()]) {
-		g := candidate.generation
-		if !g.canAnswer(selector.Range) {
-			continue
-		}
-		// A generation that ends at version answers without replaying changes.
-		if version == 0 && (best == nil || g.Through > best.Through) || g.Covers(version) && (best == nil || g.Through == version && best.Through != version) {
-			best = g
-		}
-	}
-	if best != nil {
-		best.Retain()
-	}
-	return best
-}
-
-// WaitForCoverage returns the versions that the selected generations cover, once they reach
-// minVersion, ctx ends or the Catalog closes. For minVersion 0 it does not wait.
-func (c *Catalog) WaitForCoverage(ctx context.Context, selector Selector, minVersion uint64) Coverage {
-	for {
-		c.mutex.Lock()
-		var intervals []Interval
-		for _, candidate := range c.histories[selector.getHistoryKey()] {
-			if g := candidate.generation; g.canAnswer(selector.Range) {
-				intervals = append(intervals, Interval{From: g.From, Through: g.Through})
-			}
-		}
-		published, isClosed := c.published, c.isClosed
-		c.mutex.Unlock()
-		coverage := NewCoverage(intervals)
-		if coverage.GetNewest() >= minVersion || isClosed || ctx.Err() != nil {
-			return coverage
-		}
-		select {
-		case <-published:
-		case <-ctx.Done():
-		}
 	}
 }

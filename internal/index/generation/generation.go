@@ -1,6 +1,8 @@
 package generation
 
 import (
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/segment"
@@ -31,17 +33,26 @@ type Generation struct {
 	// interval of Bindings.
 	From, Through uint64
 	Bindings      *bindings.Set
-	// Segments of a text generation hold every document that is bound in [From, Through].
+	// Segments of a text generation hold every document that is bound in [From, Through], except those of Pending.
 	Segments []*segment.Segment
-	// HasPendingKey is set for a partial text generation, whose Segments lack the documents of some keys.
-	// It reports whether keyRange may contain such a key.
-	HasPendingKey func(keyRange keyspace.Range) bool
+	// Pending is set for a partial text generation, which answers only for key ranges that bind none of these documents.
+	Pending *roaring.Bitmap
 }
 
-func (g *Generation) isPartial() bool { return g.HasPendingKey != nil }
+func (g *Generation) isPartial() bool { return g.Pending != nil }
 
-func (g *Generation) canAnswer(keyRange keyspace.Range) bool {
-	return g.Range.Covers(keyRange) && (!g.isPartial() || !g.HasPendingKey(keyRange))
+// findInterval returns the versions at which g can answer for probe.Range, which lies in g.Range.
+func (g *Generation) findInterval(probe *bindings.Probe) (interval Interval, isFound bool) {
+	if !g.isPartial() {
+		return Interval{From: g.From, Through: g.Through}, true
+	}
+	from, isFound := probe.FindUnboundVersion(g.Bindings, g.Pending)
+	return Interval{From: max(from, g.From), Through: g.Through}, isFound
+}
+
+// canReplace reports whether earlier is a partial generation of the same state, to which g has added documents.
+func (g *Generation) canReplace(earlier *Generation) bool {
+	return earlier.isPartial() && g.Bindings == earlier.Bindings && g.From <= earlier.From
 }
 
 // Retain adds a reference to each segment.

@@ -47,15 +47,12 @@ type entry struct {
 	successor     *Generation
 }
 
-// Lease keeps g for LeaseDuration from now, if it is still in the Catalog.
+// Lease keeps g, or its replacement, for LeaseDuration from now, if it is still in the Catalog.
 func (c *Catalog) Lease(selector Selector, g *Generation, priority Priority) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, candidate := range slices.Backward(c.histories[selector.getHistoryKey()]) {
-		if candidate.generation == g {
-			candidate.leaseExpiries[priority] = time.Now().Add(LeaseDuration)
-			return
-		}
+	if found := c.findEntry(selector, g); found != nil {
+		found.leaseExpiries[priority] = time.Now().Add(LeaseDuration)
 	}
 }
 
@@ -81,6 +78,9 @@ func (e *entry) getUnsharedBytes(successor *Generation) int64 {
 	if e.successor != successor {
 		e.successor = successor
 		e.unsharedBytes = entryBytes + e.generation.Bindings.GetUnsharedBytes(successor.Bindings)
+		if e.generation.isPartial() {
+			e.unsharedBytes += int64(e.generation.Pending.GetSizeInBytes())
+		}
 		for _, textSegment := range e.generation.Segments {
 			if !slices.Contains(successor.Segments, textSegment) {
 				e.unsharedBytes += textSegment.GetMemoryBytes()

@@ -39,16 +39,18 @@ type Tracker struct {
 	nextDocument uint32
 	// live holds the documents of table. unindexed is its queued and missing part.
 	live, unindexed, missing *roaring.Bitmap
+	// deferred is the part of unindexed that was ever missing, or passed to MarkDeferred.
+	deferred *roaring.Bitmap
 	// floor is the lowest version for which the segments can still be complete.
 	floor  uint64
 	newest Checkpoint
-	// checkpoints are the candidates for a text generation, in ascending order.
-	checkpoints []Checkpoint
+	// checkpoints and settling are the candidates for FindCompleteCheckpoint and FindSettledCheckpoint, in ascending order.
+	checkpoints, settling []Checkpoint
 }
 
 // NewTracker returns a Tracker without documents.
 func NewTracker() *Tracker {
-	return &Tracker{table: contenttable.New(), nextDocument: 1, live: roaring.New(), unindexed: roaring.New(), missing: roaring.New()}
+	return &Tracker{table: contenttable.New(), nextDocument: 1, live: roaring.New(), unindexed: roaring.New(), missing: roaring.New(), deferred: roaring.New()}
 }
 
 // AppendEncoding appends the content table and the next document id to buffer.
@@ -79,7 +81,7 @@ func DecodeTracker(encoded []byte, indexed, bound *roaring.Bitmap) (*Tracker, er
 		return nil, fmt.Errorf("content table with next document %d does not match the bindings and segments: %w", t.nextDocument, codec.ErrMalformed)
 	}
 	t.unindexed = roaring.AndNot(t.live, indexed)
-	t.missing = t.unindexed.Clone()
+	t.missing, t.deferred = t.unindexed.Clone(), t.unindexed.Clone()
 	return t, nil
 }
 
@@ -141,25 +143,36 @@ func (t *Tracker) FinishRound(set *bindings.Set, sourceNodes map[uint64]uint64) 
 	t.newest = Checkpoint{Bindings: set, From: from, Through: through, SourceNodes: sourceNodes, Round: t.newest.Round + 1, nextDocument: t.nextDocument}
 	// The oldest candidates stay, so that coverage advances even if tokenizing never catches up.
 	t.checkpoints = append(t.checkpoints[:min(len(t.checkpoints), maxCheckpointCount-1)], t.newest)
+	t.settling = append(t.settling[:min(len(t.settling), maxCheckpointCount-1)], t.newest)
 }
 
 // GetNewestCheckpoint returns the result of the last round.
 func (t *Tracker) GetNewestCheckpoint() Checkpoint { return t.newest }
 
 // MarkMissing records that queued documents were not tokenized.
-func (t *Tracker) MarkMissing(documents ...uint32) { t.missing.AddMany(documents) }
+func (t *Tracker) MarkMissing(documents ...uint32) {
+	t.missing.AddMany(documents)
+	t.deferred.AddMany(documents)
+}
+
+// MarkDeferred records that a queued document may take many rounds.
+func (t *Tracker) MarkDeferred(document uint32) { t.deferred.Add(document) }
 
 // MarkQueued records that a tokenizer has the descriptors of missing documents.
 func (t *Tracker) MarkQueued(documents *roaring.Bitmap) { t.missing.AndNot(documents) }
 
 // MarkIndexed records that a segment holds queued documents.
-func (t *Tracker) MarkIndexed(documents *roaring.Bitmap) { t.unindexed.AndNot(documents) }
+func (t *Tracker) MarkIndexed(documents *roaring.Bitmap) {
+	t.unindexed.AndNot(documents)
+	t.deferred.AndNot(documents)
+}
 
 // MarkLost records that the segment which held documents is gone.
 func (t *Tracker) MarkLost(documents *roaring.Bitmap) {
 	lost := roaring.And(documents, t.live)
 	t.unindexed.Or(lost)
 	t.missing.Or(lost)
+	t.deferred.Or(lost)
 }
 
 func (t *Tracker) isComplete(checkpoint Checkpoint) bool {
@@ -175,9 +188,18 @@ func (t *Tracker) HasAllDocuments(checkpoint Checkpoint) bool {
 // FindCompleteCheckpoint returns the newest checkpoint whose documents are all indexed, with From
 // raised to the floor, and forgets the older ones.
 func (t *Tracker) FindCompleteCheckpoint() (checkpoint Checkpoint, isFound bool) {
-	for index, candidate := range slices.Backward(t.checkpoints) {
-		if t.isComplete(candidate) {
-			t.checkpoints = slices.Delete(t.checkpoints, 0, index)
+	return t.findCheckpoint(&t.checkpoints, t.isComplete)
+}
+
+// FindSettledCheckpoint is FindCompleteCheckpoint for a checkpoint that may lack deferred documents.
+func (t *Tracker) FindSettledCheckpoint() (checkpoint Checkpoint, isFound bool) {
+	return t.findCheckpoint(&t.settling, func(candidate Checkpoint) bool { return t.LacksOnlyDocuments(candidate, t.deferred) })
+}
+
+func (t *Tracker) findCheckpoint(candidates *[]Checkpoint, isAccepted func(Checkpoint) bool) (checkpoint Checkpoint, isFound bool) {
+	for index, candidate := range slices.Backward(*candidates) {
+		if isAccepted(candidate) {
+			*candidates = slices.Delete(*candidates, 0, index)
 			candidate.From = max(candidate.From, t.floor)
 			return candidate, true
 		}
@@ -185,13 +207,19 @@ func (t *Tracker) FindCompleteCheckpoint() (checkpoint Checkpoint, isFound bool)
 	return Checkpoint{}, false
 }
 
-// FindPartialCheckpoint returns the newest checkpoint, with From raised to the floor, if it lacks some
-// documents and all of them are in deferred, a subset of the queued documents.
-func (t *Tracker) FindPartialCheckpoint(deferred *roaring.Bitmap) (checkpoint Checkpoint, isFound bool) {
-	checkpoint = t.newest
+// LacksOnlyDocuments reports whether documents, a subset of the queued and missing ones, has all that checkpoint may lack.
+func (t *Tracker) LacksOnlyDocuments(checkpoint Checkpoint, documents *roaring.Bitmap) bool {
+	return documents.Rank(checkpoint.nextDocument-1) == t.unindexed.Rank(checkpoint.nextDocument-1)
+}
+
+// FindPartialCheckpoint returns the newest checkpoint, with From raised to the floor, and a copy of the queued
+// and missing documents. pending is nil if there is no checkpoint or it is complete.
+func (t *Tracker) FindPartialCheckpoint() (checkpoint Checkpoint, pending *roaring.Bitmap) {
+	if checkpoint = t.newest; checkpoint.Bindings == nil || t.isComplete(checkpoint) {
+		return checkpoint, nil
+	}
 	checkpoint.From = max(checkpoint.From, t.floor)
-	deferredCount := deferred.Rank(checkpoint.nextDocument - 1)
-	return checkpoint, checkpoint.Bindings != nil && deferredCount > 0 && deferredCount == t.unindexed.Rank(checkpoint.nextDocument-1)
+	return checkpoint, t.unindexed.Clone()
 }
 
 // IsAwaitingCheckpointBefore reports whether a text generation may still come from a round before
@@ -204,7 +232,8 @@ func (t *Tracker) IsAwaitingCheckpointBefore(base Checkpoint) bool {
 
 func (t *Tracker) raiseFloor(version uint64) {
 	t.floor = max(t.floor, version)
-	t.checkpoints = slices.DeleteFunc(t.checkpoints, func(candidate Checkpoint) bool { return candidate.Through < t.floor })
+	isBelowFloor := func(candidate Checkpoint) bool { return candidate.Through < t.floor }
+	t.checkpoints, t.settling = slices.DeleteFunc(t.checkpoints, isBelowFloor), slices.DeleteFunc(t.settling, isBelowFloor)
 }
 
 // AbandonDocuments removes the missing documents among unseen, unless they were bound after start.
@@ -217,6 +246,7 @@ func (t *Tracker) AbandonDocuments(start Checkpoint, unseen *roaring.Bitmap) {
 	removed := t.removeDocuments(&Sweep{round: start.Round, unbound: unseen}, math.MaxInt)
 	t.unindexed.AndNot(removed)
 	t.missing.AndNot(removed)
+	t.deferred.AndNot(removed)
 }
 
 // Sweep is the removal of unbound documents, in progress.

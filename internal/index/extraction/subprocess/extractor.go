@@ -22,9 +22,14 @@ const coresPerThread = 4
 // placeholderAddress is required by HTTP. It is never resolved or dialed.
 const placeholderAddress = "extractor.invalid:80"
 
+// runningExecutablePath opens the executable of this process on Linux, also after that file is removed or replaced.
+const runningExecutablePath = "/proc/self/exe"
+
 // Extractor is the parent's side. It is safe for concurrent use. A nil Extractor extracts in this process.
 type Extractor struct {
-	arguments []string
+	// executablePath is arguments[0], or runningExecutablePath if that is the same file.
+	executablePath string
+	arguments      []string
 
 	mutex sync.Mutex
 	// child and connection are nil while no child runs.
@@ -38,7 +43,12 @@ func NewExtractor(arguments []string) *Extractor {
 	if len(arguments) == 0 {
 		return nil
 	}
-	return &Extractor{arguments: arguments}
+	e := &Extractor{executablePath: arguments[0], arguments: arguments}
+	named, namedError := os.Stat(arguments[0])
+	if running, err := os.Stat(runningExecutablePath); err == nil && namedError == nil && os.SameFile(named, running) {
+		e.executablePath = runningExecutablePath
+	}
+	return e
 }
 
 // WriteText is extraction.WriteText.
@@ -79,7 +89,8 @@ func (e *Extractor) getConnection() (*http.ClientConn, error) {
 		return e.connection, nil
 	}
 	e.stopChildLocked()
-	child := exec.Command(e.arguments[0], e.arguments[1:]...)
+	child := exec.Command(e.executablePath, e.arguments[1:]...)
+	child.Args[0] = e.arguments[0]
 	child.Env, child.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/coresPerThread))), os.Stderr
 	requests, err := child.StdinPipe()
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -45,5 +47,21 @@ func TestChildExtractsAndIsReplacedAfterACrash(t *testing.T) {
 		if err == nil || errors.As(err, new(extraction.SkipReason)) {
 			t.Fatalf("error %v after a crash, expected a transient one", err)
 		}
+	}
+}
+
+func TestChildStartsAfterItsPathIsRemoved(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has " + runningExecutablePath)
+	}
+	executable, err := os.Executable()
+	link := filepath.Join(t.TempDir(), "link")
+	if err = errors.Join(err, os.Symlink(executable, link)); err != nil {
+		t.Fatal(err)
+	}
+	extractor := NewExtractor([]string{link, childArgument})
+	defer extractor.Close()
+	if err := errors.Join(os.Remove(link), extractor.WriteText(t.Context(), io.Discard, []byte("<html>"), extraction.PlainVariant)); err != nil {
+		t.Fatal(err)
 	}
 }
