@@ -152,11 +152,11 @@ func (l *lineage) backfillDocuments(ctx context.Context, batch backfillBatch) er
 	l.mutex.Lock()
 	l.tracker.MarkQueued(roaring.BitmapOf(batch.documents...))
 	for index, entry := range entries {
-		job := tokenizerJob{document: batch.documents[index], isBackfill: true, size: batch.sizes[index], descriptor: entry.Descriptor}
+		job := tokenizerJob{document: batch.documents[index], isBackfill: true, size: batch.sizes[index], tenant: getTenant(batch.keys[index]), descriptor: entry.Descriptor}
 		var descriptor object.Descriptor
 		if descriptor.DecodeHeader(job.descriptor) == nil && !isDeferred(&descriptor) && !l.deferred.documents.Contains(job.document) {
 			jobs = append(jobs, job)
-		} else if !l.deferJobLocked(batch.keys[index], job) {
+		} else if !l.deferJobLocked(job) {
 			l.tracker.MarkMissing(job.document)
 		}
 	}

@@ -92,9 +92,9 @@ func (b *changeBinder) bindPending() {
 		}
 		l.changeCount++
 		l.documentCount++
-		job, isQueued := tokenizerJob{document: change.Document, size: change.Size, descriptor: b.descriptors[index]}, false
+		job, isQueued := tokenizerJob{document: change.Document, size: change.Size, tenant: getTenant(change.Key), descriptor: b.descriptors[index]}, false
 		if b.isQueueing && (b.isDeferred[index] || job.size > maxSmallBodyBytes && l.queue.bodyBytes > maxSharedBodyBytes) {
-			isQueued = l.deferJobLocked(change.Key, job)
+			isQueued = l.deferJobLocked(job)
 		} else if b.isQueueing {
 			isQueued = l.queue.pushJob(job)
 		}

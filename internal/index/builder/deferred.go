@@ -3,8 +3,8 @@ package builder
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// A tenant holds a slot for a whole batch. A batch ends with the document that reaches either limit.
-	maxDeferredBatchBytes    = 256 << 10
-	maxDeferredBatchDuration = time.Second
+	// maxDeferredBatchBytes is small, since a tenant holds a slot for a whole batch.
+	maxDeferredBatchBytes = 256 << 10
 	// While the shared queue has over maxSharedBodyBytes of bodies, it takes none above maxSmallBodyBytes.
 	maxSharedBodyBytes = 32 << 20
 	maxSmallBodyBytes  = 16 << 10
@@ -66,23 +65,42 @@ func (d *deferredDocuments) hasCapacity(tenant string) bool {
 	return d.queuedBytes < maxQueueBytes && (queue == nil || queue.byteCount < maxQueueBytes/2/len(d.queues))
 }
 
-// deferJobLocked queues job for the tenant of key. It returns false if that queue is full.
-func (l *lineage) deferJobLocked(key string, job tokenizerJob) bool {
+// deferJobLocked queues job for its tenant. It returns false if that queue is full.
+func (l *lineage) deferJobLocked(job tokenizerJob) bool {
 	l.deferred.documents.Add(job.document)
 	l.tracker.MarkDeferred(job.document)
-	if !l.deferred.hasCapacity(getTenant(key)) {
+	if !l.deferred.hasCapacity(job.tenant) {
 		return false
 	}
-	tenant := strings.Clone(getTenant(key))
+	tenant := strings.Clone(job.tenant)
 	queue := cmp.Or(l.deferred.queues[tenant], &tokenizerQueue{})
 	l.deferred.queues[tenant] = queue
 	l.deferred.queuedBytes += job.getQueueBytes()
 	// The descriptor is part of a whole page of the journal, which the job must not keep in memory.
-	job.descriptor = append([]byte(nil), job.descriptor...)
+	job.tenant, job.descriptor = tenant, append([]byte(nil), job.descriptor...)
 	if queue.workerCount < l.host.deferredSlots.getTenantLimit() && l.tasks.Start(func(ctx context.Context) { l.drainDeferredQueue(ctx, tenant, queue) }) {
 		queue.workerCount++
 	}
 	return queue.pushJob(job)
+}
+
+// deferTenant returns remaining, the rest of a batch that exceeded maxBatchDuration, to the shared queue. It then
+// moves all jobs of tenant from there to the tenant's own queue.
+func (l *lineage) deferTenant(tenant string, remaining []tokenizerJob) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	jobs := slices.Concat(remaining, l.queue.jobs)
+	l.queue = tokenizerQueue{workerCount: l.queue.workerCount}
+	for _, job := range jobs {
+		queueJob := l.queue.pushJob
+		if job.tenant == tenant {
+			queueJob = l.deferJobLocked
+		}
+		if !queueJob(job) {
+			l.tracker.MarkMissing(job.document)
+			l.backfillSignal.Send()
+		}
+	}
 }
 
 // drainDeferredQueue waits for a slot before each batch. Slots are granted in order, so tenants alternate.
@@ -93,7 +111,7 @@ func (l *lineage) drainDeferredQueue(ctx context.Context, tenant string, queue *
 		if hasJobs = len(batch) > 0 && ctx.Err() == nil; !hasJobs {
 			continue
 		}
-		remaining := l.tokenizeBatch(ctx, batch, maxDeferredBatchDuration)
+		remaining := l.tokenizeBatch(ctx, batch, maxBatchDuration)
 		l.mutex.Lock()
 		l.deferred.queuedBytes += queue.restoreJobs(remaining)
 		l.mutex.Unlock()

@@ -160,3 +160,35 @@ func newExtractorRemover(t *testing.T) func(int, *node.Config) {
 	absentCommand := []string{filepath.Join(t.TempDir(), "absent")}
 	return func(_ int, config *node.Config) { config.ExtractorCommand = absentCommand }
 }
+
+const longTextDuration = 10 * time.Second
+
+// slowSpillFS makes the tokenization of each text of over 1 MiB take longTextDuration.
+type slowSpillFS struct{ vfs.FS }
+
+func (fs slowSpillFS) MkdirAll(path string, mode os.FileMode) error {
+	if strings.HasPrefix(path, indexPath) && strings.Contains(path, "spill") {
+		time.Sleep(longTextDuration)
+	}
+	return fs.FS.MkdirAll(path, mode)
+}
+
+func TestSlowTenantLeavesTheSharedQueue(t *testing.T) {
+	options := testcluster.Options{ConfigureNode: func(_ int, config *node.Config) { config.FS = slowSpillFS{config.FS} }}
+	runClusterTest(t, options, func(f *fixture) {
+		// The text of a fragment is extracted twice, and each of these bytes takes three in UTF-8.
+		padding := strings.Repeat("\x80", 180_000)
+		for commitIndex := range 10 { // More than the workers of any machine.
+			f.commit(func(tx *quire.Tx) {
+				for index := range 3 {
+					key := fmt.Sprint("acme/", commitIndex, "-", index)
+					tx.Put(key, []byte("<p>"+key+padding), quire.WithContentType("text/html; charset=windows-1252"))
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		version := f.commit(func(tx *quire.Tx) { tx.Put("acorn/note", []byte("budget")) })
+		_, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope("acorn/"), quire.WithMinVersion(version), quire.WithMaxWait(2*longTextDuration))
+		f.requireNoError(err)
+	})
+}

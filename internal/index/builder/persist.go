@@ -150,7 +150,7 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 		stateBytes = l.getStateBytesLocked(checkpoint.Bindings)
 		manifest.Through, manifest.ObjectCount, manifest.IsReplacement = checkpoint.Through, checkpoint.Bindings.GetCount(), !l.isServing
 		// The manifest lists the segments of later rounds too, so the table must know their documents.
-		if changeCount == l.persistedChangeCount && changeCount == l.changeCount {
+		if changeCount == l.persistedChangeCount && l.changeCount == l.persistedChangeCount {
 			manifest.Bindings, manifest.ContentTable = l.manifest.Bindings, l.manifest.ContentTable
 		} else {
 			encodeBindings, encodedTable = checkpoint.Bindings.Encode, l.tracker.AppendEncoding(nil)

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// A batch becomes one segment. It ends with the document that reaches either limit.
+	// A batch becomes one segment. It ends with the document that reaches one of these limits.
 	maxBatchDocumentCount = 4096
 	maxBatchBytes         = 8 << 20
+	maxBatchDuration      = time.Second
 	// maxQueueBytes bounds the descriptors that wait for a tokenizer, with their inline bodies.
 	maxQueueBytes = 64 << 20
 	// jobOverheadBytes is what a document costs in a queue and at the throttle besides its bytes.
@@ -31,6 +32,8 @@ type tokenizerJob struct {
 	// isBackfill subjects the body to the throttle, and counts it as progress of a recovery.
 	isBackfill bool
 	size       uint64
+	// tenant is a result of getTenant.
+	tenant string
 	// descriptor is an encoded object.Descriptor.
 	descriptor []byte
 }
@@ -102,7 +105,9 @@ func (l *lineage) drainQueue(ctx context.Context) {
 		batch := l.queue.popBatch(maxBatchBytes)
 		l.startTokenizerLocked()
 		l.mutex.Unlock()
-		l.tokenizeBatch(ctx, batch, unlimitedDuration)
+		if remaining := l.tokenizeBatch(ctx, batch, maxBatchDuration); len(remaining) > 0 {
+			l.deferTenant(batch[len(batch)-len(remaining)-1].tenant, remaining)
+		}
 	}
 }
 
