@@ -133,7 +133,7 @@ export interface Responses {
   "ClusterService/GetClusterStatus": ClusterStatus;
   "StatisticsService/GetStatistics": Statistics;
   "SearchService/GetIndexStatus": { version?: Uint64; partitions?: IndexPartition[] };
-  "SearchService/Search": { version: Uint64; total?: Uint64; total_bytes?: Uint64; unindexed?: Uint64; hits?: SearchHit[]; next_page_token?: string };
+  "SearchService/Search": { version: Uint64; total?: Uint64; total_bytes?: Uint64; unindexed?: Uint64; unindexed_by_reason?: Record<string, Uint64>; hits?: SearchHit[]; next_page_token?: string };
   "StoreService/Read": { snapshot: Uint64; lists: [Listing] };
   "StoreService/ReadBody": { snapshot: Uint64; object: ObjectInfo; data?: string };
 }
