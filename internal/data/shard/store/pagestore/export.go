@@ -21,6 +21,12 @@ func (s *Store) Export(keyRange keyspace.Range, through keyspace.Version, after 
 	e := exporter{reader: acquireReader(), through: through, after: after, remainingBytes: max(maxBytes, 1)}
 	defer e.release()
 	floors, previousFloor := s.GetFloors(), keyspace.Version(0)
+	if after.Version > 0 && keyRange.Contains(after.Key) {
+		if entries, err = e.exportCursorKey(s, floors.Get(after.Key)); entries != nil || err != nil {
+			return entries, false, err
+		}
+		e.pending, e.addedBytes = nil, 0
+	}
 	for keyRange = keyRange.Intersect(keyspace.Range{Start: after.Key, End: keyspace.MaxBound}); !keyRange.IsEmpty(); {
 		if err := s.copyPage(&e.copy, keyRange.Start, false); err != nil {
 			return nil, false, err
@@ -32,9 +38,7 @@ func (s *Store) Export(keyRange keyspace.Range, through keyspace.Version, after 
 		}
 		err := e.readHistory(s, previousFloor, through, keyRange, func(value oldValue) {
 			if value.end > floors.Get(value.key) {
-				// The delete stands unless the put that ended the value is found too.
-				e.addEntry(value.key, value.end, nil)
-				e.addEntry(value.key, value.start, value.descriptor)
+				e.addValue(value)
 			}
 		})
 		if err != nil {
@@ -56,6 +60,44 @@ func (s *Store) Export(keyRange keyspace.Range, through keyspace.Version, after 
 	return entries, true, nil
 }
 
+// exportCursorKey returns the page if the remaining versions of the cursor's key fill it, and otherwise nil.
+// It reads only the part of the chain with those versions, so the export of a hot key takes linear time.
+func (e *exporter) exportCursorKey(s *Store, floor keyspace.Version) ([]object.Entry, error) {
+	key := e.after.Key
+	if err := s.copyPage(&e.copy, key, false); err != nil {
+		return nil, err
+	}
+	if position := (cursor{data: e.copy.data}); position.seek(key) {
+		e.addEntry(key, position.getEntry().getVersion(), position.getEntry().getDescriptor())
+	}
+	chain := chainCursor{current: e.copy.head, maxStart: min(e.through, e.after.Version-1)}
+	for uncheckedBytes := 0; chain.current.version > floor; {
+		err := e.chain.advanceChain(s, &chain, func(value oldValue) {
+			if value.key == key && value.start < value.end && value.start <= chain.maxStart && value.end > floor {
+				e.addValue(value)
+				uncheckedBytes += len(key) + len(value.descriptor)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		if uncheckedBytes <= e.remainingBytes/4 {
+			continue
+		}
+		uncheckedBytes = 0
+		if isFull := e.truncatePending(); isFull && e.pending[len(e.pending)-1].Version > chain.current.version {
+			return e.pending, nil
+		}
+	}
+	return nil, nil
+}
+
+func (e *exporter) addValue(value oldValue) {
+	// The delete stands unless the put that ended the value is found too.
+	e.addEntry(value.key, value.end, nil)
+	e.addEntry(value.key, value.start, value.descriptor)
+}
+
 func (e *exporter) addEntry(key string, version keyspace.Version, descriptor []byte) {
 	if version > e.through || key == e.after.Key && version >= e.after.Version {
 		return
@@ -67,17 +109,18 @@ func (e *exporter) addEntry(key string, version keyspace.Version, descriptor []b
 }
 
 // truncatePending drops the entries that cannot be part of this page, and copies the others so that
-// they do not retain the arena blocks of those.
-func (e *exporter) truncatePending() {
+// they do not retain the arena blocks of those. It reports whether they fill the page.
+func (e *exporter) truncatePending() (isFull bool) {
 	e.sortPending()
-	count := 0
-	for byteCount := 0; count < len(e.pending) && byteCount < e.remainingBytes; count++ {
+	count, byteCount := 0, 0
+	for ; count < len(e.pending) && byteCount < e.remainingBytes; count++ {
 		kept := e.pending[count]
 		e.pending[count] = e.arena.copyEntry(kept.Key, kept.Version, kept.Descriptor)
 		byteCount += store.GetEntryBytes(kept)
 	}
 	clear(e.pending[count:])
 	e.pending, e.addedBytes = e.pending[:count], 0
+	return byteCount >= e.remainingBytes
 }
 
 // EstimateRange implements store.Reader. It measures the latest state, without history.

@@ -11,18 +11,14 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/store/storetest"
 )
 
 func TestOldReadSkipsLaterRewrites(t *testing.T) {
 	const lastVersion, maxReadCount = 20_000, 400
 	var readCount atomic.Int64
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt {
-			readCount.Add(1)
-		}
-		return nil
-	}))
+	fs := newReadCountingFS(&readCount)
 	open := Options{HistoryBytes: 1, SegmentBytes: 2 << 10, PageBytes: 512}.Open
 	subject := openStore(t, open, fs, "store")
 	defer func() { requireNoError(t, subject.Close()) }()
@@ -63,5 +59,39 @@ func TestOldReadSkipsLaterRewrites(t *testing.T) {
 		for range 30 {
 			countFileReads(1 + random.Uint64N(lastVersion))
 		}
+	}
+}
+
+func newReadCountingFS(readCount *atomic.Int64) vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	}))
+}
+
+func TestExportOfAHotKeyDoesNotRereadItsHistory(t *testing.T) {
+	const lastVersion, maxReadCount = 20_000, 20_000
+	var readCount atomic.Int64
+	subject := openStore(t, Options{HistoryBytes: 1, SegmentBytes: 2 << 10}.Open, newReadCountingFS(&readCount), "store")
+	defer subject.Close()
+	for version := keyspace.Version(2); version <= lastVersion; version++ {
+		requireNoError(t, subject.Apply([]object.Commit{{Version: version, Mutations: []object.Mutation{{Key: "key", Descriptor: make([]byte, 100)}}}}))
+	}
+	expectedVersion := keyspace.Version(lastVersion)
+	for cursor, isDone := (store.Cursor{}), false; !isDone; {
+		entries, isLastPage, err := subject.Export(keyspace.FullRange, lastVersion, cursor, 50_000)
+		requireNoError(t, err)
+		for _, entry := range entries {
+			if entry.Version != expectedVersion || !entry.Exists() {
+				t.Fatalf("exported %+v, expected the put of version %d", entry, expectedVersion)
+			}
+			cursor, expectedVersion = store.Cursor{Key: entry.Key, Version: entry.Version}, expectedVersion-1
+		}
+		isDone = isLastPage
+	}
+	if count := readCount.Load(); count > maxReadCount || expectedVersion != 1 {
+		t.Errorf("the export ended above version %d after %d file reads, expected 1 and at most %d", expectedVersion, count, maxReadCount)
 	}
 }
