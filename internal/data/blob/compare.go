@@ -42,7 +42,8 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 		sources.addMember(wasVerified, h.hasUnreadableData(group.Id))
 	}
 
-	var errs []error
+	// A stalled member counts as unreachable, but only a retry can tell when it has returned.
+	var errs, stallErrs []error
 	for _, index := range rand.Perm(len(group.Members)) {
 		member := group.Members[index]
 		if member == h.env.NodeID {
@@ -54,6 +55,8 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 			unreachable = append(unreachable, member)
 		} else if isVerified, hasUnreadableData, err := h.copyFromMember(ctx, group, member, state); err == nil {
 			sources.addMember(isVerified, hasUnreadableData)
+		} else if errors.Is(err, disk.ErrStalled) {
+			stallErrs = append(stallErrs, fmt.Errorf("copy from node %d: %w", member, err))
 		} else if h.env.Peers.IsHealthy(member) {
 			errs = append(errs, fmt.Errorf("copy from node %d: %w", member, err))
 		} else {
@@ -74,7 +77,7 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	if state.verificationID == 0 && sources.unreadableCount+unreadable.itemCount > 0 {
 		errs = append(errs, fmt.Errorf("%d members have unreadable data, and this node has %d unreadable items", sources.unreadableCount, unreadable.itemCount))
 	}
-	return unreachable, errors.Join(errs...)
+	return unreachable, errors.Join(append(errs, stallErrs...)...)
 }
 
 // isRemoved reports whether the node with the given id has left the cluster.
@@ -101,7 +104,9 @@ func (h *Holder) copyFromMember(ctx context.Context, group *topologypb.BlobGroup
 	}
 	for _, kind := range itemKinds {
 		copier := inventoryCopier{holder: h, group: group, state: state, kind: kind, source: source}
-		if err := copier.copyInventory(ctx); err != nil {
+		if err := copier.copyInventory(ctx); err != nil && before.IsDiskStalled {
+			return false, false, errors.Join(err, disk.ErrStalled)
+		} else if err != nil {
 			return false, false, err
 		}
 	}

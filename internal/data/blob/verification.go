@@ -51,7 +51,7 @@ func (s *groupState) setVerified(isVerified bool) {
 }
 
 func (h *Holder) handleGetVerification(_ context.Context, request *blobpb.GetVerificationRequest) (*blobpb.GetVerificationResponse, error) {
-	response := &blobpb.GetVerificationResponse{HasUnreadableData: h.hasUnreadableData(request.GroupId)}
+	response := &blobpb.GetVerificationResponse{HasUnreadableData: h.hasUnreadableData(request.GroupId), IsDiskStalled: h.env.Disk.IsStalled()}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if state := h.groups[request.GroupId]; state != nil {

@@ -915,8 +915,10 @@ type GetVerificationResponse struct {
 	VerificationId uint64 `protobuf:"fixed64,1,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// The inventory omits items that the node has and cannot read.
 	HasUnreadableData bool `protobuf:"varint,2,opt,name=has_unreadable_data,json=hasUnreadableData,proto3" json:"has_unreadable_data,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A node with a stalled disk may be unable to store the map with the caller's epoch.
+	IsDiskStalled bool `protobuf:"varint,3,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetVerificationResponse) Reset() {
@@ -959,6 +961,13 @@ func (x *GetVerificationResponse) GetVerificationId() uint64 {
 func (x *GetVerificationResponse) GetHasUnreadableData() bool {
 	if x != nil {
 		return x.HasUnreadableData
+	}
+	return false
+}
+
+func (x *GetVerificationResponse) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
 	}
 	return false
 }
@@ -1299,10 +1308,11 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\fListResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
 	"\x16GetVerificationRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"r\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"\x9a\x01\n" +
 	"\x17GetVerificationResponse\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x06R\x0everificationId\x12.\n" +
-	"\x13has_unreadable_data\x18\x02 \x01(\bR\x11hasUnreadableData\"\xcd\x01\n" +
+	"\x13has_unreadable_data\x18\x02 \x01(\bR\x11hasUnreadableData\x12&\n" +
+	"\x0fis_disk_stalled\x18\x03 \x01(\bR\risDiskStalled\"\xcd\x01\n" +
 	"\x0eHandOffRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
 	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +

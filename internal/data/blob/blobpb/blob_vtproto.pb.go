@@ -351,6 +351,7 @@ func (m *GetVerificationResponse) CloneVT() *GetVerificationResponse {
 	r := new(GetVerificationResponse)
 	r.VerificationId = m.VerificationId
 	r.HasUnreadableData = m.HasUnreadableData
+	r.IsDiskStalled = m.IsDiskStalled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1236,6 +1237,16 @@ func (m *GetVerificationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiskStalled {
+		i--
+		if m.IsDiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.HasUnreadableData {
 		i--
 		if m.HasUnreadableData {
@@ -1777,6 +1788,9 @@ func (m *GetVerificationResponse) SizeVT() (n int) {
 		n += 9
 	}
 	if m.HasUnreadableData {
+		n += 2
+	}
+	if m.IsDiskStalled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3462,6 +3476,26 @@ func (m *GetVerificationResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnreadableData = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5599,6 +5633,26 @@ func (m *GetVerificationResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUnreadableData = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,42 @@
+package blob
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+)
+
+// Node 3 answers calls, but its disk keeps it from adopting the map of the move.
+func TestStalledMemberDoesNotBlockAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 4, newGroup(1, 2, 1, 2, 3))
+		chunks := f.putChunks(1, 1, 5, 100)
+		f.stopNode(3)
+		env, resumed := f.RestartNode(3, f.getFS(3)), make(chan struct{})
+		env.Disk = disk.NewGuard(disk.Config{Logger: env.Logger, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpMkdirAll {
+				<-resumed
+			}
+			return nil
+		}))})
+		env.Disk.StartMonitoring()
+		defer env.Disk.Stop()
+		defer close(resumed)
+		go func() { _ = env.Disk.MkdirAll("directory", 0o700) }()
+		f.waitUntil("the disk is stalled", env.Disk.IsStalled)
+		f.openNode(env)
+		f.waitUntilComplete(3)
+
+		joiningMap := topology.NewMap(f.changeGroup([]uint64{1, 2, 3}, []uint64{4}))
+		for _, id := range []uint64{1, 2, 4} {
+			f.Environments[id].View.SetMap(joiningMap)
+		}
+		f.waitUntil("the group is copied", func() bool { return len(f.getReport(4).CopiedGroups) == 1 })
+		f.waitForLocalChunks(4, chunks)
+	})
+}
