@@ -18,7 +18,8 @@ const maxLagVersions = 1_000_000
 // holders their bundles. It is at least watermarks.FeedFloor.
 //
 // Every shard must be durable through it on a write quorum of replicas in distinct failure domains. Beyond
-// that, a lagging or absent replica holds it back for up to maxLagVersions and the journal retention.
+// that, a lagging or absent replica holds it back for up to maxLagVersions and the journal retention, and one with a stalled
+// disk for the read window.
 func ComputeFeedFloor(clusterMap *topologypb.ClusterMap, watermarks *topologypb.Watermarks, health Health) keyspace.Version {
 	floor := watermarks.Version
 	lagLimit := topology.SubtractCommits(clusterMap, watermarks.Version, maxLagVersions)
@@ -43,7 +44,9 @@ func ComputeFeedFloor(clusterMap *topologypb.ClusterMap, watermarks *topologypb.
 			nodeHealth, isMember := health[id]
 			// A replica below the floor has to copy its ranges anyway.
 			durable := nodeHealth.Report.GetDurableVersion()
-			if isMember && nodeHealth.Silence < retention && (nodeHealth.Report == nil || durable >= watermarks.FeedFloor) {
+			// The bundles that wait for a stalled disk would fill the other disks.
+			isAbandoned := nodeHealth.Report.GetIsDiskStalled() && durable < watermarks.ReadFloor
+			if isMember && !isAbandoned && nodeHealth.Silence < retention && (nodeHealth.Report == nil || durable >= watermarks.FeedFloor) {
 				floor = min(floor, max(durable, lagLimit))
 			}
 		}

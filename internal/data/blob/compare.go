@@ -51,15 +51,20 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 		}
 		if h.isRemoved(member) {
 			sources.removedCount++
-		} else if !h.env.Peers.IsHealthy(member) {
+			continue
+		}
+		if !h.env.Peers.IsHealthy(member) {
 			unreachable = append(unreachable, member)
-		} else if isVerified, hasUnreadableData, err := h.copyFromMember(ctx, group, member, state); err == nil {
+			continue
+		}
+		switch isVerified, hasUnreadableData, err := h.copyFromMember(ctx, group, member, state); {
+		case err == nil:
 			sources.addMember(isVerified, hasUnreadableData)
-		} else if errors.Is(err, disk.ErrStalled) {
+		case errors.Is(err, disk.ErrStalled):
 			stallErrs = append(stallErrs, fmt.Errorf("copy from node %d: %w", member, err))
-		} else if h.env.Peers.IsHealthy(member) {
+		case h.env.Peers.IsHealthy(member):
 			errs = append(errs, fmt.Errorf("copy from node %d: %w", member, err))
-		} else {
+		default:
 			unreachable = append(unreachable, member)
 		}
 	}
