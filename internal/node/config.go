@@ -39,6 +39,8 @@ type Config struct {
 	Dial     func(ctx context.Context, address string) (net.Conn, error)
 	// MemoryBytes replaces the machine's memory in the budgets of requests, the blob holder and the index builder, if set.
 	MemoryBytes int64
+	// OpenFileLimit replaces that of the process in the limit of connections, if set.
+	OpenFileLimit int64
 	// ExtractorCommand is a command line that calls subprocess.Serve. Without it, the node parses documents itself.
 	ExtractorCommand []string
 	// PlanNextMap replaces placement.PlanNextMap, if set.

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -38,6 +41,9 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	mux.Handle("/debug/pprof/profile", requireRights(auth.RightPprof, pprof.Profile))
 	mux.Handle("/debug/pprof/trace", requireRights(auth.RightPprof, pprof.Trace))
 
+	getLimit := func() int64 { return cmp.Or(n.config.OpenFileLimit, getOpenFileLimit()) }
+	listener := &limitedListener{Listener: n.config.Listener, getOpenFileLimit: getLimit}
+	n.anonymous.getOpenFileLimit = getLimit
 	// Each request holds a read lock, so that stop can wait for all of them.
 	var requests sync.RWMutex
 	server := &http.Server{
@@ -53,7 +59,10 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 			n.serveRequest(writer, request, mux)
 		}),
 	}
-	server.ConnContext = latewrite.WithConnection
+	server.ConnState = n.anonymous.recordState
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		return listener.markConnection(latewrite.WithConnection(ctx, connection))
+	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(serverTLS == nil)
@@ -61,9 +70,9 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	serving.Go(func() {
 		var err error
 		if serverTLS != nil {
-			err = server.ServeTLS(transport.WrapTLSListener(n.config.Listener), "", "")
+			err = server.ServeTLS(transport.WrapTLSListener(listener), "", "")
 		} else {
-			err = server.Serve(n.config.Listener)
+			err = server.Serve(listener)
 		}
 		if !errors.Is(err, http.ErrServerClosed) {
 			n.recordError(err)
@@ -133,8 +142,13 @@ func (n *Node) logOtherRelease(request *http.Request) {
 
 // serveClient passes request to handler with its principal, or returns why it has none.
 func (n *Node) serveClient(writer http.ResponseWriter, request *http.Request, handler http.Handler) error {
+	if err := getClientRefusal(request.Context()); err != nil {
+		writer.Header().Set("Connection", "close")
+		return err
+	}
 	principal, err := n.public.Authenticate(request, n.config.ClusterKey)
 	if err == nil {
+		n.anonymous.removeConnection(latewrite.GetConnection(request.Context()))
 		handler.ServeHTTP(writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)))
 	}
 	return err

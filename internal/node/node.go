@@ -57,6 +57,7 @@ type Node struct {
 	replicaGate        replicaGate
 	// otherReleaseLogTime is nil until a peer of another release has been reported.
 	otherReleaseLogTime atomic.Pointer[time.Time]
+	anonymous           anonymousConnections
 	// disk is config.FS.
 	disk *disk.Guard
 	// tasks holds the goroutine that starts the components and then follows the map.

@@ -12,7 +12,7 @@ import (
 
 // getRawSocket returns nil unless socket is plain TCP.
 func getRawSocket(socket net.Conn) syscall.RawConn {
-	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
+	if tcpSocket, isTCP := socket.(syscall.Conn); isTCP {
 		if rawSocket, err := tcpSocket.SyscallConn(); err == nil {
 			return rawSocket
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -51,7 +52,7 @@ a --join node belongs to a cluster. Listening beyond loopback requires --cluster
 	set.StringVar(&flags.config.Host, "host", "", "`NAME` of this machine; copies are placed on distinct hosts (default: the advertised host)")
 	set.StringVar(&flags.config.Zone, "zone", "", "`NAME` of this machine's zone; copies are spread over zones")
 	set.StringVar(&flags.config.Role, "role", "", "restrict the node to one `ROLE`: voter, gateway or storage (default: any)")
-	set.StringVar(&flags.clusterKeyFile, "cluster-key", "", "`FILE` from \"quire cluster keygen\"; enables TLS and authentication")
+	set.StringVar(&flags.clusterKeyFile, "cluster-key", "", "`FILE` from \"quire cluster keygen\"; enables TLS and authentication (default $QUIRE_CLUSTER_KEY)")
 	set.TextVar(&flags.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	set.StringVar(&flags.logFormat, "log-format", "text", "log `FORMAT`: text or json")
 	set.IntVar(&flags.processorLimit, "max-procs", 0, "run Go code on at most `N` processors at once (default: GOMAXPROCS)")
@@ -123,11 +124,8 @@ func (inv *invocation) buildNodeConfig(flags serverFlags) (node.Config, error) {
 	if config.Logger, err = inv.newLogger(flags.logFormat, flags.logLevel); err != nil {
 		return config, err
 	}
-	if flags.clusterKeyFile != "" {
-		config.ClusterKey, err = clientflags.ReadClusterKey(flags.clusterKeyFile)
-	} else if os.Getenv("QUIRE_CLUSTER_KEY") != "" {
-		// The variable is not a default for the flag, because the keyless nodes of "quire dev" inherit it.
-		config.Logger.Warn("QUIRE_CLUSTER_KEY applies only to clients; without --cluster-key this node has no TLS or authentication")
+	if keyFile := cmp.Or(flags.clusterKeyFile, os.Getenv("QUIRE_CLUSTER_KEY")); keyFile != "" {
+		config.ClusterKey, err = clientflags.ReadClusterKey(keyFile)
 	}
 	return config, err
 }

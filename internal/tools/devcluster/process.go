@@ -30,6 +30,7 @@ func startProcess(arguments []string, logPath string, onUnexpectedExit func(*os.
 
 	p := &process{command: exec.Command(arguments[0], arguments[1:]...), exited: make(chan struct{})}
 	p.command.Stdout, p.command.Stderr = logFile, logFile
+	p.command.Env = append(os.Environ(), "QUIRE_CLUSTER_KEY=")
 	p.command.SysProcAttr = newProcessAttributes()
 	started := make(chan error)
 	go func() {

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+// These are shares of the limit of open files. A connection that arrives above maxClientPercent may be used only by a peer.
+const (
+	maxAnonymousPercent = 25
+	maxClientPercent    = 75
+	maxOpenPercent      = 80
+)
+
+// limitedListener keeps file descriptors free for the node's files and its own dials, since a node that
+// cannot open a file stops. It closes a TCP connection beyond maxOpenPercent at once.
+type limitedListener struct {
+	net.Listener
+	getOpenFileLimit func() int64
+	openCount        atomic.Int64
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		tcpSocket, isTCP := socket.(*net.TCPConn)
+		if !isTCP {
+			return socket, err
+		}
+		counted := &countedSocket{TCPConn: tcpSocket, releaseSlot: sync.OnceFunc(func() { l.openCount.Add(-1) })}
+		if l.openCount.Add(1) <= l.getOpenFileLimit()*maxOpenPercent/100 {
+			return counted, nil
+		}
+		_ = counted.Close()
+	}
+}
+
+type clientRefusalKey struct{}
+
+// markConnection returns the context of a connection that l has just accepted.
+func (l *limitedListener) markConnection(ctx context.Context) context.Context {
+	maxClientCount := l.getOpenFileLimit() * maxClientPercent / 100
+	if l.openCount.Load() <= maxClientCount {
+		return ctx
+	}
+	return context.WithValue(ctx, clientRefusalKey{},
+		errcode.New(errcode.Unavailable, "the node has reached its limit of %d connections; raise its limit of open files", maxClientCount))
+}
+
+// getClientRefusal returns nil if a client may use the connection of the request with ctx.
+func getClientRefusal(ctx context.Context) error {
+	err, _ := ctx.Value(clientRefusalKey{}).(error)
+	return err
+}
+
+type countedSocket struct {
+	*net.TCPConn
+	releaseSlot func()
+}
+
+func (s *countedSocket) Close() error {
+	defer s.releaseSlot()
+	return s.TCPConn.Close()
+}

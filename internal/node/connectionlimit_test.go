@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/node"
+)
+
+const openFileLimit = 100
+
+// startLimitedNode returns a function that connects to a node with openFileLimit.
+func startLimitedNode(t *testing.T) (dialNode func() net.Conn) {
+	started, err := node.Start(node.Config{DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", OpenFileLimit: openFileLimit})
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = started.Close() })
+	return func() net.Conn {
+		socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", started.GetAddress())
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		return socket
+	}
+}
+
+// fetchBody returns "" if the node has closed socket.
+func fetchBody(t *testing.T, socket net.Conn, path string) string {
+	_, _ = fmt.Fprintf(socket, "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path)
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return string(body)
+}
+
+func TestAnonymousConnectionsExcludeNoClient(t *testing.T) {
+	dialNode := startLimitedNode(t)
+	earlyClient := dialNode()
+	fetchBody(t, earlyClient, "/metrics")
+	for index := range 2 * openFileLimit {
+		if fetchBody(t, dialNode(), "/healthz") == "" {
+			t.Fatalf("connection %d was not served", index)
+		}
+	}
+	for _, socket := range []net.Conn{earlyClient, dialNode()} {
+		if body := fetchBody(t, socket, "/metrics"); !strings.Contains(body, "# HELP") {
+			t.Errorf("a client got %.100q, expected the metrics", body)
+		}
+	}
+}
+
+func TestConnectionsAreLimitedByTheOpenFileLimit(t *testing.T) {
+	const maxClientCount, maxOpenCount = 75, 80
+	dialNode := startLimitedNode(t)
+	var sockets []net.Conn
+	for index := range openFileLimit {
+		sockets = append(sockets, dialNode())
+		if index < maxClientCount {
+			fetchBody(t, sockets[index], "/metrics")
+		}
+		if isServed := fetchBody(t, sockets[index], "/healthz") != ""; isServed != (index < maxOpenCount) {
+			t.Fatalf("connection %d was served: %v; expected a limit of %d", index, isServed, maxOpenCount)
+		}
+	}
+	for index, expected := range map[int]string{maxClientCount - 1: "# HELP", maxClientCount: "limit of 75 connections"} {
+		if body := fetchBody(t, sockets[index], "/metrics"); !strings.Contains(body, expected) {
+			t.Errorf("connection %d got %.100q, expected %q", index, body, expected)
+		}
+	}
+	for _, socket := range sockets[:10] {
+		requireNoError(t, socket.Close())
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if strings.Contains(fetchBody(t, dialNode(), "/metrics"), "# HELP") {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("closing a connection did not admit another client")
+		}
+	}
+}
