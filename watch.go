@@ -16,6 +16,8 @@ const (
 	watchPollWait = 2 * time.Second
 	// maxIdlePollWait bounds the wait of a request that follows an empty response.
 	maxIdlePollWait = 30 * time.Second
+	// maxWatchResponseBytes is the size above which a transaction arrives in parts.
+	maxWatchResponseBytes = 32 << 20
 )
 
 // WatchOption modifies Watch.
@@ -70,6 +72,9 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 				call.ServerWait = watchPollWait
 			}
 			response, err := c.pollChanges(ctx, &call, prefix, after, isIdle)
+			if err == nil {
+				err = c.fetchRemainingChanges(ctx, &call, prefix, response)
+			}
 			if err != nil {
 				yield(WatchEvent{}, err)
 				return
@@ -93,7 +98,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 // hedging, whose timer would wake each watch five times a second. The connection detects a silent gateway.
 func (c *Client) pollChanges(ctx context.Context, call *routing.Options, prefix string, after Version, isIdle bool) (*quirev1.WatchResponse, error) {
 	newRequest := func(wait time.Duration) *quirev1.WatchRequest {
-		return &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: uint64(wait.Milliseconds())}
+		return &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: uint64(wait.Milliseconds()), MaxResponseBytes: maxWatchResponseBytes}
 	}
 	if isIdle && call.Gateway.IsUsable() {
 		wait := lifetime.AddJitter(maxIdlePollWait)
@@ -111,6 +116,26 @@ func (c *Client) pollChanges(ctx context.Context, call *routing.Options, prefix 
 		call.Gateway = probe.Gateway
 	}
 	return sendRequest(ctx, c, call, api.Watch.Call, newRequest(call.ServerWait))
+}
+
+// fetchRemainingChanges completes a response that holds the first part of a transaction.
+func (c *Client) fetchRemainingChanges(ctx context.Context, call *routing.Options, prefix string, response *quirev1.WatchResponse) error {
+	for response.NextStartKey != "" && len(response.Transactions) == 1 {
+		part, err := sendRequest(ctx, c, call, api.Watch.Call, &quirev1.WatchRequest{
+			Prefix: prefix, After: response.Through, StartKey: response.NextStartKey,
+			MaxWaitMs: uint64(call.ServerWait.Milliseconds()), MaxResponseBytes: maxWatchResponseBytes,
+		})
+		if err != nil {
+			return err
+		}
+		transaction := response.Transactions[0]
+		if len(part.Transactions) != 1 || part.Transactions[0].Version != transaction.Version {
+			return newError(CodeInternal, "a watch did not get the changes of version %d from key %q on", transaction.Version, response.NextStartKey)
+		}
+		transaction.Changes = append(transaction.Changes, part.Transactions[0].Changes...)
+		response.Through, response.NextStartKey = part.Through, part.NextStartKey
+	}
+	return nil
 }
 
 func convertTransaction(transaction *quirev1.WatchedTransaction) WatchEvent {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -26,6 +27,23 @@ type quorumProbe struct {
 	mutex   sync.Mutex
 	cancels map[context.Context]context.CancelCauseFunc
 	tasks   *lifetime.Group
+	// successTime is the start of the last probe that succeeded, or nil.
+	successTime atomic.Pointer[time.Time]
+}
+
+// checkQuorum returns errQuorumLost unless a probe succeeds, or has done so within its interval.
+func (p *quorumProbe) checkQuorum(ctx context.Context, leader *sequencer.Client) error {
+	now := time.Now()
+	if last := p.successTime.Load(); last != nil && now.Sub(*last) < leader.ScaleInterval(quorumProbeInterval, maxQuorumProbesPerSecond) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+	defer cancel()
+	if _, err := leader.ReadVersion(ctx); err != nil {
+		return errQuorumLost
+	}
+	p.successTime.Store(&now)
+	return nil
 }
 
 // deriveContext returns a context that also ends with errQuorumLost. The caller must call release.
@@ -52,9 +70,7 @@ func (p *quorumProbe) deriveContext(parent context.Context, leader *sequencer.Cl
 
 func (p *quorumProbe) runProbes(ctx context.Context, leader *sequencer.Client) {
 	for lifetime.Sleep(ctx, leader.ScaleInterval(quorumProbeInterval, maxQuorumProbesPerSecond)) {
-		probeContext, cancelProbe := context.WithTimeout(ctx, quorumProbeTimeout)
-		_, err := leader.ReadVersion(probeContext)
-		if cancelProbe(); err == nil || ctx.Err() != nil {
+		if p.checkQuorum(ctx, leader) == nil || ctx.Err() != nil {
 			continue
 		}
 		p.mutex.Lock()

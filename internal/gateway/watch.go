@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
@@ -33,7 +32,8 @@ const (
 
 // Watch returns the transactions that write under a prefix after a version, and waits if there are none.
 func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
-	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
+	keyRange, err := getWatchRange(request)
+	if err != nil {
 		return nil, err
 	}
 	after, err := g.ChooseSnapshot(ctx, request.After)
@@ -56,27 +56,34 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 	}
 	// One commit wakes thousands of watches, so none gets the allowance of maxUnreservedBytes.
 	memory := &memoryMeter{ctx: ctx, key: request.Prefix, usedBytes: maxUnreservedBytes - maxUnreservedPageBytes}
-	changes, err := g.readChanges(ctx, memory, request.Prefix, after, time.Duration(waitMs)*time.Millisecond)
+	changes, err := g.readChanges(ctx, memory, keyRange, after, time.Duration(waitMs)*time.Millisecond)
 	if len(changes.Commits) == 0 && errors.Is(context.Cause(ctx), errQuorumLost) {
 		return nil, errQuorumLost
 	} else if err != nil {
 		return nil, err
 	}
-	response := &quirev1.WatchResponse{Through: max(after, changes.Through), Transactions: make([]*quirev1.WatchedTransaction, len(changes.Commits))}
-	for index, commit := range changes.Commits {
-		if response.Transactions[index], err = convertCommit(memory, commit); err != nil {
+	if len(changes.Commits) == 0 && waitMs <= minWatchWaitMs {
+		if err := g.probe.checkQuorum(ctx, g.config.Sequencer); err != nil {
 			return nil, err
 		}
 	}
-	return response, nil
+	if changes.Through = max(after, changes.Through); request.StartKey != "" {
+		if changes.Through == after {
+			return nil, errcode.New(errcode.Unavailable, "version %d, which start_key continues, has not reached the replica yet", after+1)
+		}
+		// Later transactions may have changes below the start key.
+		changes.Through = min(changes.Through, after+1)
+		changes.Commits, _ = changejournal.SplitCommits(changes.Commits, changes.Through)
+	}
+	return buildWatchResponse(ctx, memory, changes, request.MaxResponseBytes)
 }
 
 // readChanges learns the size of a large page first, and holds no data while it waits for the memory.
-func (g *Gateway) readChanges(ctx context.Context, memory *memoryMeter, prefix string, after keyspace.Version, maxWait time.Duration) (shard.Changes, error) {
+func (g *Gateway) readChanges(ctx context.Context, memory *memoryMeter, keyRange keyspace.Range, after keyspace.Version, maxWait time.Duration) (shard.Changes, error) {
 	deadline := time.Now().Add(maxWait)
 	options := shard.ChangeOptions{MaxWait: maxWait, MaxBytes: maxWatchBytes, SizeLimit: maxUnreservedPageBytes}
 	for chargedBytes := 0; ; {
-		changes, err := g.config.Shards.ReadChanges(ctx, keyspace.NewPrefixRange(prefix), after, options)
+		changes, err := g.config.Shards.ReadChanges(ctx, keyRange, after, options)
 		excess, isExcess := errors.AsType[*shard.PageSizeError](err)
 		if !isExcess {
 			// SizeLimit applies to each shard, and the page may have several.
@@ -111,20 +118,4 @@ func chargeBeforeDeadline(memory *memoryMeter, byteCount int, deadline time.Time
 		}
 		memory.freeBytes(byteCount)
 	}
-}
-
-func convertCommit(memory *memoryMeter, commit object.Commit) (*quirev1.WatchedTransaction, error) {
-	transaction := &quirev1.WatchedTransaction{Version: commit.Version, Changes: make([]*quirev1.Change, len(commit.Mutations))}
-	for index, mutation := range commit.Mutations {
-		transaction.Changes[index] = &quirev1.Change{Key: mutation.Key}
-		if mutation.IsDelete() {
-			continue
-		}
-		var descriptor object.Descriptor
-		if err := memory.decodeHeader(&descriptor, mutation.Descriptor); err != nil {
-			return nil, err
-		}
-		transaction.Changes[index].Object = new(objectInfo).fill(object.Entry{Key: mutation.Key, Version: commit.Version}, &descriptor)
-	}
-	return transaction, nil
 }

@@ -66,7 +66,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 	confined := strings.Fields(`Get.key List.prefix ReadBodyRequest.key PinSnapshotRequest.prefix WatchRequest.prefix TakeTurnRequest.name
 		ReadDependency.key ReadDependency.prefix ReadDependency.listing KeyRange.start KeyRange.end
 		Put.key Delete.key Transfer.from Transfer.to SearchRequest.scope SearchRequest.prefix LocateShardsRequest.prefix ConfirmSnapshotRequest.keys`)
-	boundedByConfinedField := strings.Fields(`List.start SearchRequest.path SearchRequest.text SearchRequest.page_token Transfer.sealed_source`)
+	boundedByConfinedField := strings.Fields(`List.start WatchRequest.start_key SearchRequest.path SearchRequest.text SearchRequest.page_token Transfer.sealed_source`)
 	scopedToPrincipal := strings.Fields(`CommitRequest.id GetOutcomeRequest.id ResolveOutcomeRequest.id PinSnapshotRequest.pin_id
 		UnpinSnapshotRequest.pin_id Put.upload_handle ReadBodyRequest.upload_handle UploadPartRequest.previous_part
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part`)

@@ -431,7 +431,12 @@ type WatchRequest struct {
 	// Past the journal's retention the call fails with journal_truncated.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// How long to wait for a transaction. The maximum is 30,000, or less with a journal retention under 5 minutes.
-	MaxWaitMs     uint64 `protobuf:"varint,3,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	MaxWaitMs uint64 `protobuf:"varint,3,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	// If set, bounds the response's binary encoding, and a larger transaction arrives in parts. At least 1 MiB.
+	// With 0, each transaction is whole, and one above 96 MiB fails with too_large.
+	MaxResponseBytes uint32 `protobuf:"varint,4,opt,name=max_response_bytes,json=maxResponseBytes,proto3" json:"max_response_bytes,omitempty"`
+	// The previous response's next_start_key.
+	StartKey      string `protobuf:"bytes,5,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,12 +492,28 @@ func (x *WatchRequest) GetMaxWaitMs() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetMaxResponseBytes() uint32 {
+	if x != nil {
+		return x.MaxResponseBytes
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetStartKey() string {
+	if x != nil {
+		return x.StartKey
+	}
+	return ""
+}
+
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In version order, each with all of its changes under the prefix.
 	Transactions []*WatchedTransaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// The response is complete through this version, which is the next call's `after`.
-	Through       uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// Only with max_response_bytes. If set, the response's one transaction lacks its changes from this key on.
+	NextStartKey  string `protobuf:"bytes,3,opt,name=next_start_key,json=nextStartKey,proto3" json:"next_start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +560,13 @@ func (x *WatchResponse) GetThrough() uint64 {
 		return x.Through
 	}
 	return 0
+}
+
+func (x *WatchResponse) GetNextStartKey() string {
+	if x != nil {
+		return x.NextStartKey
+	}
+	return ""
 }
 
 type WatchedTransaction struct {
@@ -1287,14 +1315,17 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"highlights\"3\n" +
 	"\tHighlight\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\\\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xa7\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x03 \x01(\x04R\tmaxWaitMs\"k\n" +
+	"\vmax_wait_ms\x18\x03 \x01(\x04R\tmaxWaitMs\x12,\n" +
+	"\x12max_response_bytes\x18\x04 \x01(\rR\x10maxResponseBytes\x12\x1b\n" +
+	"\tstart_key\x18\x05 \x01(\tR\bstartKey\"\x91\x01\n" +
 	"\rWatchResponse\x12@\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1c.quire.v1.WatchedTransactionR\ftransactions\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"Z\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12$\n" +
+	"\x0enext_start_key\x18\x03 \x01(\tR\fnextStartKey\"Z\n" +
 	"\x12WatchedTransaction\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\achanges\x18\x02 \x03(\v2\x10.quire.v1.ChangeR\achanges\"H\n" +
