@@ -31,8 +31,8 @@ type Config struct {
 	CACertificate []byte
 	// Timeout fails a call after this long without progress. The default is 10 s.
 	Timeout time.Duration
-	// PinDelay is the age at which a snapshot in use is pinned. It must be well below the cluster's
-	// read window. The default is 20 s.
+	// PinDelay is the age at which a snapshot in use is pinned. The default is 20 s. It is capped at
+	// a sixth of the cluster's read window.
 	PinDelay time.Duration
 	// DisableDiscovery restricts the client to Endpoints.
 	DisableDiscovery bool
@@ -59,6 +59,7 @@ type Client struct {
 	direct       *directReader
 	versions     versionTracker
 	transactions admission.Queue
+	renewalSlots chan struct{}
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
 	recoveryGateway atomic.Pointer[routing.Gateway]
 }
@@ -105,6 +106,7 @@ func newClient(config Config) (*Client, error) {
 		pool:         transport.NewPool(poolConfig),
 		tasks:        lifetime.NewGroup(),
 		transactions: admission.Queue{Capacity: transactionSlotCount, HasExpiry: true},
+		renewalSlots: make(chan struct{}, renewalSlotCount),
 	}
 	client.source = client
 	client.router = routing.NewRouter(client.pool, client.tasks, config.Endpoints, client.timeout)

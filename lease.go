@@ -6,11 +6,15 @@ import (
 	"sync"
 	"time"
 	"weak"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 const (
 	leaseRetryDelay = time.Second
 	minRenewalDelay = 10 * time.Millisecond
+	// renewalSlotCount bounds the renewals in flight, since leases that began together are due together.
+	renewalSlotCount = 256
 )
 
 // renewFunc extends a lease on the server and returns its new duration. It must not reference the
@@ -73,6 +77,12 @@ func (l *lease) stopRenewal(timeout time.Duration) (wasRenewed bool) {
 }
 
 func (r *leaseRenewer) runRenewal(ctx context.Context) {
+	select {
+	case r.client.renewalSlots <- struct{}{}:
+		defer func() { <-r.client.renewalSlots }()
+	case <-ctx.Done():
+		return
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.mutex.Lock()
@@ -93,7 +103,7 @@ func (r *leaseRenewer) runRenewal(ctx context.Context) {
 			errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrUnauthenticated) || errors.Is(err, ErrTooLarge) {
 			return
 		}
-		delay = leaseRetryDelay
+		delay = lifetime.AddJitter(leaseRetryDelay)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

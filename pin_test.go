@@ -2,6 +2,7 @@ package quire_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"sync"
@@ -15,20 +16,23 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// The pin request starts 100 ms after an old snapshot is opened. Each snapshot closes at another stage of it.
+// The pin request starts 100 ms after a snapshot is opened. Each snapshot closes at another stage of it.
 func TestCloseDuringThePinRequestLeavesNoPin(t *testing.T) {
 	const readWindow = 8 * time.Second
 	options := testcluster.Options{NodeCount: 3, Init: quire.InitOptions{ConflictWindow: readWindow / 2, ReadWindow: readWindow}}
 	runWithCluster(t, options, func(t *testing.T, cluster *testcluster.Cluster, client *quire.Client) {
 		ctx, version := t.Context(), putText(t, client, "key", "old").Version
-		putText(t, client, "key", "new")
 		cluster.Network.SetDelay(time.Millisecond, 4*time.Millisecond)
-		reader := cluster.Connect()
+		config := cluster.GetClientConfig()
+		config.PinDelay = 100 * time.Millisecond
+		reader, err := quire.Connect(ctx, config)
+		requireNoError(t, err)
+		defer reader.Close()
 		var readers sync.WaitGroup
 		for index := range 400 {
 			readers.Go(func() {
 				time.Sleep(time.Duration(index) * 10 * time.Millisecond)
-				snapshot, err := reader.SnapshotAt(ctx, version)
+				snapshot, err := reader.Snapshot(ctx)
 				if err != nil {
 					t.Error(err)
 					return
@@ -38,8 +42,9 @@ func TestCloseDuringThePinRequestLeavesNoPin(t *testing.T) {
 			})
 		}
 		readers.Wait()
+		putText(t, client, "key", "new")
 		time.Sleep(2 * readWindow)
-		_, err := client.SnapshotAt(ctx, version)
+		_, err = client.SnapshotAt(ctx, version)
 		requireError(t, err, quire.ErrSnapshotTooOld)
 	})
 }
@@ -98,5 +103,68 @@ func TestPinRefusalFailsTheNextRead(t *testing.T) {
 		_, err = snapshot.Stat(ctx, "a")
 		requireError(t, err, quire.ErrTooLarge)
 		requireEqual(t, "pin request count", len(selectRequests[quirev1.PinSnapshotRequest](mock.takeCalls())), 3)
+	})
+}
+
+func TestDownloadOutlivesAShortenedReadWindow(t *testing.T) {
+	const readWindow = 3 * time.Second
+	runWithCluster(t, oneNode, func(t *testing.T, cluster *testcluster.Cluster, client *quire.Client) {
+		ctx, reader := t.Context(), cluster.Connect(0)
+		_, err := client.ConfigureCluster(ctx, quire.ConfigureOptions{InitOptions: quire.InitOptions{ConflictWindow: readWindow, ReadWindow: readWindow}})
+		requireNoError(t, err)
+		_, err = client.Put(ctx, "video", createRandomBody(13<<20))
+		requireNoError(t, err)
+		time.Sleep(time.Second)
+		download, err := reader.Open(ctx, "video")
+		requireNoError(t, err)
+		defer download.Close()
+		putText(t, client, "video", "replaced")
+		time.Sleep(10 * readWindow)
+		_, err = io.Copy(io.Discard, download)
+		requireNoError(t, err)
+	})
+}
+
+func TestSnapshotAtOutlivesThePinThatKeptItsVersion(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, cluster *testcluster.Cluster, client *quire.Client) {
+		putText(t, client, "key", "old")
+		first, err := client.Snapshot(t.Context())
+		requireNoError(t, err)
+		putText(t, client, "key", "new")
+		time.Sleep(3 * time.Minute)
+		second, err := cluster.Connect().SnapshotAt(t.Context(), first.Version())
+		requireNoError(t, err)
+		defer second.Close()
+		requireNoError(t, first.Close())
+		time.Sleep(2 * time.Minute)
+		requireEqual(t, "pinned body", getText(t, second, "key"), "old")
+		requireNoError(t, second.Close())
+		_, err = client.SnapshotAt(t.Context(), first.Version())
+		requireError(t, err, quire.ErrSnapshotTooOld)
+	})
+}
+
+func TestClientBoundsItsRenewalsInFlight(t *testing.T) {
+	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+		const snapshotCount = 1000
+		for range snapshotCount {
+			snapshot, err := client.Snapshot(t.Context())
+			requireNoError(t, err)
+			defer snapshot.Close()
+		}
+		released := make(chan struct{})
+		mock.setInterceptor(func(_ context.Context, _ mockCall, serve func() (any, error)) (any, error) {
+			<-released
+			return serve()
+		})
+		takePinCount := func() int {
+			synctest.Wait()
+			return len(selectRequests[quirev1.PinSnapshotRequest](mock.takeCalls()))
+		}
+		time.Sleep(20 * time.Second)
+		inFlightCount := takePinCount()
+		close(released)
+		requireEqual(t, "count of pin requests in flight", inFlightCount, 256)
+		requireEqual(t, "count of all pin requests", inFlightCount+takePinCount(), snapshotCount)
 	})
 }

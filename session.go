@@ -57,6 +57,9 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 		return nil, newError(CodeInternal, "%s answered %d gets and %d listings, expected %d and %d",
 			options.Gateway.GetPeer().GetTarget(), len(response.Gets), len(response.Lists), len(request.Gets), len(request.Lists))
 	}
+	if response.ReadWindowMs != 0 {
+		s.client.router.ReadWindowMs.Store(response.ReadWindowMs)
+	}
 	if s.version == 0 {
 		s.version, s.currentTime = response.Snapshot, requestTime
 		s.client.versions.observeVersion(s.version, requestTime)

@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// minPinDelay applies to a snapshot that is old or of unknown age. It spares a single short read
-	// the two log entries of a pin.
+	// minPinDelay applies to a scan or a body at a version that is old or of unknown age. It spares
+	// a single short read the two log entries of a pin.
 	minPinDelay  = 100 * time.Millisecond
 	unpinTimeout = time.Second
+	// readWindowDivisor leaves most of the read window for the retries of a pin.
+	readWindowDivisor = 6
 )
 
 // Snapshot reads at one version. It is safe for concurrent use. A Snapshot that stays open beyond
@@ -36,7 +38,8 @@ func (c *Client) Snapshot(ctx context.Context, options ...SnapshotOption) (*Snap
 }
 
 // SnapshotAt returns the snapshot at version. It fails with ErrSnapshotTooOld if version has left
-// the read window, and with ErrInvalidArgument if version is 0 or in the future.
+// the read window, and with ErrInvalidArgument if version is 0 or in the future. Unless version is
+// known to be younger than Config.PinDelay, it is pinned before SnapshotAt returns.
 func (c *Client) SnapshotAt(ctx context.Context, version Version, options ...SnapshotOption) (*Snapshot, error) {
 	if version == 0 {
 		return nil, newZeroVersionError()
@@ -59,7 +62,17 @@ func (c *Client) openSnapshot(ctx context.Context, version Version, options []Sn
 		return nil, err
 	}
 	snapshot.template.gateway = nil
-	snapshot.template.pin = snapshot.template.acquirePin(prefix)
+	created, delay := snapshot.template.newPin(prefix), snapshot.template.getPinDelay()
+	if version != 0 && delay <= 0 {
+		// The version may be about to leave the read window, or be readable only through another pin.
+		leaseDuration, err := created.renew(ctx)
+		if err != nil {
+			return nil, err
+		}
+		created.isConfirmed, delay = true, getRenewalDelay(leaseDuration)
+	}
+	created.lease = c.startLease(max(delay, minPinDelay), created.renew)
+	snapshot.template.pin = created
 	return snapshot, nil
 }
 
@@ -88,10 +101,13 @@ func (s *Snapshot) openSession(context.Context) (*session, error) {
 // pin keeps a version readable under a prefix. The server learns of it only if it is still held
 // when the version reaches the age of Config.PinDelay.
 type pin struct {
-	client         *Client
-	id             string
-	keyRange       keyspace.Range
-	lease          *lease
+	client   *Client
+	id       string
+	keyRange keyspace.Range
+	lease    *lease
+	renew    renewFunc
+	// isConfirmed is set if the server had the pin before the lease started.
+	isConfirmed    bool
 	referenceCount atomic.Int32
 	// refusal is set once the server has refused the pin for the caller's limit. It is allocated apart,
 	// since the renewal must not reference the pin.
@@ -104,23 +120,38 @@ func (s *session) acquirePin(prefix string) *pin {
 	if s.pin != nil && s.pin.keyRange.Covers(keyRange) && s.pin.addReference() {
 		return s.pin
 	}
-	client, currentTime := s.client, s.currentTime
-	if currentTime.IsZero() {
-		currentTime = client.versions.getCurrentTime(s.version)
+	acquired := s.newPin(prefix)
+	acquired.lease = s.client.startLease(max(s.getPinDelay(), minPinDelay), acquired.renew)
+	return acquired
+}
+
+// getPinDelay returns the time until the session's version needs a pin. It is negative if its age is unknown.
+func (s *session) getPinDelay() time.Duration {
+	delay, currentTime := s.client.pinDelay, s.currentTime
+	if readWindowMs := s.client.router.ReadWindowMs.Load(); readWindowMs != 0 {
+		delay = min(delay, convertMilliseconds(readWindowMs)/readWindowDivisor)
 	}
+	if currentTime.IsZero() {
+		currentTime = s.client.versions.getCurrentTime(s.version)
+	}
+	return delay - time.Since(currentTime)
+}
+
+// newPin returns a pin with one reference and no lease.
+func (s *session) newPin(prefix string) *pin {
+	client := s.client
 	request := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: s.version, Prefix: prefix}
 	refusal := new(atomic.Pointer[Error])
-	acquired := &pin{client: client, id: request.PinId, keyRange: keyRange, refusal: refusal}
-	acquired.referenceCount.Store(1)
-	delay := max(client.pinDelay-time.Since(currentTime), minPinDelay)
-	acquired.lease = client.startLease(delay, func(ctx context.Context) (time.Duration, error) {
+	created := &pin{client: client, id: request.PinId, keyRange: keyspace.NewPrefixRange(prefix), refusal: refusal}
+	created.referenceCount.Store(1)
+	created.renew = func(ctx context.Context) (time.Duration, error) {
 		response, err := sendRequest(ctx, client, &routing.Options{}, api.PinSnapshot.Call, request)
 		if errors.Is(err, ErrTooLarge) {
 			refusal.Store(convertError(err))
 		}
 		return convertMilliseconds(response.GetLeaseMs()), err
-	})
-	return acquired
+	}
+	return created
 }
 
 // checkRefusal returns the error with which the server refused the pin, or nil. A nil pin is allowed.

@@ -36,6 +36,9 @@ const (
 	// Commits of maxCommitCost run one at a time.
 	maxCommitCost  = commitOperationCount / 2
 	maxCommitDelay = 4 * time.Second
+
+	leaseSlotCount = 128
+	maxLeaseDelay  = 2 * time.Second
 )
 
 // Estimates of the memory that a request takes besides its decoded message.
@@ -67,6 +70,8 @@ type queues struct {
 	// largePages keeps the listings that exceed smallPageBytes to half of the processors.
 	largePages *admission.Queue
 	commits    *admission.Queue
+	// leaseSlots bounds the log entries in flight for pins and upload leases, which compete with commits.
+	leaseSlots *admission.Queue
 }
 
 func newQueues(registerer prometheus.Registerer) queues {
@@ -76,8 +81,9 @@ func newQueues(registerer prometheus.Registerer) queues {
 		turnSlots:   &admission.Queue{Name: "turn slots", Capacity: int64(turnSlotsPerProcessor * runtime.GOMAXPROCS(0)), MaxDelay: maxTurnDelay, HasExpiry: true, MinExpiry: turnSlotExpiry},
 		largePages:  &admission.Queue{Name: "large page slots", Capacity: admission.ComputeSlotCapacity(int64(max(2, runtime.GOMAXPROCS(0)/2))), MaxDelay: maxLargePageDelay, HasExpiry: true},
 		commits:     &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},
+		leaseSlots:  &admission.Queue{Name: "lease slots", Capacity: leaseSlotCount, MaxDelay: maxLeaseDelay},
 	}
-	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.turnSlots, created.largePages, created.commits)
+	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.turnSlots, created.largePages, created.commits, created.leaseSlots)
 	return created
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -17,6 +18,25 @@ const (
 	// maxPinPrefixBytes bounds the memory of a pin. A longer prefix is truncated, which pins more keys.
 	maxPinPrefixBytes = 128
 )
+
+type downloadKey struct{}
+
+// MarkDownload exempts the pins that are set under the result from the caller's limit. A response in
+// progress cannot carry a refusal, and the node's memory already bounds the number of downloads.
+func MarkDownload(ctx context.Context) context.Context {
+	return context.WithValue(ctx, downloadKey{}, true)
+}
+
+// applyLeaseCommand appends command to the log, within the caller's share for class.
+func (g *Gateway) applyLeaseCommand(ctx context.Context, class string, command *certifierpb.Command) error {
+	ticket, err := g.leaseSlots.WaitForAdmission(ctx, admission.NewClassFlow(getPrincipalName(ctx), class), 1)
+	if err != nil {
+		return err
+	}
+	defer g.leaseSlots.Release(ticket)
+	// The entry of a canceled call would stay in flight without a slot. The sequencer has its own timeout.
+	return g.config.Sequencer.ApplyCommand(context.WithoutCancel(ctx), command)
+}
 
 // scopePinID returns the id under which the log stores a principal's pin.
 func scopePinID(ctx context.Context, pinID string) (string, error) {
@@ -46,7 +66,11 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 	pin := &certifierpb.SetPin{
 		Id: id, Owner: getPrincipalName(ctx), Version: request.Snapshot, Range: topology.EncodeRange(keyRange), TtlMs: pinLeaseMs,
 	}
-	err = g.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}})
+	class := "pins"
+	if ctx.Value(downloadKey{}) != nil {
+		pin.Owner, class = "", "downloads"
+	}
+	err = g.applyLeaseCommand(ctx, class, &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}})
 	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, err
 }
 
@@ -57,5 +81,5 @@ func (g *Gateway) UnpinSnapshot(ctx context.Context, request *quirev1.UnpinSnaps
 		return nil, err
 	}
 	removal := &certifierpb.Command_RemovePin{RemovePin: &certifierpb.RemovePin{Id: id}}
-	return &quirev1.UnpinSnapshotResponse{}, g.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: removal})
+	return &quirev1.UnpinSnapshotResponse{}, g.applyLeaseCommand(ctx, "pins", &certifierpb.Command{Kind: removal})
 }

@@ -46,7 +46,7 @@ func (g *Gateway) getLeaseMs() uint64 {
 // holdLease renews the lease of the uploads of epoch, and returns its duration.
 func (g *Gateway) holdLease(ctx context.Context, epoch uint64) (leaseMs uint64, err error) {
 	hold := &certifierpb.HoldLease{Epoch: epoch, TtlMs: g.getLeaseMs()}
-	return hold.TtlMs, g.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_HoldLease{HoldLease: hold}})
+	return hold.TtlMs, g.applyLeaseCommand(ctx, "uploads", &certifierpb.Command{Kind: &certifierpb.Command_HoldLease{HoldLease: hold}})
 }
 
 // obtainInheritedLease returns what remains of the lease that began at epoch, and renews it if that is less than half.

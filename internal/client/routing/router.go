@@ -25,6 +25,8 @@ var ErrClosed = errcode.New(errcode.Unavailable, "the client is closed")
 type Router struct {
 	// ClusterID is set by Connect.
 	ClusterID string
+	// ReadWindowMs is the cluster's setting as a node last reported it, or 0.
+	ReadWindowMs atomic.Uint64
 
 	pool    *transport.Pool
 	tasks   *lifetime.Group
@@ -67,6 +69,7 @@ func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 		return err
 	}
 	r.ClusterID = response.ClusterId
+	r.ReadWindowMs.Store(response.ReadWindowMs)
 	r.pool.SetClusterID(response.ClusterId)
 	if shouldDiscover {
 		r.setEndpoints(response.Endpoints)
@@ -127,6 +130,7 @@ func (r *Router) runDiscovery(ctx context.Context) {
 		}
 		if response, err := r.fetchEndpoints(ctx); err == nil {
 			r.setEndpoints(response.Endpoints)
+			r.ReadWindowMs.Store(response.ReadWindowMs)
 		}
 	}
 }

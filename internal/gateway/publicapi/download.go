@@ -2,14 +2,12 @@ package publicapi
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
@@ -17,15 +15,6 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
-)
-
-const (
-	// minPinDelay applies to a snapshot of unknown age. It spares a short download two log entries.
-	minPinDelay  = 100 * time.Millisecond
-	pinTimeout   = 2 * time.Second
-	unpinTimeout = time.Second
-	// refusedPinLeaseMs makes a download request a refused pin again after a third of this time.
-	refusedPinLeaseMs = 15_000
 )
 
 // scriptDestinations are the values of Sec-Fetch-Dest with which a browser executes a response.
@@ -144,43 +133,15 @@ func (w *bodyWriter) writeData(data []byte) error {
 
 // streamBody writes the selected range while it fetches the next chunks.
 func (o *objectServer) streamBody(ctx context.Context, body *bodyWriter, snapshot uint64, isFresh bool) error {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	tasks.Go(func() { o.holdPin(ctx, body.object.Key, snapshot, isFresh) })
-
 	chunks := &chunkPrefetcher{server: o, object: body.object, snapshot: snapshot, unfetched: body.selected}
+	// A snapshot of unknown age may expire between two fetches.
+	isUrgent := !isFresh && uint64(chunks.getNextLength()) < body.selected.end-body.selected.start
+	releasePin, err := o.holdPin(ctx, body.object.Key, snapshot, isUrgent)
+	if err != nil {
+		return err
+	}
+	defer releasePin()
+	ctx, cancel := context.WithCancel(ctx)
 	defer chunks.releaseChunks(cancel)
 	return chunks.writeChunks(ctx, body)
-}
-
-// holdPin keeps key readable at snapshot until ctx ends. A short download never creates the pin.
-func (o *objectServer) holdPin(ctx context.Context, key string, snapshot uint64, isFresh bool) {
-	delay := minPinDelay
-	if backend, err := o.getBackend(); err == nil && isFresh {
-		delay = getRenewalDelay(backend.View.GetState().Map.Settings.ReadWindowMs)
-	}
-	request, mayExist := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: snapshot, Prefix: key}, false
-	renewLease(ctx, delay, func() (uint64, error) {
-		mayExist = true
-		// A request that was canceled could reach the log after the removal.
-		pinContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), pinTimeout)
-		defer cancel()
-		response, err := o.pinSnapshot(pinContext, request)
-		if errcode.Has(err, errcode.TooLarge) {
-			// The caller is at its limit of pins. A response in progress cannot carry the refusal.
-			return refusedPinLeaseMs, nil
-		}
-		if err != nil {
-			return 0, err
-		}
-		return response.LeaseMs, nil
-	})
-	if mayExist {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unpinTimeout)
-		defer cancel()
-		// A pin that is not removed expires.
-		_, _ = o.unpinSnapshot(ctx, &quirev1.UnpinSnapshotRequest{PinId: request.PinId})
-	}
 }

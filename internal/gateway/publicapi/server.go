@@ -172,7 +172,7 @@ func routeMethod[Request, Response any, RequestPointer transport.MessagePointer[
 
 func (b *Backend) getEndpoints(context.Context, *quirev1.GetEndpointsRequest) (*quirev1.GetEndpointsResponse, error) {
 	state := b.View.GetState()
-	response := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId}
+	response := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId, ReadWindowMs: state.Map.Settings.GetReadWindowMs()}
 	for _, node := range state.Map.Nodes {
 		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{
 			NodeId: node.Id, Address: node.Address, IsCommitGateway: node.IsCommitGateway, IsDown: state.IsDown(node.Id),

@@ -525,7 +525,9 @@ type ReadResponse struct {
 	// Another node holds the folder's turns. A client that chose this one by LocateShards should call it again.
 	IsForwarded bool `protobuf:"varint,8,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// As in CommitResponse.
-	IsNodeSlow    bool `protobuf:"varint,9,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
+	IsNodeSlow bool `protobuf:"varint,9,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
+	// As in GetEndpointsResponse.
+	ReadWindowMs  uint64 `protobuf:"varint,15,opt,name=read_window_ms,json=readWindowMs,proto3" json:"read_window_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +623,13 @@ func (x *ReadResponse) GetIsNodeSlow() bool {
 		return x.IsNodeSlow
 	}
 	return false
+}
+
+func (x *ReadResponse) GetReadWindowMs() uint64 {
+	if x != nil {
+		return x.ReadWindowMs
+	}
+	return 0
 }
 
 type GetResult struct {
@@ -3135,9 +3144,11 @@ func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetEndpointsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Endpoints     []*Endpoint            `protobuf:"bytes,2,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Endpoints []*Endpoint            `protobuf:"bytes,2,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// How long a superseded version stays readable without a pin.
+	ReadWindowMs  uint64 `protobuf:"varint,3,opt,name=read_window_ms,json=readWindowMs,proto3" json:"read_window_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3184,6 +3195,13 @@ func (x *GetEndpointsResponse) GetEndpoints() []*Endpoint {
 		return x.Endpoints
 	}
 	return nil
+}
+
+func (x *GetEndpointsResponse) GetReadWindowMs() uint64 {
+	if x != nil {
+		return x.ReadWindowMs
+	}
+	return 0
 }
 
 type Endpoint struct {
@@ -4766,7 +4784,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06packed\x18\t \x01(\bR\x06packedJ\x04\b\x05\x10\x06\"\xcd\x02\n" +
+	"\x06packed\x18\t \x01(\bR\x06packedJ\x04\b\x05\x10\x06\"\xf3\x02\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +
@@ -4779,7 +4797,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fturn_refusal\x18\a \x01(\tR\vturnRefusal\x12!\n" +
 	"\fis_forwarded\x18\b \x01(\bR\visForwarded\x12 \n" +
 	"\fis_node_slow\x18\t \x01(\bR\n" +
-	"isNodeSlow\"M\n" +
+	"isNodeSlow\x12$\n" +
+	"\x0eread_window_ms\x18\x0f \x01(\x04R\freadWindowMs\"M\n" +
 	"\tGetResult\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\"\xd8\x01\n" +
@@ -4957,11 +4976,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12'\n" +
 	"\x0ffault_tolerance\x18\x02 \x01(\rR\x0efaultTolerance\"\x15\n" +
-	"\x13GetEndpointsRequest\"g\n" +
+	"\x13GetEndpointsRequest\"\x8d\x01\n" +
 	"\x14GetEndpointsResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
-	"\tendpoints\x18\x02 \x03(\v2\x12.quire.v1.EndpointR\tendpoints\"\xa1\x01\n" +
+	"\tendpoints\x18\x02 \x03(\v2\x12.quire.v1.EndpointR\tendpoints\x12$\n" +
+	"\x0eread_window_ms\x18\x03 \x01(\x04R\freadWindowMs\"\xa1\x01\n" +
 	"\bEndpoint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12*\n" +

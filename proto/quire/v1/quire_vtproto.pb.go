@@ -194,6 +194,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.TurnRefusal = m.TurnRefusal
 	r.IsForwarded = m.IsForwarded
 	r.IsNodeSlow = m.IsNodeSlow
+	r.ReadWindowMs = m.ReadWindowMs
 	if rhs := m.Gets; rhs != nil {
 		tmpContainer := make([]*GetResult, len(rhs))
 		for k, v := range rhs {
@@ -1168,6 +1169,7 @@ func (m *GetEndpointsResponse) CloneVT() *GetEndpointsResponse {
 	}
 	r := new(GetEndpointsResponse)
 	r.ClusterId = m.ClusterId
+	r.ReadWindowMs = m.ReadWindowMs
 	if rhs := m.Endpoints; rhs != nil {
 		tmpContainer := make([]*Endpoint, len(rhs))
 		for k, v := range rhs {
@@ -2120,6 +2122,11 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadWindowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadWindowMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsNodeSlow {
 		i--
@@ -4495,6 +4502,11 @@ func (m *GetEndpointsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadWindowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadWindowMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Endpoints) > 0 {
 		for iNdEx := len(m.Endpoints) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Endpoints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6065,6 +6077,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 	if m.IsNodeSlow {
 		n += 2
 	}
+	if m.ReadWindowMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadWindowMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6976,6 +6991,9 @@ func (m *GetEndpointsResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReadWindowMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadWindowMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8891,6 +8909,25 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNodeSlow = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadWindowMs", wireType)
+			}
+			m.ReadWindowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadWindowMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14361,6 +14398,25 @@ func (m *GetEndpointsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadWindowMs", wireType)
+			}
+			m.ReadWindowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadWindowMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18993,6 +19049,25 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsNodeSlow = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadWindowMs", wireType)
+			}
+			m.ReadWindowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadWindowMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24532,6 +24607,25 @@ func (m *GetEndpointsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadWindowMs", wireType)
+			}
+			m.ReadWindowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadWindowMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
