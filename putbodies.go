@@ -64,25 +64,28 @@ func (b *uploadedBodies) uploadOnce(ctx context.Context, client *Client, body []
 }
 
 // selectUploads returns the puts whose bodies do not fit the commit request, largest first.
-func selectUploads(writes []write) []*putWrite {
-	totalBytes := 0
-	for _, next := range writes {
+func (t *Tx) selectUploads() []*putWrite {
+	totalBytes, maxTotalBytes := 0, maxEmbeddedTotalBytes
+	if t.uploadsAllBodies {
+		maxTotalBytes = 0
+	}
+	for _, next := range t.writes {
 		if next.put != nil && next.put.upload == nil {
 			totalBytes += len(next.put.body)
 		}
 	}
-	if totalBytes <= maxEmbeddedBodyBytes {
+	if totalBytes <= min(maxEmbeddedBodyBytes, maxTotalBytes) {
 		return nil
 	}
 	var puts []*putWrite
-	for _, next := range writes {
+	for _, next := range t.writes {
 		if next.put != nil && next.put.upload == nil && len(next.put.body) >= minUploadedBodyBytes {
 			puts = append(puts, next.put)
 		}
 	}
 	slices.SortStableFunc(puts, func(a, b *putWrite) int { return cmp.Compare(len(b.body), len(a.body)) })
 	for index, put := range puts {
-		if len(put.body) <= maxEmbeddedBodyBytes && totalBytes <= maxEmbeddedTotalBytes {
+		if len(put.body) <= maxEmbeddedBodyBytes && totalBytes <= maxTotalBytes {
 			return puts[:index]
 		}
 		totalBytes -= len(put.body)
@@ -92,7 +95,7 @@ func selectUploads(writes []write) []*putWrite {
 
 // uploadLargeBodies sets the upload of each put that selectUploads returns.
 func (t *Tx) uploadLargeBodies(ctx context.Context) error {
-	puts := selectUploads(t.writes)
+	puts := t.selectUploads()
 	if len(puts) == 0 {
 		return nil
 	}

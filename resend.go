@@ -38,7 +38,7 @@ func (t *Tx) omitBodiesIfDecided(ctx context.Context, uploadErr error) (err erro
 	if _, err := t.session.client.GetOutcome(ctx, t.id); err != nil {
 		return uploadErr
 	}
-	for _, put := range selectUploads(t.writes) {
+	for _, put := range t.selectUploads() {
 		if put.upload, err = DescribeBody(bytes.NewReader(put.body)); err != nil {
 			return err
 		}

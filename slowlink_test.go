@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -51,8 +52,7 @@ func (c limitedConnection) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, err
 }
 
-func (m *mockCluster) connectOverSlowLink(t *testing.T, bytesPerSecond int) *quire.Client {
-	config := m.getConfig()
+func connectOverSlowLink(t *testing.T, config quire.Config, bytesPerSecond int) *quire.Client {
 	dial, upstream, downstream := config.Dial, &rateLimiter{bytesPerSecond: bytesPerSecond}, &rateLimiter{bytesPerSecond: bytesPerSecond}
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := dial(ctx, address)
@@ -72,7 +72,7 @@ func TestSlowTransfersAreNeitherHedgedNorTimedOut(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				mock := startMockCluster(t, 3)
 				mock.setStore(map[string][]byte{"video": body}, 0)
-				client := mock.connectOverSlowLink(t, bytesPerSecond)
+				client := connectOverSlowLink(t, mock.getConfig(), bytesPerSecond)
 				_, err := client.Get(t.Context(), "video")
 				requireNoError(t, err)
 				_, err = client.PutStream(t.Context(), "copy", bytes.NewReader(body))
@@ -94,7 +94,7 @@ func TestCallsQueuedOnASlowLinkDoNotTimeOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mock, body := startMockCluster(t, 1), createRandomBody(1<<20)
 		mock.setStore(map[string][]byte{"photo": body}, 0)
-		client := mock.connectOverSlowLink(t, 1_000_000)
+		client := connectOverSlowLink(t, mock.getConfig(), 1_000_000)
 		for _, transferBody := range []func() error{
 			func() error { _, err := client.Get(t.Context(), "photo"); return err },
 			func() error { _, err := client.Put(t.Context(), "photo", body); return err },
@@ -114,7 +114,7 @@ func TestStalledCallTimesOutBesideFlowingReplies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mock := startMockCluster(t, 1)
 		mock.setStore(map[string][]byte{"photo": createRandomBody(100_000)}, 0)
-		client := mock.connectOverSlowLink(t, 100_000)
+		client := connectOverSlowLink(t, mock.getConfig(), 100_000)
 		mock.scriptReplies("Read", func(ctx context.Context, _ mockCall, _ func() (any, error)) (any, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()
@@ -131,5 +131,28 @@ func TestStalledCallTimesOutBesideFlowingReplies(t *testing.T) {
 		}
 		requireEqual(t, "count of ended calls", len(result), 1)
 		requireError(t, <-result, quire.ErrUnavailable)
+	})
+}
+
+// The commit request takes longer than the conflict window, and other commits keep superseding its snapshot.
+func TestTransactionOutlastingTheConflictWindowInTransitCommits(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, cluster *testcluster.Cluster, other *quire.Client) {
+		client, body := connectOverSlowLink(t, cluster.GetClientConfig(), 20_000), createRandomBody(200_000)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		result := make(chan error, 1)
+		go func() {
+			_, err := client.Transact(ctx, func(tx *quire.Tx) error {
+				for index := range 5 {
+					tx.Put(fmt.Sprint("photo", index), body[index:])
+				}
+				return nil
+			})
+			result <- err
+		}()
+		for ; len(result) == 0; time.Sleep(5 * time.Second) {
+			putText(t, other, "other", "text")
+		}
+		requireNoError(t, <-result)
 	})
 }

@@ -22,6 +22,8 @@ const (
 	transactionSlotCount = 1280
 	minConflictBackoff   = 2 * time.Millisecond
 	maxConflictBackoff   = 128 * time.Millisecond
+	// slowCommitDuration is the shortest conflict window.
+	slowCommitDuration = time.Second
 )
 
 // Transact runs function in a transaction and commits it. After a conflict, or when the snapshot has
@@ -63,6 +65,8 @@ type transaction struct {
 	attemptDuration time.Duration
 	// hasLostReadTurn reports a conflict on the folder for which the attempt's first read asked for a turn.
 	hasLostReadTurn bool
+	// uploadsAllBodies is set once a snapshot has expired during a slow commit, as it would again.
+	uploadsAllBodies bool
 }
 
 func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
@@ -91,7 +95,7 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryable bool, err error) {
 	t.attemptCount++
 	tx := t.client.Begin()
-	tx.canRetry, tx.bodies = true, t.bodies
+	tx.canRetry, tx.bodies, tx.uploadsAllBodies = true, t.bodies, t.uploadsAllBodies
 	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: t.hasLostReadTurn}
 	startTime := time.Now()
 	tx.session.gateway, tx.session.version, tx.session.isVerified = t.gateway, t.nextSnapshot, t.nextSnapshot != 0
@@ -101,7 +105,9 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	functionErr := t.function(tx)
 	if functionErr == nil {
 		tx.isLogRequired = false
+		commitTime := time.Now()
 		result, err = tx.Commit(ctx)
+		t.uploadsAllBodies = t.uploadsAllBodies || errors.Is(err, ErrSnapshotTooOld) && time.Since(commitTime) >= slowCommitDuration
 	}
 	tx.isSealed = true
 	if tx.session.turn.ticket != 0 && tx.request == nil {

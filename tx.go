@@ -34,6 +34,8 @@ type Tx struct {
 	isSealed bool
 	// bodies holds the put bodies that Commit has uploaded.
 	bodies *uploadedBodies
+	// uploadsAllBodies keeps the commit request small.
+	uploadsAllBodies bool
 	// request is built once, so that every resend is identical.
 	request *quirev1.CommitRequest
 	// hasUnknownEffect is set once request may have reached the log without a reply.

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 	"github.com/palisade-docs/quire/proto/quire/v1/quirev1connect"
@@ -113,5 +114,15 @@ func TestWatchPassesATransactionAboveTheMessageLimit(t *testing.T) {
 				break
 			}
 		}
+	})
+}
+
+func TestKnownIssueUnboundedWatchExceedsTheDefaultGRPCLimit(t *testing.T) {
+	knownissue.ExpectFailure(t, "resource_exhausted")
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		search := quirev1connect.NewSearchServiceClient(f.http, "http://"+f.cluster.GetAddress(0), defaultGRPCOptions)
+		f.putLongKeys("long/", 2500)
+		_, err := search.Watch(f.Context(), &quirev1.WatchRequest{Prefix: "long/", After: 1, MaxWaitMs: 1000})
+		f.requireNoError(err)
 	})
 }

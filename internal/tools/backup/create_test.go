@@ -159,16 +159,15 @@ func TestBackupResumesAtANewerVersionAfterItsPinHasExpired(t *testing.T) {
 func TestBackupContinuesIfItsVersionExpiresWhileItRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, fs := testcluster.Start(t, testcluster.Options{NodeCount: 1, Seed: 1}), vfs.NewMem()
-		config := cluster.GetClientConfig()
-		config.PinDelay = time.Hour
-		source, err := quire.Connect(t.Context(), config)
-		requireNoError(t, err)
-		defer source.Close()
+		source := cluster.Connect()
 		var commit quire.Result
 		summary, err := Create(t.Context(), source, newOptions(observeOperations(fs, func(op errorfs.Op) (err error) {
 			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, checkpointName) && commit.Version == 0 {
 				commit, err = source.Put(t.Context(), "late", []byte("late"))
+				// The client cannot pin its snapshot meanwhile.
+				cluster.Network.SetBlocked(testcluster.ClientAddress, cluster.GetAddress(0), true)
 				time.Sleep(5 * time.Minute)
+				cluster.Network.SetBlocked(testcluster.ClientAddress, cluster.GetAddress(0), false)
 			}
 			return err
 		})))
