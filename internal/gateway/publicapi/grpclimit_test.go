@@ -19,10 +19,10 @@ import (
 var defaultGRPCOptions = connect.WithClientOptions(connect.WithGRPCWeb(), connect.WithReadMaxBytes(4<<20))
 
 // putLongKeys commits keys of about 1,000 bytes in one transaction. Every third one is in a folder of its own.
-func (f *fixture) putLongKeys(prefix string, keyCount int) (keys []string, version quire.Version) {
+func (f *fixture) putLongKeys(keyCount int) (keys []string, version quire.Version) {
 	tx := f.root.Begin()
 	for index := range keyCount {
-		keys = append(keys, fmt.Sprintf("%s%01000d%s", prefix, index, []string{"", "", "/a"}[index%3]))
+		keys = append(keys, fmt.Sprintf("long/%01000d%s", index, []string{"", "", "/a"}[index%3]))
 		tx.Put(keys[index], nil)
 	}
 	result, err := tx.Commit(f.Context())
@@ -44,7 +44,7 @@ func TestReadsFitTheDefaultGRPCLimit(t *testing.T) {
 			}
 			offset += len(piece.Data)
 		}
-		expectedKeys, _ := f.putLongKeys("long/", 5000)
+		expectedKeys, _ := f.putLongKeys(5000)
 		request := &quirev1.ReadRequest{
 			Gets: slices.Repeat([]*quirev1.Get{{Key: "photo", WithBody: true}}, 4), Lists: []*quirev1.List{{Prefix: "long/", Limit: 10_000}},
 		}
@@ -72,7 +72,7 @@ func TestWatchReturnsALargeTransactionInParts(t *testing.T) {
 		var keys, expectedKeys []string
 		var version quire.Version
 		for _, keyCount := range []int{1, 5000, 2, 2500} {
-			keys, version = f.putLongKeys("long/", keyCount)
+			keys, version = f.putLongKeys(keyCount)
 			expectedKeys = append(expectedKeys, keys...)
 		}
 		keys = nil
@@ -102,7 +102,7 @@ func TestWatchPassesATransactionAboveTheMessageLimit(t *testing.T) {
 			// This still takes two parts.
 			keyCount = 17_000
 		}
-		keys, version := f.putLongKeys("long/", keyCount)
+		keys, version := f.putLongKeys(keyCount)
 		f.putText("long/!", "next")
 		expectedEvents := [][]string{keys, {"long/!"}}
 		for event, err := range f.root.Watch(f.Context(), "long/", quire.AfterVersion(version-1)) {
@@ -121,7 +121,7 @@ func TestKnownIssueUnboundedWatchExceedsTheDefaultGRPCLimit(t *testing.T) {
 	knownissue.ExpectFailure(t, "resource_exhausted")
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		search := quirev1connect.NewSearchServiceClient(f.http, "http://"+f.cluster.GetAddress(0), defaultGRPCOptions)
-		f.putLongKeys("long/", 2500)
+		f.putLongKeys(2500)
 		_, err := search.Watch(f.Context(), &quirev1.WatchRequest{Prefix: "long/", After: 1, MaxWaitMs: 1000})
 		f.requireNoError(err)
 	})
