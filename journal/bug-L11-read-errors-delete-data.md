@@ -31,6 +31,17 @@ The status has a problem for each node with unreadable items or blob files that 
 - The first version restored the certifier's state at once. `TestUnreadableFiles` then looped, because its fault does not
   follow a renamed directory. A running voter now waits for a leader first.
 
+## Defects of the first fix
+
+A model-made attempt to break it found four. Each test fails on that version.
+
+| Defect | Correction | Test |
+|---|---|---|
+| Compaction skipped a row whose damage mark had changed since its scan, and removed the pack | Rows are compared without the mark | `TestRelocationMovesAChunkThatIsMarkedMeanwhile` |
+| Growth from one node raised the write quorum, which seemed to prove other copies of an unreadable pack | The holder stores the quorum from before the damage | `TestHigherWriteQuorumDoesNotReplaceAnUnreadablePack` |
+| A pending handoff and a damaged pack waited for each other | The handoff counts the holders with unreadable data | `TestUnindexedPackDelaysAHandoffOnlyWithoutOtherCopies` |
+| Different flipped bits on two holders never healed | A record's two checksums prove its id intact, so only that item is marked | `TestDifferentDamagedChunksOnTwoMembersAreRepaired` |
+
 ## Tests
 
 `TestTransientReadErrorOnEveryCopyLosesNothing`, `TestFormerMemberKeepsAnUnreadableSoleCopy`,
@@ -41,10 +52,10 @@ and `transient-read-error-destroys-page` pass with one and three nodes.
 
 ## Cost and limits
 
-- Formats: one more byte in a damaged chunk's index row, and one more kind of Raft record.
+- Formats: one more byte in a damaged chunk's index row, one more kind of Raft record, and the file `blob/unindexed-quorum`.
 - A sole replica with a page that stays damaged stops applying commits at 64 MiB of skipped writes, or at twice the journal's limit.
 - A damaged replica waits 1 s before it copies from a peer, and a start that meets EIO takes about 2 s longer.
 - If errors outlast those 2 s on every replica, the shard returns only with a restart.
 - A damaged replica still empties its store once an undamaged peer reports a durable copy, and not after the transfer.
-- If as many holders as the write quorum have a damaged blob file, nothing proves that the files lack a common item. The status
+- If damage hides item ids on as many holders as the write quorum, nothing proves that their files lack a common item. The status
   stays unhealthy until an operator moves them away.

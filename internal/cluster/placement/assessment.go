@@ -124,6 +124,9 @@ func (p *planner) assessNodes(a *Assessment) {
 		switch isEmpty := a.Assignments[m.Id].IsEmpty; {
 		case isEmpty && (m.isFailed || m.IsDraining):
 			notices = append(notices, fmt.Sprintf("%s is down or drained, and holds nothing; `quire cluster remove %d` ends its membership", name, m.Id))
+		case m.IsUp && m.Report.UnreadableItemCount+m.Report.UnindexedSegmentCount > 0:
+			problems = append(problems, fmt.Sprintf("%s has %d chunks or bundles and %d blob files that are damaged or unreadable, and finds no other copy; "+
+				"check its disk and its log, and start the nodes that are down", name, m.Report.UnreadableItemCount, m.Report.UnindexedSegmentCount))
 		case handoffCounts[m] > 0 && m.IsUp:
 			problems = append(problems, fmt.Sprintf("%s is handing off the data of %d blob groups; keep it running until that ends", name, handoffCounts[m]))
 		case handoffCounts[m] > 0:
@@ -131,9 +134,6 @@ func (p *planner) assessNodes(a *Assessment) {
 				"start it, or run `quire cluster remove --force %d` if its disk is gone", name, silence, handoffCounts[m], m.Id))
 		case !m.IsUp:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v; %s", name, silence, p.describeRepair(m, a.Assignments[m.Id])))
-		case m.Report.UnreadableItemCount+m.Report.UnindexedSegmentCount > 0:
-			problems = append(problems, fmt.Sprintf("%s has %d chunks or bundles and %d blob files that are damaged or unreadable, and finds no other copy; "+
-				"check its disk and its log, and start the nodes that are down", name, m.Report.UnreadableItemCount, m.Report.UnindexedSegmentCount))
 		case m.Report.IsDiskStalled:
 			problems = append(problems, name+" has a stalled disk, and syncs nothing; check the device and its free space, or stop the node so that it is repaired")
 		case len(m.Report.IncompleteGroups) > 0:

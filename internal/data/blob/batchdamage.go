@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,6 +25,17 @@ func (s *batchStore) markDamaged(groupID uint64, id itemID, position wal.Positio
 		bucket.ids = slices.DeleteFunc(bucket.ids, func(other itemID) bool { return other == id })
 	}
 	return true
+}
+
+// indexDamagedRecord is wal.Options.AcceptDamagedRecord.
+func (s *batchStore) indexDamagedRecord(position wal.Position, record []byte, expectedChecksum uint32) bool {
+	groupID, id, isIdentified := identifyDamagedRecord(record, expectedChecksum)
+	if _, exists := s.entries[object.BatchRef{GroupID: groupID, BatchID: id.sequence}]; isIdentified && !exists {
+		s.addEntry(groupID, id, position)
+		s.markDamaged(groupID, id, position)
+		s.onDamage(groupID, id, fmt.Errorf("the record at %+v of the bundle log fails its checksum: %w", position, wal.ErrCorrupt))
+	}
+	return isIdentified
 }
 
 func (s *batchStore) listDamagedItems(groupID uint64) (ids []itemID, err error) {

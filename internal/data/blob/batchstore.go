@@ -65,6 +65,7 @@ func openBatchStore(env environment.Environment, directory string, onDamage func
 			onSegmentDamage(segment, err)
 		},
 	}
+	options.AcceptDamagedRecord = s.indexDamagedRecord
 	var err error
 	if s.log, err = wal.Open(options, s.indexRecord); err != nil {
 		return nil, err

@@ -248,7 +248,7 @@ func (x *chunkIndex) addEntryIfAbsent(entry chunkEntry) error {
 	})
 }
 
-// replaceEntries changes each row that still equals its expected entry, and returns their number.
+// replaceEntries changes each row that still equals its expected entry apart from isDamaged, and returns their number.
 // replace returns the new entry, or false to delete the row.
 func (x *chunkIndex) replaceEntries(expected []chunkEntry, replace func(index int) (chunkEntry, bool)) (replacedCount int, err error) {
 	err = x.commitBatch(func(batch *pebble.Batch) error {
@@ -257,11 +257,14 @@ func (x *chunkIndex) replaceEntries(expected []chunkEntry, replace func(index in
 			if err != nil {
 				return err
 			}
-			if current != entry {
+			if entry.isDamaged = current.isDamaged; current != entry {
 				continue
 			}
-			replacedCount++
-			if replacement, isKept := replace(index); isKept {
+			replacement, isKept := replace(index)
+			if replacement != current {
+				replacedCount++
+			}
+			if isKept {
 				setEntry(batch, replacement)
 			} else if err := batch.Delete(appendChunkKey(nil, entry.groupID, entry.id), nil); err != nil {
 				return err

@@ -99,7 +99,14 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 			onDamage(pack, err)
 		},
 	}
-	var entries []chunkEntry
+	var entries, damaged []chunkEntry
+	options.AcceptDamagedRecord = func(position wal.Position, record []byte, expectedChecksum uint32) bool {
+		groupID, id, isIdentified := identifyDamagedRecord(record, expectedChecksum)
+		if isIdentified {
+			damaged = append(damaged, chunkEntry{groupID: groupID, id: id, position: position})
+		}
+		return isIdentified
+	}
 	s.packs, err = wal.Open(options, func(position wal.Position, record []byte) error {
 		groupID, item, err := decodeRecord(record)
 		if err != nil {
@@ -115,6 +122,12 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 	}
 	if err := s.index.setEntries(entries); err != nil {
 		return err
+	}
+	for _, entry := range damaged {
+		damage := fmt.Errorf("the record at %+v fails its checksum: %w", entry.position, wal.ErrCorrupt)
+		if err := errors.Join(s.index.addEntryIfAbsent(entry), s.markDamaged(entry, damage)); err != nil {
+			return err
+		}
 	}
 	s.tracker = newAppendTracker(s.packs)
 	s.checkpoint.Store(s.tracker.observeSegment(0))

@@ -19,6 +19,8 @@ func (h *Holder) handOffGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	if group.MoveEpoch != 0 {
 		return fmt.Errorf("blob group %d is in a move", group.Id)
 	}
+	// A segment that is indexed after this check may add items that the handoff has not sent.
+	unindexedErr := h.checkUnindexedItemsHaveCopies(ctx, group)
 	var errs []error
 	confirmedCount := 0
 	for _, member := range group.Members {
@@ -32,6 +34,9 @@ func (h *Holder) handOffGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	}
 	if confirmedCount < int(group.WriteQuorum) {
 		return fmt.Errorf("%d members confirmed the handoff, expected %d: %w", confirmedCount, group.WriteQuorum, errors.Join(errs...))
+	}
+	if unindexedErr != nil {
+		return unindexedErr
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -36,6 +36,10 @@ type Holder struct {
 	// damagedItemCount limits logging when a whole pack is lost.
 	damagedItemCount atomic.Uint64
 
+	// unindexedQuorum is 0, or the lowest write quorum since the node has had unindexed segments. After
+	// OpenHolder it belongs to runRereads.
+	unindexedQuorum uint32
+
 	mutex sync.Mutex
 	// chunks is nil during a rebuild of its index, and after Close.
 	chunks *chunkStore
@@ -60,6 +64,9 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 	}
 	if err := h.openChunks(false); err != nil {
 		return nil, errors.Join(err, h.batches.log.Close())
+	}
+	if err := h.loadUnindexedQuorum(); err != nil {
+		return nil, errors.Join(err, h.Close())
 	}
 	h.registerHandlers()
 	h.startGroups(env.View.GetState().Map)

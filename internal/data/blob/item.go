@@ -129,6 +129,16 @@ func decodeRecord(record []byte) (groupID uint64, item *blobpb.Item, err error) 
 	}, nil
 }
 
+// identifyDamagedRecord returns the item of a record that fails expectedChecksum, if only its data is damaged.
+func identifyDamagedRecord(record []byte, expectedChecksum uint32) (groupID uint64, id itemID, isIdentified bool) {
+	groupID, item, err := decodeRecord(record)
+	if err != nil {
+		return 0, itemID{}, false
+	}
+	// A CRC is linear, so damage to the data changes the checksums of the data and of the record by the same bits.
+	return groupID, getItemID(item), codec.ComputeChecksum(record)^expectedChecksum == codec.ComputeChecksum(item.Data)^item.Checksum
+}
+
 // readItemAt reads the record at position, and verifies that it is the expected item.
 func readItemAt(log *wal.Log, position wal.Position, groupID uint64, id itemID) (*blobpb.Item, error) {
 	record, err := log.Read(position)

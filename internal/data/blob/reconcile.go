@@ -78,7 +78,7 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 		if (state == nil || state.verificationID == 0) && h.isAssigned(group) {
 			report.UnverifiedGroups = append(report.UnverifiedGroups, group.Id)
 		}
-		if (state == nil || state.handoffEpoch == group.Epoch) && report.UnindexedSegmentCount == 0 && slices.Contains(group.PendingHandoffs, h.env.NodeID) {
+		if (state == nil && report.UnindexedSegmentCount == 0 || state != nil && state.handoffEpoch == group.Epoch) && slices.Contains(group.PendingHandoffs, h.env.NodeID) {
 			report.HandedOffGroups = append(report.HandedOffGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
 		}
 	}
@@ -141,13 +141,13 @@ func (h *Holder) startGroups(clusterMap *topology.Map) {
 			return nil
 		})
 	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	for _, group := range clusterMap.BlobGroups {
-		if h.isAssigned(group) {
+		if h.isAssigned(group) || h.mayHandOffUnindexedItems(group) {
 			groupIDs = append(groupIDs, group.Id)
 		}
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	for _, groupID := range groupIDs {
 		if h.groups[groupID] == nil {
 			state := &groupState{wake: lifetime.NewSignal(), epoch: clusterMap.FindBlobGroup(groupID).GetEpoch(), cancelComparison: func() {}}
@@ -267,6 +267,9 @@ func (h *Holder) forgetGroup(groupID uint64) (isForgotten bool) {
 	defer h.mutex.Unlock()
 	if h.isAssigned(h.findGroup(groupID)) {
 		h.groups[groupID].wake.Send()
+		return false
+	}
+	if h.mayHandOffUnindexedItems(h.findGroup(groupID)) {
 		return false
 	}
 	delete(h.groups, groupID)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
@@ -18,8 +17,7 @@ import (
 // disk until it is readable again, replaced or garbage. There are two kinds:
 //
 //   - A damaged item keeps its index entry. Inventories omit it, so a comparison fetches a replacement.
-//   - An unindexed segment had damage when it was replayed, so its items are unknown. They are replaced
-//     once every group of the node is verified.
+//   - An unindexed segment had damage when it was replayed that hides the ids of some items. See replacement.go.
 
 // Unreadable data is read again with exponential backoff between these bounds.
 const (
@@ -104,16 +102,6 @@ func (h *Holder) countUnindexedSegments() int {
 	return segmentCount
 }
 
-// isEveryGroupVerified reports whether the node can read every acknowledged item that it must hold.
-func (h *Holder) isEveryGroupVerified() bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return !slices.ContainsFunc(h.env.View.GetState().Map.BlobGroups, func(group *topologypb.BlobGroup) bool {
-		state := h.groups[group.Id]
-		return slices.Contains(group.PendingHandoffs, h.env.NodeID) || h.isAssigned(group) && (state == nil || state.verificationID == 0)
-	})
-}
-
 // runRereads calls rereadInventory for as long as the node has unreadable data.
 func (h *Holder) runRereads(ctx context.Context) {
 	for h.rereadRequested.Wait(ctx) {
@@ -127,6 +115,9 @@ func (h *Holder) runRereads(ctx context.Context) {
 				})
 				hasMore = hasMore || err != nil
 			}
+			if err := h.updateUnindexedQuorum(); err != nil && ctx.Err() == nil {
+				h.env.OnFatal(err)
+			}
 		}
 		h.compactionRequested.Send()
 	}
@@ -135,7 +126,7 @@ func (h *Holder) runRereads(ctx context.Context) {
 // rereadInventory reads the unreadable data of store once more, and reports whether there was any.
 func (h *Holder) rereadInventory(ctx context.Context, store inventory) (isFound bool, err error) {
 	if isFound = len(store.getUnindexedSegments().listSegments()) > 0; isFound {
-		store.resolveUnindexedSegments(ctx, h.isEveryGroupVerified())
+		store.resolveUnindexedSegments(ctx, h.areUnindexedItemsReplaced())
 	}
 	for _, groupID := range store.listGroups() {
 		ids, err := store.listDamagedItems(groupID)

@@ -8,8 +8,17 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/storage/wal"
 	"github.com/palisade-docs/quire/internal/testing/faultfs"
 )
+
+// itemIDOffset is a byte of the item id within a record.
+const itemIDOffset = wal.RecordOverheadBytes + 20
+
+// getRecordOffset returns the offset of a record in a pack whose chunks have 1,000 bytes.
+func getRecordOffset(index int64) int64 {
+	return wal.SegmentOverheadBytes + index*(wal.RecordOverheadBytes+recordHeaderBytes+1000)
+}
 
 func isLogSegment(path string, _ int64) bool { return strings.HasSuffix(path, ".wal") }
 
@@ -121,13 +130,14 @@ func TestFormerMemberKeepsAnUnreadableSoleCopy(t *testing.T) {
 	})
 }
 
+// The damage hides the id of the chunk.
 func TestDamagedLastChunkOfASoleCopyIsReportedUntilItsPackIsRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, newGroup(1, 1, 1))
 		intact, pack := f.putChunks(1, 1, 1, 1000), f.listFiles(1, "chunks/packs", ".wal")[0]
 		f.putChunks(1, 1, 1, 1000)
 		image := f.cutPower(0, 1)[1]
-		flipFileBit(t, image, pack, 2000)
+		flipFileBit(t, image, pack, getRecordOffset(1)+itemIDOffset)
 		for range 2 {
 			f.startNode(1, image)
 			time.Sleep(time.Minute)
@@ -138,5 +148,79 @@ func TestDamagedLastChunkOfASoleCopyIsReportedUntilItsPackIsRemoved(t *testing.T
 		f.startNode(1, image)
 		f.waitForUnreadableReports(false)
 		f.requireChunks(1, intact)
+	})
+}
+
+func TestRelocationMovesAChunkThatIsMarkedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, newGroup(1, 1, 1))
+		id, store := convertChunkID(f.putChunks(1, 1, 1, 1000)[0].ref.ID), f.holders[1].chunks
+		scanned, err := store.index.findEntry(1, id)
+		requireNoError(t, err)
+		requireNoError(t, store.markDamaged(scanned, wal.ErrCorrupt))
+		isComplete, err := store.relocateChunks([]chunkEntry{scanned})
+		requireNoError(t, err)
+		if current, err := store.index.findEntry(1, id); err != nil || !isComplete || current.position == scanned.position {
+			t.Errorf("the row is %+v with error %v and isComplete %v, expected a new position", current, err, isComplete)
+		}
+	})
+}
+
+func TestHigherWriteQuorumDoesNotReplaceAnUnreadablePack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, devices := newFixture(t, 3, newGroup(1, 1, 1)), make([]faultfs.Device, 3)
+		chunks := f.putChunks(1, 1, 3, 1000)
+		devices[0].FailReads(isLogSegment)
+		f.restartOnDevices(devices)
+		grownMap := f.changeGroup([]uint64{1, 2, 3}, nil)
+		grownMap.BlobGroups[0].WriteQuorum = 2
+		f.SetMap(grownMap)
+		for range 2 {
+			time.Sleep(5 * time.Minute)
+			f.restartOnDevices(devices)
+		}
+		devices[0].FailReads(nil)
+		time.Sleep(2 * comparisonInterval)
+		f.waitForUnreadableReports(false)
+		f.waitForLocalChunks(3, chunks)
+	})
+}
+
+func TestUnindexedPackDelaysAHandoffOnlyWithoutOtherCopies(t *testing.T) {
+	for writeQuorum, members := range map[uint32][]uint64{1: {1}, 2: {1, 2, 3}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, 4, newGroup(1, writeQuorum, members...))
+			f.putChunks(1, 1, 3, 1000)
+			time.Sleep(2 * comparisonInterval)
+			pack := f.listFiles(1, "chunks/packs", ".wal")[0]
+			image := f.cutPower(100, 1)[1]
+			flipFileBit(t, image, pack, getRecordOffset(1)+itemIDOffset)
+			repairedMap := f.changeGroup(append([]uint64{4}, members[1:]...), nil)
+			repairedMap.BlobGroups[0].PendingHandoffs = []uint64{1}
+			f.SetMap(repairedMap)
+			f.startNode(1, image)
+			time.Sleep(5 * time.Minute)
+			report, hasOtherCopies := f.getReport(1), writeQuorum > 1
+			if len(report.HandedOffGroups) == 1 != hasOtherCopies || report.UnindexedSegmentCount == 0 != hasOtherCopies {
+				t.Errorf("write quorum %d: the former member reports %v", writeQuorum, report)
+			}
+		})
+	}
+}
+
+func TestDifferentDamagedChunksOnTwoMembersAreRepaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3, newGroup(1, 2, 1, 2, 3))
+		chunks, pack := f.putChunks(1, 1, 5, 1000), f.listFiles(1, "chunks/packs", ".wal")[0]
+		time.Sleep(2 * comparisonInterval)
+		for id, image := range f.cutPower(100, 1, 2, 3) {
+			if id < 3 {
+				flipFileBit(t, image, pack, getRecordOffset(int64(id))+500)
+			}
+			f.startNode(id, image)
+		}
+		f.waitForUnreadableReports(false)
+		f.waitForLocalChunks(1, chunks)
+		f.waitForLocalChunks(2, chunks)
 	})
 }

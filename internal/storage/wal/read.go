@@ -70,6 +70,8 @@ type scanner struct {
 	number uint64
 	seed   uint32
 	end    uint32
+	// acceptDamagedRecord is nil, or Options.AcceptDamagedRecord.
+	acceptDamagedRecord func(Position, []byte, uint32) bool
 
 	window       []byte
 	windowOffset uint32
@@ -157,11 +159,16 @@ func (s *scanner) findHeader(offset uint32) (foundOffset uint32, header recordHe
 // an error of the file or of visit as err.
 func (s *scanner) visitRecords(salvage bool, visit func(Position, []byte) error) (damage, err error) {
 	for offset := uint32(segmentHeaderBytes); offset < s.end; {
-		if _, payload := s.readRecord(offset); payload != nil {
+		header, payload := s.readRecord(offset)
+		if payload != nil {
 			if err := visit(Position{Segment: s.number, Offset: offset, Length: uint32(len(payload))}, payload); err != nil {
 				return nil, err
 			}
 			offset += RecordOverheadBytes + uint32(len(payload))
+			continue
+		}
+		if s.offerDamagedRecord(offset, header) {
+			offset += RecordOverheadBytes + header.length
 			continue
 		}
 		if damage == nil {
@@ -178,6 +185,16 @@ func (s *scanner) visitRecords(salvage bool, visit func(Position, []byte) error)
 		}
 	}
 	return damage, s.err
+}
+
+// offerDamagedRecord reports whether acceptDamagedRecord takes the record at offset, for which readRecord
+// has returned header and no payload.
+func (s *scanner) offerDamagedRecord(offset uint32, header recordHeader) bool {
+	if s.acceptDamagedRecord == nil || header == (recordHeader{}) || s.unreadableEnd != 0 {
+		return false
+	}
+	record := s.readBytes(offset, RecordOverheadBytes+header.length)
+	return record != nil && s.acceptDamagedRecord(Position{Segment: s.number, Offset: offset, Length: header.length}, record[RecordOverheadBytes:], header.payloadChecksum)
 }
 
 // findLength scans a segment that was active at a crash from start, which is known to be durable. length
