@@ -32,6 +32,14 @@ const (
 // listHolders returns the nodes that may have items of the group: healthy members in random order,
 // then the joining nodes and the other members.
 func (c *Client) listHolders(ctx context.Context, groupID uint64) ([]topology.NodeID, error) {
+	// A stalled disk cannot store the map that has a newer group.
+	if clusterMap := c.env.View.GetState().Map; groupID >= clusterMap.NextBlobGroupId && c.env.Disk.IsStalled() {
+		var ids []topology.NodeID
+		for _, node := range clusterMap.Nodes {
+			ids = append(ids, node.Id)
+		}
+		return ids, nil
+	}
 	group := waitForGroup(ctx, c.env.View, groupID, 0)
 	if group == nil {
 		return nil, errcode.New(errcode.Unavailable, "blob group %d is not in the cluster map of node %d", groupID, c.env.NodeID)
