@@ -34,6 +34,7 @@ func TestDisplayedPhrasesAreExtracted(t *testing.T) {
 		"rtf note":           {[]byte(`{\rtf1 annual{\footnote one} bud{\*\annotation two}get}`), "annual budget one two"},
 		"odt comment":        {buildODT("annual bud<annotation><creator>Ann</creator><p>check</p></annotation>get"), "annual budget next ann check"},
 		"odt final comment":  {buildODT("budget<annotation><p>check</p></annotation>"), "budget next check"},
+		"odt form value":     {buildZip(openDocumentManifest, "", "content.xml", `<form:text form:current-value="Ann"/>`), "ann"},
 		"odt note":           {buildODT("annual<note><p>one</p></note> budget"), "annual budget next one"},
 		"docx text box":      {buildZip("word/document.xml", "<p><t>annual</t><txbxContent><p><t>box</t></p></txbxContent><t> budget</t></p>"), "annual budget box"},
 		"xlsx small number":  {buildZip("xl/workbook.xml", "", "xl/worksheets/a.xml", "<c><v>5.0000000000000002E-5</v></c>"), "0 00005"},

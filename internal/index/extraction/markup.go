@@ -85,6 +85,9 @@ func (a *archive) writeParts(getRole func(localName string) elementRole, pattern
 			switch token := token.(type) {
 			case xml.StartElement:
 				applyTag(token.Name, 1)
+				if formValue := getAttribute(token, "current-value"); formValue != "" && hiddenDepth == 0 {
+					a.writeString(formValue + "\n") // OpenDocument lists the controls of a form outside its paragraphs.
+				}
 			case xml.EndElement:
 				applyTag(token.Name, -1)
 			case xml.CharData:

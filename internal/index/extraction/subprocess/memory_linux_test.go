@@ -1,0 +1,50 @@
+package subprocess
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/index/extraction"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
+)
+
+// readChildFile extracts body in a new child, and returns the child's file of that name in /proc.
+func readChildFile(t *testing.T, body, name string) string {
+	extractor := NewExtractor([]string{os.Args[0], childArgument})
+	defer extractor.Close()
+	if err := extractor.WriteText(t.Context(), io.Discard, []byte(body), extraction.PlainVariant); err != nil {
+		t.Fatal(err)
+	}
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", extractor.child.Process.Pid, name))
+	if err != nil {
+		t.Skip(err)
+	}
+	return strings.TrimSpace(string(content))
+}
+
+func TestChildHasTheHighestOOMScore(t *testing.T) {
+	if actual := readChildFile(t, "<html>", "oom_score_adj"); actual != "1000" {
+		t.Errorf("oom_score_adj of the child is %s, expected 1000", actual)
+	}
+}
+
+func TestKnownIssueExtractionExceedsTheSmallestNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test needs 1 GiB of memory")
+	}
+	knownissue.ExpectFailure(t, "expected at most the smallest --memory-mib")
+	const minNodeKiB = 512 << 10
+	part := "\n" + strings.Repeat("some words\n", 5<<20)
+	for depth := range 7 {
+		part = fmt.Sprintf("Content-Type: multipart/mixed; boundary=b%[1]d\n\n--b%[1]d\n%[2]s--b%[1]d--\n", depth, part)
+	}
+	status := readChildFile(t, "From: a\n"+part, "status")
+	_, peakField, _ := strings.Cut(status, "VmHWM:")
+	var peakKiB int
+	if _, err := fmt.Sscan(peakField, &peakKiB); err != nil || peakKiB > minNodeKiB {
+		t.Errorf("the child used %d KiB (parse error %v), expected at most the smallest --memory-mib, %d KiB", peakKiB, err, minNodeKiB)
+	}
+}
