@@ -52,7 +52,7 @@ type GenerationStatus struct {
 	Number  uint64  `json:"number"`
 	From    Version `json:"from"`
 	Through Version `json:"through"`
-	// LagMs is the age of the oldest commit that the generation lacks.
+	// LagMs is how long the builder has known of the oldest commit that the generation lacks.
 	LagMs uint64        `json:"lag_ms"`
 	Stamp []SourceStamp `json:"stamp"`
 }

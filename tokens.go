@@ -135,7 +135,7 @@ func (c *Client) LookupToken(ctx context.Context, accessKeyID string) (Token, er
 	return convertToken(response.Token), nil
 }
 
-// RevokeToken deletes a token. Within about a second its calls fail with ErrUnauthenticated, also on
+// RevokeToken deletes a token. Within about 0.5 s its calls fail with ErrUnauthenticated, also on
 // open connections. It fails with ErrNotFound for an unknown or revoked token.
 func (c *Client) RevokeToken(ctx context.Context, accessKeyID string) error {
 	options := routing.Options{HedgeDelay: routing.BulkHedgeDelay, IsDecision: true}

@@ -37,7 +37,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Some data of {{ $labels.job }} has no copy on a running node."
+          summary: "Some data of {{ $labels.job }} has no copy on a running node, or commits lack a write quorum."
 
       - alert: QuireUnhealthy
         expr: max by (job) (quire_cluster_problems) > 0

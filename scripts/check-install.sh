@@ -14,7 +14,9 @@ scripts/release.sh "$work_directory/dist" "$@"
 (cd "$work_directory/dist" && sha256sum --check --quiet SHA256SUMS)
 mkdir "$work_directory/archive"
 tar -xzf "$work_directory"/dist/*-"$platform".tar.gz -C "$work_directory/archive" --strip-components=1
-diff --recursive licenses/pdfium "$work_directory/archive/licenses/pdfium"
+for path in licenses/pdfium proto/quire/v1/quire.proto examples/folder-transaction.sh; do
+  diff --recursive "$path" "$work_directory/archive/$path"
+done
 
 echo "-- go install from a local git URL"
 git clone --quiet --bare . "$work_directory/quire.git"

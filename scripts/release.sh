@@ -49,7 +49,8 @@ for target in "${targets[@]}"; do
   staging_directory=$work_directory/staging
   go build -trimpath -buildvcs=true -ldflags='-s -w' -o "$staging_directory/bin/" ./cmd/...
   release=$(go version -m "$staging_directory/bin/quire" | awk '$1 == "mod" { print $3 }')
-  cp -R LICENSE README.md CHANGELOG.md docs deploy licenses "$staging_directory/"
+  cp -R LICENSE README.md CHANGELOG.md docs deploy examples licenses "$staging_directory/"
+  git archive HEAD 'proto/*.proto' | "$tar_command" --extract --directory "$staging_directory"
   copy_licenses "$staging_directory/licenses"
 
   name=quire-$release-$GOOS-$GOARCH

@@ -2212,7 +2212,7 @@ type TakeTurnRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long the turn lasts without a commit, at most 2,000.
 	HoldMs uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	// Has no effect: writers wait for every turn.
+	// Has no effect: writers wait for every turn of TakeTurn.
 	Exclusive     bool `protobuf:"varint,3,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -18,7 +18,7 @@ func (i *invocation) newCapacityCommand() *cobra.Command {
 	options.Run.Duration, options.Run.Warmup = 3*time.Minute, 5*time.Second
 	command := &cobra.Command{
 		Use:     "capacity",
-		Short:   "Search for the highest rate with p99 at or below 25 ms and no growing lag",
+		Short:   "Search for the highest rate with no growing lag and a p99 within the larger of 25 ms and 15 round trips",
 		Example: "  " + i.Name + " capacity --start-rate 10000 --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
