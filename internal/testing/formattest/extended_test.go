@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 const (
@@ -39,20 +38,6 @@ func listBulkKeys(prefix string) (keys []string) {
 	}
 	slices.Sort(keys)
 	return keys
-}
-
-// forceRecovery leaves a recovery in the identity of every node. The last node misses it and rejoins.
-func forceRecovery(t *testing.T, cluster *testcluster.Cluster) {
-	cluster.CutPower(0, 1, 2)
-	cluster.Restart(0)
-	cluster.Restart(1)
-	time.Sleep(10 * time.Second)
-	client := cluster.Connect(0)
-	plan, err := client.PlanRecovery(t.Context())
-	requireNoError(t, err)
-	requireNoError(t, client.ForceRecovery(t.Context(), plan))
-	cluster.Restart(2)
-	cluster.WaitUntilHealthy(time.Minute)
 }
 
 // writeExtendedContents leaves these in the logs: a Huffman-coded journal block, a record that copies

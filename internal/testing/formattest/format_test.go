@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	"github.com/palisade-docs/quire/internal/tools/backup"
@@ -84,7 +86,6 @@ func TestWriteArchive(t *testing.T) {
 	writer := zip.NewWriter(&archive)
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount})
-		forceRecovery(t, cluster)
 		client := cluster.Connect()
 		writeContents(t, client)
 		writeExtendedContents(t, client)
@@ -141,6 +142,14 @@ func extractDirectory(t *testing.T, archive fs.FS, name, destinationPath string)
 	return disk
 }
 
+// errorLogWriter fails the test with each log line.
+type errorLogWriter struct{ t *testing.T }
+
+func (w errorLogWriter) Write(line []byte) (int, error) {
+	w.t.Errorf("a node logged an error: %s", line)
+	return len(line), nil
+}
+
 func TestEveryReleaseOpens(t *testing.T) {
 	archivePaths, err := filepath.Glob("testdata/*.zip")
 	if err != nil || len(archivePaths) == 0 {
@@ -152,7 +161,11 @@ func TestEveryReleaseOpens(t *testing.T) {
 		t.Cleanup(func() { _ = archive.Close() })
 		t.Run(filepath.Base(archivePath)+"/data", func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount})
+				// A node that rejects a file logs an error and copies the data from its peers, which no read would reveal.
+				cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) {
+					errorHandler := slog.NewTextHandler(errorLogWriter{t}, &slog.HandlerOptions{Level: slog.LevelError})
+					config.Logger = slog.New(slog.NewMultiHandler(config.Logger.Handler(), errorHandler))
+				}})
 				for index := range nodeCount {
 					cluster.ReplaceDisk(index, extractDirectory(t, archive, fmt.Sprint(index), testcluster.DataDirectory))
 				}
