@@ -168,3 +168,18 @@ func TestClientBoundsItsRenewalsInFlight(t *testing.T) {
 		requireEqual(t, "count of all pin requests", inFlightCount+takePinCount(), snapshotCount)
 	})
 }
+
+func TestCanceledSnapshotAtRemovesItsPin(t *testing.T) {
+	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		mock.scriptReplies("PinSnapshot", func(_ context.Context, _ mockCall, serve func() (any, error)) (any, error) {
+			cancel()
+			time.Sleep(time.Millisecond)
+			return serve()
+		})
+		_, err := client.SnapshotAt(ctx, mockSnapshot)
+		requireError(t, err, context.Canceled)
+		requireEqual(t, "calls", formatMethods(mock.takeCalls()), "Read PinSnapshot UnpinSnapshot")
+	})
+}

@@ -39,7 +39,7 @@ func (c *Client) Snapshot(ctx context.Context, options ...SnapshotOption) (*Snap
 
 // SnapshotAt returns the snapshot at version. It fails with ErrSnapshotTooOld if version has left
 // the read window, and with ErrInvalidArgument if version is 0 or in the future. Unless version is
-// known to be younger than Config.PinDelay, it is pinned before SnapshotAt returns.
+// known to be younger than Config.PinDelay, SnapshotAt waits for its pin, for up to Config.Timeout.
 func (c *Client) SnapshotAt(ctx context.Context, version Version, options ...SnapshotOption) (*Snapshot, error) {
 	if version == 0 {
 		return nil, newZeroVersionError()
@@ -62,17 +62,16 @@ func (c *Client) openSnapshot(ctx context.Context, version Version, options []Sn
 		return nil, err
 	}
 	snapshot.template.gateway = nil
-	created, delay := snapshot.template.newPin(prefix), snapshot.template.getPinDelay()
-	if version != 0 && delay <= 0 {
-		// The version may be about to leave the read window, or be readable only through another pin.
-		leaseDuration, err := created.renew(ctx)
-		if err != nil {
-			return nil, err
-		}
-		created.isConfirmed, delay = true, getRenewalDelay(leaseDuration)
+	if version == 0 || snapshot.template.getPinDelay() > 0 {
+		snapshot.template.pin = snapshot.template.acquirePin(prefix)
+		return snapshot, nil
 	}
-	created.lease = c.startLease(max(delay, minPinDelay), created.renew)
-	snapshot.template.pin = created
+	// The version may be about to leave the read window, or be readable only through another pin.
+	snapshot.template.pin = snapshot.template.startPin(prefix, time.Nanosecond)
+	if err := snapshot.template.pin.waitForFirstRequest(ctx); err != nil {
+		_ = snapshot.Close()
+		return nil, err
+	}
 	return snapshot, nil
 }
 
@@ -105,9 +104,8 @@ type pin struct {
 	id       string
 	keyRange keyspace.Range
 	lease    *lease
-	renew    renewFunc
-	// isConfirmed is set if the server had the pin before the lease started.
-	isConfirmed    bool
+	// firstResult receives the result of the first request.
+	firstResult    chan error
 	referenceCount atomic.Int32
 	// refusal is set once the server has refused the pin for the caller's limit. It is allocated apart,
 	// since the renewal must not reference the pin.
@@ -120,9 +118,7 @@ func (s *session) acquirePin(prefix string) *pin {
 	if s.pin != nil && s.pin.keyRange.Covers(keyRange) && s.pin.addReference() {
 		return s.pin
 	}
-	acquired := s.newPin(prefix)
-	acquired.lease = s.client.startLease(max(s.getPinDelay(), minPinDelay), acquired.renew)
-	return acquired
+	return s.startPin(prefix, max(s.getPinDelay(), minPinDelay))
 }
 
 // getPinDelay returns the time until the session's version needs a pin. It is negative if its age is unknown.
@@ -137,21 +133,41 @@ func (s *session) getPinDelay() time.Duration {
 	return delay - time.Since(currentTime)
 }
 
-// newPin returns a pin with one reference and no lease.
-func (s *session) newPin(prefix string) *pin {
+// startPin returns a pin with one reference, which is requested after delay.
+func (s *session) startPin(prefix string, delay time.Duration) *pin {
 	client := s.client
 	request := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: s.version, Prefix: prefix}
-	refusal := new(atomic.Pointer[Error])
-	created := &pin{client: client, id: request.PinId, keyRange: keyspace.NewPrefixRange(prefix), refusal: refusal}
+	refusal, firstResult := new(atomic.Pointer[Error]), make(chan error, 1)
+	created := &pin{client: client, id: request.PinId, keyRange: keyspace.NewPrefixRange(prefix), refusal: refusal, firstResult: firstResult}
 	created.referenceCount.Store(1)
-	created.renew = func(ctx context.Context) (time.Duration, error) {
+	created.lease = client.startLease(delay, func(ctx context.Context) (time.Duration, error) {
 		response, err := sendRequest(ctx, client, &routing.Options{}, api.PinSnapshot.Call, request)
 		if errors.Is(err, ErrTooLarge) {
 			refusal.Store(convertError(err))
 		}
+		select {
+		case firstResult <- err:
+		default:
+		}
 		return convertMilliseconds(response.GetLeaseMs()), err
-	}
+	})
 	return created
+}
+
+// waitForFirstRequest returns the refusal of the pin, if any. Without a leader a node may still serve
+// the version and nothing expires, so the lease is left to retry.
+func (p *pin) waitForFirstRequest(ctx context.Context) error {
+	select {
+	case err := <-p.firstResult:
+		if errors.Is(err, ErrUnavailable) {
+			return nil
+		}
+		return err
+	case <-ctx.Done():
+		return newContextError(ctx)
+	case <-p.client.tasks.GetContext().Done():
+		return newClientClosedError()
+	}
 }
 
 // checkRefusal returns the error with which the server refused the pin, or nil. A nil pin is allowed.

@@ -13,8 +13,11 @@ The reproduction scripts `short-read-window-breaks-downloads` and `snapshot-at-l
 Reporting the window only at `Connect` was rejected, because an operator can change it. Pinning every download before its
 header was rejected for its two log entries.
 
+The first version of `SnapshotAt` sent the pin under the caller's context, and failed without a leader. Existing fault tests caught both: a canceled
+call left its pin for a minute, which delayed collection, and a node must serve a stated version briefly after losing its leader.
+
 Two tests changed their trigger. The test of a backup whose version expires had disabled pins with a `PinDelay` of an hour, and
 now blocks the client's link. The test of `Close` during a pin request uses a fresh snapshot, whose pin is still asynchronous.
 
-`SnapshotAt` and `--at` now cost two log entries, and need a leader. A snapshot that is open but not yet pinned when the
+`SnapshotAt` and `--at` now cost two log entries, and wait for up to `Timeout` without a leader. A snapshot that is open but not yet pinned when the
 window is shortened keeps its earlier delay, so it can expire if the new window is below 20 s.
