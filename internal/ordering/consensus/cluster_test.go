@@ -74,11 +74,8 @@ type cluster struct {
 	// syncDelay and readDelay apply to the nodes that start later.
 	syncDelay, readDelay time.Duration
 	valueCount           atomic.Int64
-	// lostID is the voter whose disk is known to be lost, or 0.
-	lostID atomic.Uint64
-
-	mutex   sync.Mutex
-	members map[uint64]*member
+	mutex                sync.Mutex
+	members              map[uint64]*member
 	// sequence holds every value that any node has applied.
 	sequence []string
 	// acknowledgedCount is the length of the prefix of sequence that proposers know as committed.
@@ -121,7 +118,6 @@ func (c *cluster) openMember(id uint64, isFirstStart bool) error {
 	m.Node, err = consensus.Open(consensus.Config{
 		Environment: env, Directory: logDirectory, Machine: m.machine, InitialVoters: c.initialVoters,
 		IsFirstStart: isFirstStart, SegmentBytes: 64 << 10,
-		IsDiskLost: func(_ context.Context, id uint64) bool { return id == c.lostID.Load() },
 	})
 	if err == nil {
 		c.mutex.Lock()

@@ -3,6 +3,8 @@ package consensus_test
 import (
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -115,5 +117,36 @@ func TestVoterStaysUntilItsReplacementCatchesUp(t *testing.T) {
 			t.Errorf("got voters %v and learners %v", status.Voters, status.Learners)
 		}
 		c.changeVoters(1, 2, 3)
+	})
+}
+
+// A recovery takes only the logs of known voters for its floor.
+func TestNewVoterCountsOnlyOnceItKnowsOfItsPromotion(t *testing.T) {
+	runCluster(t, 1, 3, func(t *testing.T, c *cluster) {
+		const slowSyncDelay = 50 * time.Millisecond
+		c.syncDelay = slowSyncDelay
+		c.startFresh(2)
+		c.changeVoters(1, 2)
+		c.syncDelay = 0
+		c.startFresh(3)
+		c.setDesiredVoters(1, 2, 3)
+		var proposers sync.WaitGroup
+		var fastCount atomic.Int64
+		for range 500 {
+			proposers.Go(func() {
+				startTime := time.Now()
+				if err := c.proposeValue(c.getMember(1), 0); err != nil || time.Since(startTime) >= slowSyncDelay {
+					return
+				}
+				fastCount.Add(1)
+				if voters := c.getMember(3).GetStatus().Voters; !slices.Contains(voters, 3) {
+					t.Errorf("a value committed without node 2, while node 3 knows the voters %v", voters)
+				}
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		if proposers.Wait(); fastCount.Load() == 0 {
+			t.Error("no value committed without node 2")
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,6 +27,9 @@ var (
 type peer struct {
 	// incarnation is that of the peer's latest message, or 0.
 	incarnation uint64
+	// clockStart is at or before the start of the peer's incarnation clockIncarnation, by this node's clock.
+	clockStart       time.Time
+	clockIncarnation uint64
 	// silentTicks is the age of the peer's latest message.
 	silentTicks int
 	// lastSent identifies the latest append or acknowledgement sent during this tick.
@@ -161,7 +165,7 @@ func (n *Node) loadAndSend(message *raftpb.Message) error {
 
 func (n *Node) encodeMessage(message *raftpb.Message) *consensuspb.RaftMessage {
 	encoded := &consensuspb.RaftMessage{
-		Type: int32(message.GetType()), From: n.config.NodeID, Incarnation: n.incarnation.Load(),
+		Type: int32(message.GetType()), From: n.config.NodeID, Incarnation: n.incarnation.Load(), UptimeMs: n.getUptimeMs(),
 		Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
 		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
 		Entries: make([]*consensuspb.Entry, len(message.Entries)),
@@ -210,6 +214,7 @@ func (n *Node) handleMessage(encoded *consensuspb.RaftMessage) {
 	}
 	n.runLocked(func() {
 		p := n.getPeer(encoded.From)
+		n.compareClocks(p, encoded.Incarnation, encoded.UptimeMs)
 		if p.incarnation != encoded.Incarnation && p.incarnation != 0 && n.leadership != nil {
 			n.resetProgress(encoded.From)
 		}

@@ -29,16 +29,14 @@ type ruleVariant struct {
 	// keepsStaleAnswers admits a node on one round of answers, whatever restarted during it.
 	keepsStaleAnswers bool
 	ignoresFloor      bool
-	// skipsFence admits a node on the answer of a lost disk without raising the term of the others.
-	skipsFence bool
-	// exceedsFaultLimit allows a minority of old images in addition to the lost disks.
-	exceedsFaultLimit bool
+	// countsLostDisks takes a lost disk for an answer with an empty log.
+	countsLostDisks bool
 }
 
 type modelBounds struct {
 	nodeCount, maxTerm, maxCampaigns, maxRestarts uint8
-	// lostCount is the number of nodes for which any query may get the answer of a lost disk. They also
-	// take every other step, which covers a loss at any time and a node that is wrongly taken as lost.
+	// lostCount is the number of nodes that may lose their disks, in addition to a minority of old images.
+	// They take every step, which covers a loss at any time.
 	lostCount uint8
 }
 
@@ -52,9 +50,6 @@ const (
 	roleAskingAll
 	roleAskingAdmitted
 	roleAskingLeader
-	// roleAskingRest has assumed an empty log. roleFencing then asks again, with heardTerm as the minimum.
-	roleAskingRest
-	roleFencing
 )
 
 type modelNode struct {
@@ -76,15 +71,13 @@ type modelNode struct {
 func (n *modelNode) isAdmitted() bool { return n.role <= roleLeader }
 
 func (n *modelNode) needsAllAnswers() bool {
-	return n.role == roleAskingAll || n.role >= roleAskingRest
+	return n.role == roleAskingAll
 }
 
 // discardAnswers starts a new round. The model has only the second of the two rounds, which fails if a
 // node restarts after the first round and before its own answer.
 func (n *modelNode) discardAnswers() {
-	if n.responders, n.floor = 0, n.log; n.role != roleFencing {
-		n.role, n.heardTerm = roleAskingAll, n.term
-	}
+	n.responders, n.floor, n.heardTerm = 0, n.log, n.term
 }
 
 func (n *modelNode) adoptTerm(term uint8) {
@@ -270,11 +263,8 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 			node.role, node.heardTerm, node.floor, node.responders = roleAskingLeader, other.term, other.log, 1<<j
 		})
 	}
-	if asker.needsAllAnswers() && peer.isLost == 1 && asker.responders>>j&1 == 0 {
+	if m.countsLostDisks && asker.needsAllAnswers() && peer.isLost == 1 && asker.responders>>j&1 == 0 {
 		m.applyStep(state, modelStep{"assumes an empty log for", i, j}, func(_ *modelState, node, _ *modelNode) {
-			if !m.skipsFence {
-				node.role = max(node.role, roleAskingRest)
-			}
 			m.addAnswer(node, j)
 		})
 	}
@@ -283,7 +273,7 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 		return
 	}
 	m.applyStep(state, modelStep{"hears from", i, j}, func(_ *modelState, node, other *modelNode) {
-		if node.role == roleAskingLeader || node.role == roleFencing {
+		if node.role == roleAskingLeader {
 			other.adoptTerm(node.heardTerm)
 		}
 		if node.role != roleAskingLeader {
@@ -297,12 +287,6 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 func (m *model) addAnswer(node *modelNode, j int) {
 	node.responders |= 1 << j
 	if node.needsAllAnswers() && bits.OnesCount8(node.responders) < int(m.nodeCount)-1 || !m.hasQuorum(node.responders) {
-		return
-	}
-	if node.role == roleAskingRest {
-		if node.heardTerm < m.maxTerm {
-			node.role, node.heardTerm, node.responders = roleFencing, node.heardTerm+1, 0
-		}
 		return
 	}
 	node.term = max(node.term, node.heardTerm)
@@ -324,7 +308,7 @@ func (m *model) expandRestarts(state *modelState, i int) {
 	current := state.nodes[i]
 	var faultyCount uint8
 	for j, node := range state.nodes {
-		if j != i && (node.isFaulty == 1 || node.isLost == 1 && !m.exceedsFaultLimit) {
+		if j != i && node.isFaulty == 1 {
 			faultyCount++
 		}
 	}
@@ -361,8 +345,7 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 				if other.role == roleCandidate && !m.hasQuorum(other.responders) && !m.keepsStaleVotes {
 					other.responders &^= 1 << step.node
 				}
-				// The answer for a lost disk shows no restart.
-				if other.needsAllAnswers() && other.responders>>step.node&1 == 0 && node.isLost == 0 && !m.keepsStaleAnswers {
+				if other.needsAllAnswers() && other.responders>>step.node&1 == 0 && !m.keepsStaleAnswers {
 					other.discardAnswers()
 				}
 			}

@@ -71,8 +71,6 @@ type Config struct {
 	InitialVoters []uint64
 	// IsFirstStart states that this process formatted the data directory, so it is not an old image.
 	IsFirstStart bool
-	// IsDiskLost, if set, reports whether a voter that does not answer has lost its disk for good.
-	IsDiskLost func(ctx context.Context, id uint64) bool
 	// DescribeMapWait, if set, returns why the map in View may be outdated, or "" if no node that could be
 	// reached since recoveryStart has a newer one. It must not block or call the Node.
 	DescribeMapWait func(recoveryStart time.Time) string
@@ -194,6 +192,7 @@ func Open(config Config) (*Node, error) {
 	n.group.Start(n.runApplier)
 	n.group.Start(n.runTicker)
 	n.group.StartPeriodic(compactionInterval, n.compactLog)
+	n.group.StartPeriodic(clockSampleInterval, n.samplePeerClocks)
 	return n, nil
 }
 

@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 // maxPendingProposals bounds the proposals that are appended but not yet applied.
 const maxPendingProposals = 1 << 16
+
+const promotionPollInterval = time.Millisecond
 
 // proposal is a Propose call that waits for its entry to be applied.
 type proposal struct {
@@ -30,8 +33,18 @@ func (n *Node) Propose(ctx context.Context, data []byte) (result any, err error)
 		return nil, errcode.New(errcode.TooLarge, "the proposal has %d bytes; the limit is %d", len(data), MaxProposalBytes)
 	}
 	p := &proposal{startTime: time.Now(), done: make(chan struct{})}
-	if !n.runLocked(func() { err = n.appendProposal(p, data) }) {
-		return nil, errStopped
+	for isHeld := true; isHeld; {
+		isRunning := n.runLocked(func() {
+			if isHeld = n.isPromoting(); !isHeld {
+				err = n.appendProposal(p, data)
+			}
+		})
+		if !isRunning {
+			return nil, errStopped
+		}
+		if isHeld && !lifetime.Sleep(ctx, promotionPollInterval) {
+			return nil, errcode.New(errcode.Unavailable, "the promotion of a voter is not committed yet: %v", ctx.Err())
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -42,6 +55,13 @@ func (n *Node) Propose(ctx context.Context, data []byte) (result any, err error)
 	case <-ctx.Done():
 		return nil, errcode.New(errcode.OutcomeUnknown, "the proposal was appended but not yet applied: %v", ctx.Err())
 	}
+}
+
+// isPromoting reports whether the node leads, and its log has an uncommitted promotion. Proposals wait for
+// that commit, so that the new voter stores it with their entries. Its acknowledgement would otherwise count
+// although no recovery takes its log for that of a voter.
+func (n *Node) isPromoting() bool {
+	return n.leadership != nil && len(n.log.GetConfiguration(n.log.GetLastIndex()).Voters) > len(n.configuration.Voters)
 }
 
 func (n *Node) appendProposal(p *proposal, data []byte) error {

@@ -35,8 +35,6 @@ type recovery struct {
 	isAdmitted bool
 	// closedTerm is the highest term in which the node may have voted before Open.
 	closedTerm uint64
-	// fenceTerm is 0, or above every term in the first sufficient answers that included a lost disk.
-	fenceTerm uint64
 	// floor is zero before admission, and again once the log has reached it at reachedIndex.
 	floor        LogPosition
 	reachedIndex uint64
@@ -145,7 +143,7 @@ func (n *Node) runQueryRound(ctx context.Context) {
 	var peerIDs []uint64
 	var own *consensuspb.QueryResponse
 	request := &consensuspb.QueryRequest{ShouldConfirmLeadership: true}
-	if !n.runLocked(func() { peerIDs, own, request.MinTerm = n.listQueryTargets(), n.describeState(), n.recovery.fenceTerm }) {
+	if !n.runLocked(func() { peerIDs, own = n.listQueryTargets(), n.describeState() }) {
 		return
 	}
 	answers := n.queryPeers(ctx, peerIDs, request, func(answers answerSet) bool {
@@ -158,7 +156,7 @@ func (n *Node) runQueryRound(ctx context.Context) {
 			return
 		}
 		answers[n.config.NodeID] = n.describeState()
-		if !r.isComplete() && n.isSufficient(answers, r.answers) && n.advanceFence(answers) {
+		if !r.isComplete() && n.isSufficient(answers, r.answers) {
 			term, floor := answers.getBounds()
 			if !r.isAdmitted && answers.findConfirmedLeader() == nil {
 				r.restartTerm = term
@@ -169,19 +167,6 @@ func (n *Node) runQueryRound(ctx context.Context) {
 		maps.Copy(r.heard, answers)
 		n.publishStatus()
 	})
-}
-
-// advanceFence chooses the fence term if the sufficient answers need one, and reports whether they satisfy it.
-func (n *Node) advanceFence(answers answerSet) bool {
-	r := &n.recovery
-	if answers.findConfirmedLeader() != nil || !answers.hasLostDisk() {
-		return true
-	}
-	if r.fenceTerm == 0 {
-		term, _ := answers.getBounds()
-		r.fenceTerm = term + 1
-	}
-	return answers.isFenced(n.config.NodeID, r.fenceTerm)
 }
 
 // listQueryTargets returns every peer that may be a required voter or the leader.
@@ -207,9 +192,6 @@ func (n *Node) queryPeers(ctx context.Context, ids []uint64, request *consensusp
 	for _, id := range ids {
 		waitGroup.Go(func() {
 			answer, err := queryMethod.Call(ctx, n.config.Peers.GetPeer(id), request)
-			if err != nil && request.ShouldConfirmLeadership && n.config.IsDiskLost != nil && n.config.IsDiskLost(ctx, id) {
-				answer, err = newLostDiskAnswer(), nil
-			}
 			if err != nil || len(answer.Configurations) == 0 {
 				return
 			}
@@ -235,9 +217,6 @@ func (n *Node) ListUnreadyVoters(ctx context.Context, voterIDs []uint64) []uint6
 func (n *Node) handleQuery(ctx context.Context, request *consensuspb.QueryRequest) (*consensuspb.QueryResponse, error) {
 	var answer *consensuspb.QueryResponse
 	var round *readRound
-	if request.MinTerm > 0 {
-		n.runLocked(func() { n.adoptTerm(request.MinTerm) })
-	}
 	isRunning := n.runLocked(func() {
 		if answer = n.describeState(); request.ShouldConfirmLeadership && n.leadership != nil {
 			round, _ = n.joinReadRound(true)
@@ -266,7 +245,7 @@ func (n *Node) describeState() *consensuspb.QueryResponse {
 	position := n.getOwnPosition()
 	return &consensuspb.QueryResponse{
 		Incarnation: n.incarnation.Load(), Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
-		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(),
+		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(), UptimeMs: n.getUptimeMs(),
 	}
 }
 
@@ -313,11 +292,11 @@ func (n *Node) describeWait() string {
 	if mapWait := n.describeMapWait(); mapWait != "" && len(missingVoters) == 0 {
 		return "the disk may be an old image: " + mapWait
 	}
-	// The voters of a newer map may have replaced the lost ones.
+	// The voters of a newer map may have replaced the damaged ones.
 	requiredVoters := r.answers.listRequiredVoters()
 	isMapNewer := slices.ContainsFunc(missingVoters, func(id uint64) bool { return !slices.Contains(requiredVoters, id) })
 	if !r.isAdmitted && r.answers.hasDamagedQuorum() && !isMapNewer {
-		return "the files of a majority of the voters are damaged or lost, so commits may be lost. Restore a backup into a new cluster"
+		return "the files of a majority of the voters are damaged, so commits may be lost. Restore a backup into a new cluster"
 	}
 	if n.leaderID != 0 || len(missingVoters) == 0 {
 		return reason

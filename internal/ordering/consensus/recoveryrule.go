@@ -18,9 +18,8 @@ import (
 // An old image also has an old configuration. So the second case needs the newest cluster map that the
 // node can find (Config.DescribeMapWait), and an answer from the voters of that map too.
 //
-// A voter whose disk is known to be lost answers with an empty log. Its old process may still lead,
-// and count an acknowledgement that this node has forgotten. So every other voter must first have
-// answered from a term above all that were heard: the fence.
+// A voter that has lost its disk never answers, and nothing stands in for it: it and this node may have been the
+// only holders of a commit. Only an operator can rule that out (ForceRecovery).
 //
 // The node is then admitted. It adopts the highest term heard and votes only in later ones. It votes
 // only for a log at or above the floor, the most recent position heard, and campaigns only once its
@@ -39,12 +38,6 @@ func (p LogPosition) IsBefore(other LogPosition) bool {
 
 // answerSet holds query responses by node id.
 type answerSet map[uint64]*consensuspb.QueryResponse
-
-// newLostDiskAnswer stands in for a voter that has lost its disk. It is the answer of the oldest
-// possible image, so that voter counts toward the minority that may lack acknowledged state.
-func newLostDiskAnswer() *consensuspb.QueryResponse {
-	return &consensuspb.QueryResponse{Incarnation: 1, IsDiskLost: true, IsDamaged: true, Configurations: []*consensuspb.Configuration{{}}}
-}
 
 func getLastPosition(answer *consensuspb.QueryResponse) LogPosition {
 	return LogPosition{answer.GetLastTerm(), answer.GetLastIndex()}
@@ -76,23 +69,12 @@ func (answers answerSet) listRequiredVoters() []uint64 {
 	return slices.Compact(ids)
 }
 
-// hasDamagedQuorum reports whether the voters with known damage or a lost disk could have committed an
+// hasDamagedQuorum reports whether the voters with known damage could have committed an
 // entry by themselves. The others then prove nothing about it.
 func (answers answerSet) hasDamagedQuorum() bool {
 	voters := answers.findCommittedConfiguration().GetVoters()
 	damaged := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !answers[id].GetIsDamaged() })
 	return len(voters) > 1 && 2*len(damaged) > len(voters)
-}
-
-func (answers answerSet) hasLostDisk() bool {
-	return slices.ContainsFunc(answers.listRequiredVoters(), func(id uint64) bool { return answers[id].GetIsDiskLost() })
-}
-
-// isFenced reports whether every required voter with a disk, except ownID, has answered from fenceTerm or a later one.
-func (answers answerSet) isFenced(ownID, fenceTerm uint64) bool {
-	return !slices.ContainsFunc(answers.listRequiredVoters(), func(id uint64) bool {
-		return id != ownID && !answers[id].GetIsDiskLost() && answers[id].GetTerm() < fenceTerm
-	})
 }
 
 // findConfirmedLeader returns the answer of a confirmed leader, or nil.

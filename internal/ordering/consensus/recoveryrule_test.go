@@ -52,10 +52,9 @@ func TestWeakerRecoveryRulesAreUnsafe(t *testing.T) {
 			bounds:  modelBounds{5, 2, 2, 1, 0},
 			variant: ruleVariant{trustsFollowers: true, keepsStaleVotes: true, keepsStaleAnswers: true},
 		},
-		"a lost disk and an old image, 3 voters": {bounds: modelBounds{3, 3, 2, 1, 1}, variant: ruleVariant{exceedsFaultLimit: true}},
-		"no fence for a lost disk":               {bounds: modelBounds{5, 2, 2, 1, 1}, variant: ruleVariant{skipsFence: true}},
-		"one round of answers":                   {bounds: modelBounds{5, 2, 2, 2, 0}, variant: ruleVariant{keepsStaleAnswers: true}, isLarge: true},
-		"trusts followers":                       {bounds: modelBounds{5, 3, 3, 1, 0}, variant: ruleVariant{trustsFollowers: true}, isLarge: true},
+		"a lost disk counts as an answer": {bounds: modelBounds{3, 3, 2, 1, 1}, variant: ruleVariant{countsLostDisks: true}},
+		"one round of answers":            {bounds: modelBounds{5, 2, 2, 2, 0}, variant: ruleVariant{keepsStaleAnswers: true}, isLarge: true},
+		"trusts followers":                {bounds: modelBounds{5, 3, 3, 1, 0}, variant: ruleVariant{trustsFollowers: true}, isLarge: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if test.isLarge && !*isModelFull {

@@ -1,10 +1,17 @@
 package consensus
 
 import (
+	"context"
+	"slices"
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/palisade-docs/quire/internal/base/clock"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 )
+
+const clockSampleInterval = time.Second
 
 // detectSuspend restarts the recovery if the node has not run for clock.MaxInactiveDuration. It precedes every input.
 func (n *Node) detectSuspend() {
@@ -18,6 +25,42 @@ func (n *Node) detectSuspend() {
 		return
 	}
 	n.config.Logger.Warn("the process was suspended or the wall clock stepped forward; the voter recovers as after a restart", "gap", gap)
+	n.restartRecovery()
+}
+
+func (n *Node) getUptimeMs() uint64 { return uint64(time.Since(n.recovery.startTime).Milliseconds()) }
+
+// compareClocks restarts the recovery if the clock of a peer has gained clock.MaxInactiveDuration on this node's
+// since samplePeerClocks. That exposes a machine snapshot whose clocks were restored too. A delay of the message
+// only lowers the gain.
+func (n *Node) compareClocks(p *peer, incarnation, uptimeMs uint64) {
+	if incarnation != p.clockIncarnation {
+		return
+	}
+	if gap := time.Duration(uptimeMs)*time.Millisecond - time.Since(p.clockStart); gap > clock.MaxInactiveDuration {
+		n.config.Logger.Warn("the clock fell behind that of another voter; the voter recovers as after a restart", "gap", gap)
+		n.restartRecovery()
+	}
+}
+
+// samplePeerClocks queries the other voters, because followers send each other no Raft messages.
+func (n *Node) samplePeerClocks(ctx context.Context) {
+	startTime := time.Now()
+	ids := slices.DeleteFunc(slices.Clone(n.GetStatus().Voters), func(id uint64) bool { return id == n.config.NodeID })
+	answers := n.queryPeers(ctx, ids, &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
+	n.runLocked(func() {
+		for id, answer := range answers {
+			p := n.getPeer(id)
+			n.compareClocks(p, answer.Incarnation, answer.UptimeMs)
+			p.clockStart, p.clockIncarnation = startTime.Add(-time.Duration(answer.UptimeMs)*time.Millisecond), answer.Incarnation
+		}
+	})
+}
+
+func (n *Node) restartRecovery() {
+	for _, p := range n.peers {
+		p.clockIncarnation = 0
+	}
 	if n.role == raft.StateLeader || n.role == raft.StateCandidate {
 		n.adoptTerm(n.log.State.Term + 1)
 	}

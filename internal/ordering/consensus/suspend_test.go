@@ -74,3 +74,20 @@ func TestResumedFollowerRecoversWithoutElection(t *testing.T) {
 		}
 	})
 }
+
+// To a machine that is reverted with its clocks, the clocks of all others have jumped.
+func TestRevertWithRestoredClocksFormsNoMajority(t *testing.T) {
+	runCluster(t, 3, 3, func(_ *testing.T, c *cluster) {
+		c.commitValues(2, 0)
+		time.Sleep(3 * time.Second)
+		leaderID := c.findLeader()
+		followerIDs := c.listRunningExcept(leaderID)
+		c.cutPower(leaderID)
+		c.getMember(followerIDs[1]).AdvanceUptime(time.Minute)
+		c.requireNoLeader(20*time.Second, followerIDs...)
+
+		c.restartNodes(leaderID)
+		c.commitValues(1, 0)
+		c.waitForCatchUp(1, 2, 3)
+	})
+}

@@ -309,7 +309,9 @@ type RaftMessage struct {
 	Context     []byte   `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
 	Entries     []*Entry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The leader expects its quorum from other voters, so the entries may wait to share a sync with later ones.
-	IsDeferred    bool `protobuf:"varint,12,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	IsDeferred bool `protobuf:"varint,12,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	// As in QueryResponse.
+	UptimeMs      uint64 `protobuf:"varint,13,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +430,13 @@ func (x *RaftMessage) GetIsDeferred() bool {
 	return false
 }
 
+func (x *RaftMessage) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -468,10 +477,8 @@ type QueryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A leader should confirm its leadership with a quorum before it answers.
 	ShouldConfirmLeadership bool `protobuf:"varint,1,opt,name=should_confirm_leadership,json=shouldConfirmLeadership,proto3" json:"should_confirm_leadership,omitempty"`
-	// The node adopts this term, if it is higher than its own, before it answers.
-	MinTerm       uint64 `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *QueryRequest) Reset() {
@@ -511,13 +518,6 @@ func (x *QueryRequest) GetShouldConfirmLeadership() bool {
 	return false
 }
 
-func (x *QueryRequest) GetMinTerm() uint64 {
-	if x != nil {
-		return x.MinTerm
-	}
-	return 0
-}
-
 // QueryResponse is the state of a node at an instant after the request arrived.
 type QueryResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -531,10 +531,10 @@ type QueryResponse struct {
 	IsConfirmedLeader bool `protobuf:"varint,6,opt,name=is_confirmed_leader,json=isConfirmedLeader,proto3" json:"is_confirmed_leader,omitempty"`
 	// Damage has removed entries from the node's log, and it has not received them again.
 	IsDamaged bool `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
-	// The answer stands in for a voter that has lost its disk. No node sends this.
-	IsDiskLost bool `protobuf:"varint,8,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
 	// The node may still lack entries that it acknowledged before it started.
-	IsRecovering  bool `protobuf:"varint,9,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	IsRecovering bool `protobuf:"varint,9,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// The age of incarnation, by the node's monotonic clock.
+	UptimeMs      uint64 `protobuf:"varint,10,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,18 +618,18 @@ func (x *QueryResponse) GetIsDamaged() bool {
 	return false
 }
 
-func (x *QueryResponse) GetIsDiskLost() bool {
-	if x != nil {
-		return x.IsDiskLost
-	}
-	return false
-}
-
 func (x *QueryResponse) GetIsRecovering() bool {
 	if x != nil {
 		return x.IsRecovering
 	}
 	return false
+}
+
+func (x *QueryResponse) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
 }
 
 // SnapshotPiece is one request of a snapshot transfer. The first has a base and no data.
@@ -793,7 +793,7 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10is_configuration\x18\x02 \x01(\bR\x0fisConfiguration\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xe3\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x80\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12 \n" +
@@ -809,11 +809,11 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	" \x01(\fR\acontext\x129\n" +
 	"\aentries\x18\v \x03(\v2\x1f.quire.internal.consensus.EntryR\aentries\x12\x1f\n" +
 	"\vis_deferred\x18\f \x01(\bR\n" +
-	"isDeferred\"\a\n" +
-	"\x05Empty\"e\n" +
+	"isDeferred\x12\x1b\n" +
+	"\tuptime_ms\x18\r \x01(\x04R\buptimeMs\"\a\n" +
+	"\x05Empty\"P\n" +
 	"\fQueryRequest\x12:\n" +
-	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\x12\x19\n" +
-	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\"\xe8\x02\n" +
+	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadershipJ\x04\b\x02\x10\x03\"\xe9\x02\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -823,10 +823,10 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\x0econfigurations\x18\x05 \x03(\v2'.quire.internal.consensus.ConfigurationR\x0econfigurations\x12.\n" +
 	"\x13is_confirmed_leader\x18\x06 \x01(\bR\x11isConfirmedLeader\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\a \x01(\bR\tisDamaged\x12 \n" +
-	"\fis_disk_lost\x18\b \x01(\bR\n" +
-	"isDiskLost\x12#\n" +
-	"\ris_recovering\x18\t \x01(\bR\fisRecovering\"\xd1\x01\n" +
+	"is_damaged\x18\a \x01(\bR\tisDamaged\x12#\n" +
+	"\ris_recovering\x18\t \x01(\bR\fisRecovering\x12\x1b\n" +
+	"\tuptime_ms\x18\n" +
+	" \x01(\x04R\buptimeMsJ\x04\b\b\x10\t\"\xd1\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +
