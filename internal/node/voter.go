@@ -86,7 +86,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	log, err := consensus.Open(consensus.Config{
 		Environment: env, Directory: n.getPath(voterDirectory, "log"), Machine: machine,
 		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart && !n.hasStoppedVoter,
-		IsDiskLost: n.member.IsDiskLost, DescribeMapWait: n.discovery.DescribeWait,
+		DescribeMapWait: n.discovery.DescribeWait,
 	})
 	if err != nil {
 		return fmt.Errorf("open the Raft log: %w", err)
@@ -106,7 +106,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	started.deferClose(sequencerServer.Close)
 	started.deferClose(controller.Start(controller.Config{
 		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Heartbeats: heartbeats, PlanNextMap: n.config.PlanNextMap,
-		RestartGate: restartGate, GapGate: gapGate, CheckLeaderMap: n.member.CheckLeaderMap, VerifyAddress: n.member.VerifyAddress,
+		RestartGate: restartGate, GapGate: gapGate, CheckLeaderMap: n.member.CheckLeaderMap, VerifyAddress: n.member.VerifyAddress, Seeds: n.config.Seeds,
 	}).Close)
 	n.voter.Store(started)
 	return nil

@@ -41,6 +41,8 @@ type Config struct {
 	CheckLeaderMap func(readCurrent func() (*topologypb.ClusterMap, error)) error
 	// VerifyAddress is that of membership.Member.
 	VerifyAddress func(context.Context, *topologypb.Node) error
+	// Seeds are those of this node.
+	Seeds []string
 	// PlanNextMap defaults to placement.PlanNextMap.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }
@@ -128,7 +130,7 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 	status := c.config.Log.GetStatus()
 	input := placement.Input{
 		Map: c.config.Machine.GetMap(), Watermarks: c.config.Machine.GetWatermarks(), Health: placement.Health{},
-		RaftVoters: status.Voters, RaftLearners: status.Learners, LeaderID: c.config.NodeID,
+		RaftVoters: status.Voters, RaftLearners: status.Learners, LeaderID: c.config.NodeID, LeaderSeeds: c.config.Seeds,
 	}
 	for id, observation := range c.config.Heartbeats.ObserveMembers(input.Map) {
 		input.Health[id] = placement.NodeHealth{

@@ -27,6 +27,8 @@ type Input struct {
 	// RaftVoters and RaftLearners are the committed Raft configuration.
 	RaftVoters, RaftLearners []topology.NodeID
 	LeaderID                 topology.NodeID
+	// LeaderSeeds are the addresses in the leader's --join.
+	LeaderSeeds []string
 }
 
 // member is a node as the planner sees it. A retired id is a failed member without an address.

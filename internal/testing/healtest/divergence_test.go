@@ -57,12 +57,15 @@ func TestUndetectedOldImagesStopAtFirstContact(t *testing.T) {
 						f.Restart(index)
 					}
 				}
+				// A sole voter needs a seed to grow.
+				seedlessIndexes = nil
 				for range test.added {
 					f.AddNode()
 				}
 				f.waitForMembers(nodeCount)
 				f.Partition(test.original, test.added)
 				f.CutPower(test.original...)
+				seedlessIndexes = test.original
 				for index, image := range images {
 					f.ReplaceDisk(index, image)
 					f.Restart(index)

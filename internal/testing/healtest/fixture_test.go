@@ -46,7 +46,7 @@ type scenarioOptions struct {
 	init       quire.InitOptions
 	// prefix confines the recorded load, so that other clients may commit outside it.
 	prefix string
-	// seedlessIndexes are the nodes that run without seeds.
+	// seedlessIndexes are the nodes that run without seeds, except while a cluster of one node grows.
 	seedlessIndexes []int
 	// roles has the declared role of each node, unless it is nil.
 	roles []string
@@ -63,6 +63,8 @@ type fixture struct {
 	client   *chaos.Client
 	random   *rand.ChaCha8
 	putCount int
+	// hasRestoredImages is set by restartOnImages.
+	hasRestoredImages bool
 
 	mutex sync.Mutex
 	// removedIndexes are the nodes that are expected to stop because they are no longer members.
@@ -85,7 +87,7 @@ func runScenario(t *testing.T, options scenarioOptions, scenario func(*testing.T
 			NodeCount: options.nodeCount, Seed: 1, Init: init, LogLevel: slog.LevelInfo, OnNodeFailure: f.checkNodeFailure,
 			ConfigureNode: func(index int, config *node.Config) {
 				config.Zone = fmt.Sprint("zone", index%max(1, options.zoneCount))
-				if slices.Contains(options.seedlessIndexes, index) {
+				if slices.Contains(options.seedlessIndexes, index) && (options.nodeCount > 1 || f.hasRestoredImages) {
 					config.Seeds = nil
 				}
 				if options.roles != nil {

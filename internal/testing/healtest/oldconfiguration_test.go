@@ -24,6 +24,7 @@ func (f *fixture) copyDisks(indexes ...int) map[int]*vfs.MemFS {
 
 // restartOnImages stops all nodes of images before it starts the first.
 func (f *fixture) restartOnImages(images map[int]*vfs.MemFS) {
+	f.hasRestoredImages = true
 	for index, image := range images {
 		f.ReplaceDisk(index, image)
 		f.load.RecordEvent(fmt.Sprintf("restart node %d on an old image", index))

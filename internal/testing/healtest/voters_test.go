@@ -44,7 +44,14 @@ func TestNoMajorityForgetsACommit(t *testing.T) {
 				f.Heal()
 				f.requireRefusal(2*repairDelay, isolated...)
 
-				f.Restart(keeper)
+				if f.Restart(keeper); test.isEmptied {
+					// Only an operator knows that the keeper's disk is no old image.
+					f.requireRefusal(failoverTimeout, keeper)
+					plan, err := f.admin.PlanRecovery(f.t.Context())
+					f.requireNoError(err)
+					f.requireNoError(f.admin.ForceRecovery(f.t.Context(), plan))
+					f.forcedRecoveryCount++
+				}
 				f.requireMarker(2*failoverTimeout, m)
 				f.requireService(2 * failoverTimeout)
 				f.waitForRedundancy("restarting the node with the commit", func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 0 })

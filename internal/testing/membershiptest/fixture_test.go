@@ -109,3 +109,13 @@ func (f *fixture) waitUntilSettled(nodeCount int) *quire.ClusterStatus {
 func newToleranceOptions(faultTolerance int) quire.ConfigureOptions {
 	return quire.ConfigureOptions{InitOptions: quire.InitOptions{FaultTolerance: &faultTolerance}}
 }
+
+// forceRecovery runs `cluster recover` through the given nodes, or through any.
+func (f *fixture) forceRecovery(indexes ...int) {
+	f.t.Helper()
+	time.Sleep(5 * time.Second)
+	admin := f.Connect(indexes...)
+	plan, err := admin.PlanRecovery(f.t.Context())
+	f.requireNoError(err)
+	f.requireNoError(admin.ForceRecovery(f.t.Context(), plan))
+}

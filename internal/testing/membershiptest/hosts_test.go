@@ -31,8 +31,6 @@ func (f *fixture) replaceHostAfterOutage(layout, destroyedHost, stoppedHosts str
 	for _, index := range listNodesOnHosts(layout, destroyedHost+stoppedHosts) {
 		f.Restart(index)
 	}
-	f.waitUntilSettled(len(layout))
-	f.requireObjects()
 }
 
 func TestHostIsDestroyedAfterRepairOfAnother(t *testing.T) {
@@ -52,6 +50,9 @@ func TestHostIsDestroyedAfterRepairOfAnother(t *testing.T) {
 					t.Errorf("got healthy=%t and %d tolerated failures on two of three hosts, expected false and 0", status.Healthy, status.ToleratedFailures)
 				}
 				f.replaceHostAfterOutage(layout, destroyedHost, "c")
+				f.forceRecovery()
+				f.waitUntilSettled(len(layout))
+				f.requireObjects()
 			})
 		})
 	}
@@ -71,6 +72,8 @@ func TestNoWriteIsAcknowledgedOnOneHost(t *testing.T) {
 			t.Error("a put was acknowledged while only one storage host was up")
 		}
 		f.replaceHostAfterOutage(layout, "a", "bc")
+		f.waitUntilSettled(len(layout))
+		f.requireObjects()
 		f.putObjects(5)
 	})
 }

@@ -206,13 +206,16 @@ func (c *Cluster) setBlocked(sources, destinations []int, isBlocked bool) {
 	}
 }
 
-// AddNode starts a node with an empty disk, which joins the cluster, and returns its index.
+// AddNode starts a node with an empty disk, which joins the cluster, and returns its index. With the second
+// node it restarts the first, which needs a seed before the cluster grows.
 func (c *Cluster) AddNode() int {
 	c.mutex.Lock()
 	index := len(c.disks)
 	c.disks, c.processes = append(c.disks, vfs.NewCrashableMem()), append(c.processes, nil)
 	c.mutex.Unlock()
-	c.Restart(index)
+	if c.Restart(index); index == 1 {
+		c.Restart(0)
+	}
 	return index
 }
 
