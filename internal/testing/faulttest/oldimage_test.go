@@ -105,7 +105,7 @@ func TestProcessOnImageFromBeforeGrowthRejoins(t *testing.T) {
 			if err := os.CopyFS(imageDirectory, os.DirFS(dataDirectory)); err != nil {
 				t.Fatal(err)
 			}
-			killServer = startServer(t, address, dataDirectory)
+			killServer = startServer(t, address, dataDirectory, config.Endpoints[1:]...)
 			for _, added := range config.Endpoints[1:] {
 				startServer(t, added, t.TempDir(), address)
 			}
