@@ -99,7 +99,7 @@ func (c *Client) RecoverCluster(ctx context.Context, request *quirev1.RecoverClu
 // forceRecovery fences off the nodes that did not answer, waits until they no longer serve the versions
 // that they know, and only then lets the voters elect a leader.
 func (c *Client) forceRecovery(ctx context.Context, plan *recoveryPlan) error {
-	recoveryID, err := c.fence.AddRecovery(ctx, plan.retained)
+	recoveryID, err := c.fence.AddRecovery(ctx, plan.retained, plan.voterIDs)
 	if err != nil {
 		return err
 	}
@@ -110,8 +110,11 @@ func (c *Client) forceRecovery(ctx context.Context, plan *recoveryPlan) error {
 	if !lifetime.Sleep(ctx, fenceWaitDuration) {
 		return ctx.Err()
 	}
-	// A voter discards the recovery if a leader without it was elected meanwhile.
-	if err := callEach(ctx, plan.voterIDs, shareRecovery); err != nil {
+	// A voter refuses if a leader without the recovery was elected meanwhile, or a node with a dropped commit has returned.
+	commitRecovery := func(ctx context.Context, id topology.NodeID) error {
+		return c.fence.CommitRecovery(ctx, recoveryID, id)
+	}
+	if err := callEach(ctx, plan.voterIDs, commitRecovery); err != nil {
 		return err
 	}
 	return callEach(ctx, plan.voterIDs, func(ctx context.Context, id topology.NodeID) error {

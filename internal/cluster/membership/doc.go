@@ -7,8 +7,8 @@
 //     therefore never regain its former node id, and the process that stores an identity knows that
 //     no earlier process has acted under it.
 //   - Nodes exchange calls only if they have adopted the same forced recoveries. A node adopts one
-//     only if it retained everything that the node has seen. Otherwise the node stops, once that
-//     recovery has a leader.
+//     only if it retained everything that the node has seen. Otherwise it revokes the recovery, or
+//     if that has a leader, restarts without what was dropped.
 //   - Each peer connection shows the caller's lineage. A node refuses a peer with another history, and
 //     stops for good if its own history is the one that descends from old disk images.
 package membership

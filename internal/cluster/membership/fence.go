@@ -58,8 +58,9 @@ type Observer struct {
 // of the cluster id that peers compare when they connect.
 //
 // A stored recovery may never have taken effect, so only the set of a confirmed leader is authoritative:
-// a node replaces its own set by that one, or stops. Nodes without a leader merge their sets, and never
-// stop. Either change requires that every recovery in only one of the two sets retains what the node has
+// a node replaces its own set by that one, or rewinds (rewind.go). Nodes without a leader merge their sets, or
+// revoke a recovery (revocation.go).
+// Either change requires that every recovery in only one of the two sets retains what the node has
 // seen, because the two histories are equal only up to there.
 type Fence struct {
 	member *Member
@@ -84,6 +85,7 @@ func (m *Member) NewFence(env environment.Environment, pool *transport.Pool) *Fe
 func (f *Fence) Start(observer Observer) {
 	f.observer = observer
 	exchangeMethod.Handle(f.env.Server, f.answerExchange)
+	decideMethod.Handle(f.env.Server, f.decideRecovery)
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) {
 		if !observer.HasHeardLeader() {
 			// exchangeTimeout bounds the number of concurrent polls.
@@ -100,9 +102,9 @@ func (f *Fence) IsDiskLost(ctx context.Context, id topology.NodeID) bool {
 	return f.member.IsDiskLost(ctx, id)
 }
 
-// AddRecovery adopts a new recovery on this node, and returns its id.
-func (f *Fence) AddRecovery(ctx context.Context, retained topology.CommitPosition) (uint64, error) {
-	recovery, offer := &membershippb.Recovery{Id: rand.Uint64(), Retained: retained.Encode(), NeedsVersionGap: true}, f.getRecoveries()
+// AddRecovery adopts a new recovery of the voters voterIDs on this node, and returns its id.
+func (f *Fence) AddRecovery(ctx context.Context, retained topology.CommitPosition, voterIDs []topology.NodeID) (uint64, error) {
+	recovery, offer := &membershippb.Recovery{Id: rand.Uint64(), Retained: retained.Encode(), NeedsVersionGap: true, VoterIds: voterIDs}, f.getRecoveries()
 	offer.Recoveries = append(slices.Clone(offer.Recoveries), recovery)
 	return recovery.Id, f.adoptRecoveries(ctx, offer, nil)
 }
@@ -127,8 +129,13 @@ func (f *Fence) pollRandomMember(ctx context.Context) {
 	}
 	exchangeContext, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	if answer, err := f.exchangeRecoveries(exchangeContext, target, offer); err == nil {
-		_ = f.adoptRecoveries(ctx, answer, offer) // The next poll retries.
+	// After any failure, the next poll retries.
+	answer, err := f.exchangeRecoveries(exchangeContext, target, offer)
+	if err != nil || f.discardRecoveries(answer) != nil {
+		return
+	}
+	if errors.Is(f.adoptRecoveries(ctx, answer, offer), errNotRetained) && !answer.IsConfirmed {
+		f.revokeRecoveries(ctx, subtractRecoveries(answer, offer))
 	}
 }
 
@@ -137,11 +144,16 @@ func (f *Fence) exchangeRecoveries(ctx context.Context, target transport.Target,
 }
 
 func (f *Fence) answerExchange(ctx context.Context, offer *membershippb.Recoveries) (*membershippb.Recoveries, error) {
+	if err := f.discardRecoveries(offer); err != nil {
+		return nil, err
+	}
 	own := f.getRecoveries()
 	if sumRecoveryIDs(offer) != sumRecoveryIDs(own) && f.observer.HasHeardLeader() {
 		ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 		defer cancel()
 		if own.IsConfirmed = f.observer.ConfirmLeader(ctx) == nil && sumRecoveryIDs(f.getRecoveries()) == sumRecoveryIDs(own); own.IsConfirmed {
+			identity := f.member.getIdentity()
+			own.Map, own.MapPosition = identity.Map, identity.MapPosition
 			return own, nil
 		}
 	}
@@ -153,7 +165,7 @@ func (f *Fence) answerExchange(ctx context.Context, offer *membershippb.Recoveri
 
 func (f *Fence) getRecoveries() *membershippb.Recoveries {
 	identity := f.member.getIdentity()
-	return &membershippb.Recoveries{ClusterId: identity.Map.ClusterId, Recoveries: identity.Recoveries}
+	return &membershippb.Recoveries{ClusterId: identity.Map.ClusterId, Recoveries: identity.Recoveries, DiscardedIds: identity.DiscardedRecoveryIds}
 }
 
 // adoptRecoveries replaces the node's set by a confirmed offer, and merges it with any other. request is
@@ -163,6 +175,10 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	defer func() { <-f.adoptionSlot }()
 	own := f.getRecoveries()
 	if offer.ClusterId != own.ClusterId || offer.IsConfirmed && (request == nil || sumRecoveryIDs(request) != sumRecoveryIDs(own)) {
+		return nil
+	}
+	if slices.ContainsFunc(own.DiscardedIds, func(id uint64) bool { return hasRecovery(offer, id) }) {
+		// The peer learns of that from this exchange.
 		return nil
 	}
 	offeredOnly, ownOnly := subtractRecoveries(offer, own), subtractRecoveries(own, offer)
@@ -183,7 +199,7 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 		err = f.checkRetained(ctx, disputed)
 	}
 	if offer.IsConfirmed && errors.Is(err, errNotRetained) {
-		f.env.OnFatal(fmt.Errorf("%w; empty %s to join as a new member, once `quire cluster status` reports no unavailable data", err, f.member.config.Directory))
+		f.requestRewind(offer, disputed, err)
 	}
 	if err != nil {
 		return err

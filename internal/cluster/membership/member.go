@@ -235,7 +235,10 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 	m.updateSlot <- struct{}{}
 	defer func() { <-m.updateSlot }()
 	previous := m.getIdentity()
-	next := &membershippb.Identity{NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: previous.Map, MapPosition: previous.MapPosition, Recoveries: previous.Recoveries}
+	next := &membershippb.Identity{
+		NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: previous.Map, MapPosition: previous.MapPosition, Recoveries: previous.Recoveries, Rewind: previous.Rewind,
+		ForcedRecoveryIds: previous.ForcedRecoveryIds, RevokedRecoveryIds: previous.RevokedRecoveryIds, DiscardedRecoveryIds: previous.DiscardedRecoveryIds,
+	}
 	change(next)
 	if err := writeIdentity(m.config.FS, m.config.Directory, next); err != nil {
 		return err

@@ -189,9 +189,7 @@ func (r *Replica) beginCheckpoint(ctx context.Context, begin func(metadata []byt
 			return errCheckpointBlocked
 		}
 		state.version, state.held = r.progress.getApplied(), r.ranges.Load().held
-		metadata, err := (&shardpb.Checkpoint{
-			FormatVersion: checkpointFormatVersion, AppliedVersion: state.version, HeldRanges: topology.EncodeRangeSet(state.held),
-		}).MarshalVT()
+		metadata, err := encodeCheckpoint(state.version, state.held)
 		if err != nil {
 			return err
 		}
@@ -212,4 +210,8 @@ func (r *Replica) finishCheckpoint(ctx context.Context, state *checkpointState, 
 	}
 	r.checkpoint.Store(state)
 	return nil
+}
+
+func encodeCheckpoint(version keyspace.Version, held keyspace.RangeSet) ([]byte, error) {
+	return (&shardpb.Checkpoint{FormatVersion: checkpointFormatVersion, AppliedVersion: version, HeldRanges: topology.EncodeRangeSet(held)}).MarshalVT()
 }

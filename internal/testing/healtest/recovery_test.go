@@ -3,7 +3,6 @@ package healtest
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -106,8 +105,8 @@ func (f *unrecordedFixture) forceRecovery(indexes ...int) {
 // spreadKeys lie in different initial shards.
 var spreadKeys = []string{"0", "A", "a", "h", "p", "z"}
 
-// Of the nodes that miss a forced recovery, those that have seen the lost commit never answer from it, and
-// stop. Another rejoins with its data.
+// Of the nodes that miss a forced recovery, those that have seen the lost commit never answer from it.
+// All rejoin with their retained data.
 func TestForcedRecoveryFencesSilentNodes(t *testing.T) {
 	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
@@ -151,16 +150,13 @@ func TestForcedRecoveryFencesSilentNodes(t *testing.T) {
 					time.Sleep(100 * time.Millisecond)
 				}
 				for index := range f.GetNodeCount() {
-					failure, hasFailed := f.failures.Load(index)
-					isDivergent := index == keeper || index == divergent
-					if hasFailed != isDivergent || hasFailed && !strings.Contains(fmt.Sprint(failure), "`quire cluster recover` continued from version") {
-						t.Errorf("node %d has failure %v, expected one: %v", index, failure, isDivergent)
-					}
-					if !isDivergent && !f.requireValuesOrRefusal(index, newVersion, "new") {
+					f.requireNoFailure()
+					if !f.requireValuesOrRefusal(index, newVersion, "new") {
 						t.Errorf("node %d does not answer after the recovery", index)
 					}
 				}
 
+				f.WaitUntilHealthy(repairTimeout)
 				for _, index := range []int{keeper, divergent} {
 					f.WipeDisk(index)
 					f.Restart(index)

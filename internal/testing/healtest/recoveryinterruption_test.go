@@ -37,7 +37,7 @@ func (f *unrecordedFixture) isolateNodes(indexes ...int) {
 func (f *unrecordedFixture) requireNoFailure() {
 	f.t.Helper()
 	for index, failure := range f.failures.Range {
-		f.t.Errorf("node %d stopped, although no commit was dropped: %v", index, failure)
+		f.t.Errorf("node %d stopped: %v", index, failure)
 	}
 	if f.t.Failed() {
 		f.t.FailNow()
@@ -143,10 +143,9 @@ func TestSecondRecoveryFromOlderDiskImagesFencesTheFirst(t *testing.T) {
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
-		for index := range f.GetNodeCount() {
-			if failure, hasFailed := f.failures.Load(index); hasFailed != (index == divergent) {
-				t.Errorf("node %d has failure %v, expected one only on node %d", index, failure, divergent)
-			}
+		f.requireNoFailure()
+		if !f.requireValuesOrRefusal(divergent, newVersion, "new") {
+			t.Errorf("node %d did not rejoin", divergent)
 		}
 	})
 }

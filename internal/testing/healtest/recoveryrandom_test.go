@@ -2,7 +2,6 @@ package healtest
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -30,8 +29,6 @@ type randomRecovery struct {
 	*unrecordedFixture
 	random     *rand.Rand
 	tokenCount atomic.Uint64
-	// transactionIDs maps each token to the id of its transaction.
-	transactionIDs sync.Map
 
 	mutex sync.Mutex
 	// acknowledged has the commits that must survive, and answered what nodes have returned since the last check.
@@ -86,7 +83,6 @@ func (r *randomRecovery) commitToken(ctx context.Context, client *quire.Client, 
 	if result, err := transaction.Commit(ctx); err == nil {
 		r.recordAnswer(&r.acknowledged, result.Version, token, fmt.Sprint("a commit on node ", index))
 	}
-	r.transactionIDs.Store(token, transaction.ID())
 }
 
 // probeNode reads at version, searches and watches.
@@ -128,19 +124,6 @@ func (r *randomRecovery) listMarkers(index int) (tokens map[uint64]string, err e
 		tokens[item.Version] = strings.TrimPrefix(item.Key, markerPrefix)
 	}
 	return tokens, nil
-}
-
-// listOutcomes is listMarkers by the outcomes of the transactions, which need no shard and no blob group.
-func (r *randomRecovery) listOutcomes(index int) (tokens map[uint64]string) {
-	tokens = map[uint64]string{}
-	client := r.Connect(index)
-	for token, id := range r.transactionIDs.Range {
-		// A transaction without an outcome has no version, so checkAnswers rejects every answer with its token.
-		if outcome, err := client.GetOutcome(r.t.Context(), id.(string)); err == nil && outcome.Committed {
-			tokens[outcome.Version] = token.(string)
-		}
-	}
-	return tokens
 }
 
 // checkAnswers compares the recorded answers with the token of each version.
@@ -225,8 +208,8 @@ func (r *randomRecovery) recoverCluster(reachable []int) {
 }
 
 // runRound crashes the cluster under load, recovers it without a minority of its nodes, and lets those return.
-// It returns a node that took part, and whether the data is available.
-func (r *randomRecovery) runRound(isLossy bool) (survivor int, isAvailable bool) {
+// It returns a node that took part.
+func (r *randomRecovery) runRound(isLossy bool) (survivor int) {
 	voters, others := r.splitByRole()
 	r.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	missingCount, silentCount := 1+r.random.IntN(len(voters)/2), r.random.IntN(2)
@@ -252,34 +235,15 @@ func (r *randomRecovery) runRound(isLossy bool) (survivor int, isAvailable bool)
 	time.Sleep(3 * failoverTimeout)
 	stopCommits()
 	stopProbes()
-	stoppedCount := 0
-	for index, failure := range r.failures.Range {
-		stoppedCount++
-		if !isLossy || !slices.Contains(silent, index.(int)) {
-			r.t.Fatalf("node %d stopped, although it has seen no dropped commit: %v", index, failure)
-		}
+	r.requireNoFailure()
+	tokens, err := r.listMarkers(reachable[0])
+	if err != nil {
+		r.t.Fatalf("list the markers on node %d: %v", reachable[0], err)
 	}
-	return reachable[0], r.checkRound(reachable[0], stoppedCount)
-}
-
-// checkRound checks the recorded answers through the node at index. Data may be unavailable only if
-// stoppedCount exceeds the fault tolerance, and the status must report it.
-func (r *randomRecovery) checkRound(index, stoppedCount int) (isAvailable bool) {
-	defer func() { r.answered = nil }()
-	tokens, err := r.listMarkers(index)
-	if err == nil {
-		r.checkAnswers(tokens)
-		r.requireEveryKindOfAnswer()
-		return true
-	}
-	status := r.WaitForStatus(failoverTimeout, func(*quire.ClusterStatus) bool { return true })
-	isReported := status.Repair.UnavailableBlobGroupCount+status.Repair.UnavailableShardCount > 0
-	if !errors.Is(err, quire.ErrUnavailable) || stoppedCount <= status.FaultTolerance || !isReported {
-		r.t.Fatalf("list the markers on node %d, with %d stopped nodes and the problems %v: %v", index, stoppedCount, status.Problems, err)
-	}
-	r.t.Logf("the %d stopped nodes hold every copy of some data: %v", stoppedCount, status.Problems)
-	r.checkAnswers(r.listOutcomes(index))
-	return false
+	r.checkAnswers(tokens)
+	r.requireEveryKindOfAnswer()
+	r.answered = nil
+	return reachable[0]
 }
 
 // Each seed runs one or two recoveries, of which the last may drop commits. Then a node joins, and another
@@ -299,23 +263,16 @@ func TestRandomForcedRecoveries(t *testing.T) {
 				if seed%3 == 2 {
 					r.runRound(false)
 				}
-				reverted, isAvailable := r.runRound(isLossy)
-				if !isAvailable {
-					return
-				}
-
+				reverted := r.runRound(isLossy)
 				added := r.AddNode()
 				time.Sleep(failoverTimeout)
-				// Stopped voters leave no majority while another restarts.
-				if !isLossy {
-					r.ReplaceDisk(reverted, images[reverted])
-					r.Restart(reverted)
-					time.Sleep(failoverTimeout)
-					r.WaitUntilHealthy(repairTimeout)
-				}
+				r.ReplaceDisk(reverted, images[reverted])
+				r.Restart(reverted)
+				time.Sleep(failoverTimeout)
+				r.WaitUntilHealthy(repairTimeout)
 				version := r.putValues(r.Connect(added), "last")
 				for index := range r.GetNodeCount() {
-					if _, hasFailed := r.failures.Load(index); (!isLossy || !hasFailed) && !r.requireValuesOrRefusal(index, version, "last") {
+					if !r.requireValuesOrRefusal(index, version, "last") {
 						t.Errorf("node %d does not answer at version %d", index, version)
 					}
 				}

@@ -1,9 +1,15 @@
 package membershiptest
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
@@ -70,6 +76,103 @@ func TestSoleVoterNeedsSeedBeforeGrowth(t *testing.T) {
 		}
 		f.Restart(1)
 		f.Restart(2)
+		f.waitUntilSettled(3)
+		f.requireObjects()
+	})
+}
+
+func TestReturningVoterRevokesUnfinishedRecovery(t *testing.T) {
+	t.Parallel()
+	for _, isInterrupted := range []bool{false, true} {
+		t.Run(fmt.Sprint("interrupted=", isInterrupted), func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+				f.leaveCommitOnOneVoter()
+				time.Sleep(5 * time.Second)
+				admin := f.Connect(laggingIndex)
+				plan, err := admin.PlanRecovery(t.Context())
+				f.requireNoError(err)
+				var recovery errgroup.Group
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				recovery.Go(func() error { return admin.ForceRecovery(ctx, plan) })
+				if time.Sleep(100 * time.Millisecond); isInterrupted {
+					cancel()
+					f.CutPower(laggingIndex)
+					f.Restart(laggingIndex)
+				}
+				f.Restart(holderIndex)
+				t.Logf("the recovery returned %v", recovery.Wait())
+				if gaps := f.waitUntilSettled(3).VersionGaps; len(gaps) > 0 {
+					t.Errorf("the cluster has the version gaps %+v, expected none", gaps)
+				}
+				f.requireObjects()
+			})
+		})
+	}
+}
+
+// Every storage node has applied a commit that the recovery drops, and misses the recovery.
+func TestRetainedDataOfFencedNodesStaysReadable(t *testing.T) {
+	t.Parallel()
+	for _, isCheckpointed := range []bool{false, true} {
+		t.Run(fmt.Sprint("checkpointed=", isCheckpointed), func(t *testing.T) {
+			options := testcluster.Options{
+				NodeCount: 6, Init: quire.InitOptions{FaultTolerance: new(1)}, ConfigureNode: assignRoles("voter", "voter", "voter", "storage", "storage", "storage"),
+			}
+			runCluster(t, options, func(t *testing.T, f *fixture) {
+				// The log and the bundles of the retained commits are reclaimed meanwhile.
+				time.Sleep(time.Minute)
+				f.CutPower(laggingIndex)
+				image, client := f.CopyDisk(revertedIndex), f.Connect(holderIndex)
+				_, err := client.Transact(t.Context(), func(transaction *quire.Tx) error {
+					transaction.Put("dropped", nil)
+					for index, key := range slices.Sorted(maps.Keys(f.bodies)) {
+						if index%2 == 0 {
+							transaction.Delete(key)
+						} else {
+							transaction.Put(key, []byte("dropped"))
+						}
+					}
+					return nil
+				})
+				f.requireNoError(err)
+				time.Sleep(2 * time.Second)
+				for index := 3; index < 6 && isCheckpointed; index++ {
+					f.Stop(index)
+				}
+				f.CutPower(holderIndex, 3, 4, 5)
+				f.ReplaceDisk(revertedIndex, image)
+				f.Restart(revertedIndex)
+				f.Restart(laggingIndex)
+				f.forceRecovery(laggingIndex)
+
+				for _, index := range []int{holderIndex, 3, 4, 5} {
+					f.Restart(index)
+				}
+				f.waitUntilSettled(6)
+				f.putObjects(2)
+				f.requireObjects()
+				if _, err := f.Connect(3).Stat(t.Context(), "dropped"); !errors.Is(err, quire.ErrNotFound) {
+					t.Errorf("the stat of a dropped object returned %v, expected not_found", err)
+				}
+			})
+		})
+	}
+}
+
+// The dropped entries only advance the log time.
+func TestVoterWithoutDroppedCommitRejoins(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second)
+		f.CutPower(laggingIndex)
+		image := f.CopyDisk(revertedIndex)
+		time.Sleep(3 * time.Second)
+		f.CutPower(holderIndex)
+		f.ReplaceDisk(revertedIndex, image)
+		f.Restart(revertedIndex)
+		f.Restart(laggingIndex)
+		f.forceRecovery(laggingIndex)
+		f.Restart(holderIndex)
 		f.waitUntilSettled(3)
 		f.requireObjects()
 	})

@@ -8,6 +8,7 @@ package testcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -21,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/simnet"
 )
@@ -251,19 +253,55 @@ func (c *Cluster) Restart(index int) {
 		c.reportFailure(index, err)
 		return
 	}
-	started.watcher.Go(func() {
-		select {
-		case <-started.node.Done():
-			if !started.isKilled.Load() {
-				c.reportFailure(index, started.node.Err())
-				_ = started.node.Halt()
-			}
-		case <-started.stopped:
-		}
-	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.processes[index] = started
+	started.watcher.Go(func() { c.watchProcess(index, started, config) })
+}
+
+// watchProcess reports the failure of a node, or restarts it if it asks for that, as `quire server` does.
+func (c *Cluster) watchProcess(index int, running *process, config node.Config) {
+	for {
+		select {
+		case <-running.node.Done():
+		case <-running.stopped:
+			return
+		}
+		if running.isKilled.Load() {
+			return
+		}
+		err := running.node.Err()
+		if errors.Is(err, membership.ErrRestartRequired) {
+			_ = running.node.Halt()
+			if config.Listener = c.reopenListener(index, running); config.Listener == nil {
+				return
+			}
+			var restarted *node.Node
+			if restarted, err = node.Start(config); err == nil {
+				running.node = restarted
+				continue
+			}
+		}
+		c.reportFailure(index, err)
+		_ = running.node.Halt()
+		return
+	}
+}
+
+// reopenListener returns nil if running has been stopped.
+func (c *Cluster) reopenListener(index int, running *process) net.Listener {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.processes[index] != running {
+		return nil
+	}
+	listener, err := c.Network.Listen(c.GetAddress(index))
+	if err != nil {
+		c.t.Errorf("listen on %s: %v", c.GetAddress(index), err)
+		return nil
+	}
+	running.listener = listener
+	return listener
 }
 
 func (c *Cluster) reportFailure(index int, err error) {

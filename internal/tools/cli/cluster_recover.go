@@ -35,8 +35,8 @@ leader or for all other voters. This command ends that wait. It says what may be
 		fmt.Fprintf(inv.stderr, "%s\nThe cluster would continue without voters %v, from log index %d.\n"+
 			"Acknowledged commits after that index are lost for good. There can be some only if a reachable voter\n"+
 			"runs on an older copy of its disk, or on a damaged one. If a missing voter can return, start it instead.\n"+
-			"A node that does not answer now rejoins later, unless it has seen a lost commit: then it stops and must be\n"+
-			"emptied. All indexes are rebuilt.\n",
+			"A node that does not answer now rejoins later, and then discards the lost commits that it has.\n"+
+			"All indexes are rebuilt.\n",
 			escapeMessage(describeVoters(plan)), plan.MissingVoters, plan.RetainedLogIndex)
 		if !*isConfirmed && !inv.askForConfirmation(ctx) {
 			return addHint(errcode.New(errcode.InvalidArgument, "the recovery was not confirmed, and nothing has changed"), `Type "yes", or pass --yes.`)

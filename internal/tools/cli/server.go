@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
@@ -75,15 +76,8 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 		return err
 	}
 	config.ExtractorCommand = []string{executable, extractorCommandName}
-	server, err := node.Start(config)
-	if err == nil {
-		select {
-		case <-ctx.Done():
-			config.Logger.Info("stopping", "cause", context.Cause(ctx))
-		case <-server.Done():
-			err = server.Err()
-		}
-		err = errors.Join(err, server.Close())
+	for err = runNode(ctx, config); errors.Is(err, membership.ErrRestartRequired); err = runNode(ctx, config) {
+		config.Logger.Warn("restarting", "cause", err)
 	}
 	if err != nil {
 		config.Logger.Error("node failed", "error", err)
@@ -91,6 +85,21 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 	}
 	config.Logger.Info("stopped")
 	return nil
+}
+
+// runNode returns when ctx has ended or the node has failed.
+func runNode(ctx context.Context, config node.Config) error {
+	server, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		config.Logger.Info("stopping", "cause", context.Cause(ctx))
+	case <-server.Done():
+		err = server.Err()
+	}
+	return errors.Join(err, server.Close())
 }
 
 func (inv *invocation) buildNodeConfig(flags serverFlags) (node.Config, error) {

@@ -33,7 +33,14 @@ type Identity struct {
 	// The set of forced recoveries that the node has adopted.
 	Recoveries []*Recovery `protobuf:"bytes,4,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	// Covers the epoch of map. Unset for the map with which the node joined.
-	MapPosition   *topologypb.CommitPosition `protobuf:"bytes,5,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
+	MapPosition *topologypb.CommitPosition `protobuf:"bytes,5,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
+	// The recoveries by which the node's voter may have been forced, and those by which it will never be.
+	ForcedRecoveryIds  []uint64 `protobuf:"fixed64,6,rep,packed,name=forced_recovery_ids,json=forcedRecoveryIds,proto3" json:"forced_recovery_ids,omitempty"`
+	RevokedRecoveryIds []uint64 `protobuf:"fixed64,7,rep,packed,name=revoked_recovery_ids,json=revokedRecoveryIds,proto3" json:"revoked_recovery_ids,omitempty"`
+	// The recoveries that all of their voters have revoked. The node never adopts them again.
+	DiscardedRecoveryIds []uint64 `protobuf:"fixed64,8,rep,packed,name=discarded_recovery_ids,json=discardedRecoveryIds,proto3" json:"discarded_recovery_ids,omitempty"`
+	// Set until the next start has carried it out.
+	Rewind        *Rewind `protobuf:"bytes,9,opt,name=rewind,proto3" json:"rewind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +110,89 @@ func (x *Identity) GetMapPosition() *topologypb.CommitPosition {
 	return nil
 }
 
+func (x *Identity) GetForcedRecoveryIds() []uint64 {
+	if x != nil {
+		return x.ForcedRecoveryIds
+	}
+	return nil
+}
+
+func (x *Identity) GetRevokedRecoveryIds() []uint64 {
+	if x != nil {
+		return x.RevokedRecoveryIds
+	}
+	return nil
+}
+
+func (x *Identity) GetDiscardedRecoveryIds() []uint64 {
+	if x != nil {
+		return x.DiscardedRecoveryIds
+	}
+	return nil
+}
+
+func (x *Identity) GetRewind() *Rewind {
+	if x != nil {
+		return x.Rewind
+	}
+	return nil
+}
+
+// Rewind lets a node that has seen dropped entries continue with the state that a forced recovery retained.
+type Rewind struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest version that both histories are known to share.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The confirmed answer of a node of the new history.
+	Answer        *Recoveries `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rewind) Reset() {
+	*x = Rewind{}
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rewind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rewind) ProtoMessage() {}
+
+func (x *Rewind) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
+func (*Rewind) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Rewind) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Rewind) GetAnswer() *Recoveries {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 // Recovery is one run of a forced recovery, which may have been interrupted.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -112,13 +202,15 @@ type Recovery struct {
 	Retained *topologypb.CommitPosition `protobuf:"bytes,2,opt,name=retained,proto3" json:"retained,omitempty"`
 	// False for a recovery by release 0.2.0, which continued with the next version.
 	NeedsVersionGap bool `protobuf:"varint,3,opt,name=needs_version_gap,json=needsVersionGap,proto3" json:"needs_version_gap,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The voters that the recovery forces. Empty for one by an earlier release, which cannot be revoked.
+	VoterIds      []uint64 `protobuf:"varint,4,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[1]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +222,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[1]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +235,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Recovery) GetId() uint64 {
@@ -167,6 +259,13 @@ func (x *Recovery) GetNeedsVersionGap() bool {
 	return false
 }
 
+func (x *Recovery) GetVoterIds() []uint64 {
+	if x != nil {
+		return x.VoterIds
+	}
+	return nil
+}
+
 // Lineage identifies the history that a node follows.
 type Lineage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -181,7 +280,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +292,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +305,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lineage) GetAddress() string {
@@ -239,7 +338,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +350,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +363,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DescribeRequest) GetLineage() *Lineage {
@@ -287,7 +386,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +398,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +411,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DescribeResponse) GetNode() *topologypb.Node {
@@ -352,7 +451,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +463,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +476,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinRequest) GetNode() *topologypb.Node {
@@ -393,14 +492,18 @@ type Recoveries struct {
 	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Recoveries []*Recovery            `protobuf:"bytes,2,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	// In an answer: a majority of the voters with these recoveries confirmed a leader after the request arrived.
-	IsConfirmed   bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsConfirmed  bool     `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	DiscardedIds []uint64 `protobuf:"fixed64,4,rep,packed,name=discarded_ids,json=discardedIds,proto3" json:"discarded_ids,omitempty"`
+	// With is_confirmed: the node's stored map, and its position.
+	Map           *topologypb.ClusterMap     `protobuf:"bytes,5,opt,name=map,proto3" json:"map,omitempty"`
+	MapPosition   *topologypb.CommitPosition `protobuf:"bytes,6,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +515,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +528,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Recoveries) GetClusterId() string {
@@ -449,6 +552,88 @@ func (x *Recoveries) GetIsConfirmed() bool {
 	return false
 }
 
+func (x *Recoveries) GetDiscardedIds() []uint64 {
+	if x != nil {
+		return x.DiscardedIds
+	}
+	return nil
+}
+
+func (x *Recoveries) GetMap() *topologypb.ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *Recoveries) GetMapPosition() *topologypb.CommitPosition {
+	if x != nil {
+		return x.MapPosition
+	}
+	return nil
+}
+
+// DecideRequest asks a voter to decide for good whether recovery may force it.
+type DecideRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Recovery      *Recovery              `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	IsRevoked     bool                   `protobuf:"varint,3,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecideRequest) Reset() {
+	*x = DecideRequest{}
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecideRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecideRequest) ProtoMessage() {}
+
+func (x *DecideRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
+func (*DecideRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DecideRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *DecideRequest) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *DecideRequest) GetIsRevoked() bool {
+	if x != nil {
+		return x.IsRevoked
+	}
+	return false
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -457,7 +642,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +654,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,14 +667,14 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{9}
 }
 
 var File_internal_cluster_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xb1\x02\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\x84\x04\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
@@ -498,11 +683,19 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\n" +
 	"recoveries\x18\x04 \x03(\v2#.quire.internal.membership.RecoveryR\n" +
 	"recoveries\x12J\n" +
-	"\fmap_position\x18\x05 \x01(\v2'.quire.internal.topology.CommitPositionR\vmapPosition\"\x8b\x01\n" +
+	"\fmap_position\x18\x05 \x01(\v2'.quire.internal.topology.CommitPositionR\vmapPosition\x12.\n" +
+	"\x13forced_recovery_ids\x18\x06 \x03(\x06R\x11forcedRecoveryIds\x120\n" +
+	"\x14revoked_recovery_ids\x18\a \x03(\x06R\x12revokedRecoveryIds\x124\n" +
+	"\x16discarded_recovery_ids\x18\b \x03(\x06R\x14discardedRecoveryIds\x129\n" +
+	"\x06rewind\x18\t \x01(\v2!.quire.internal.membership.RewindR\x06rewind\"a\n" +
+	"\x06Rewind\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12=\n" +
+	"\x06answer\x18\x02 \x01(\v2%.quire.internal.membership.RecoveriesR\x06answer\"\xa8\x01\n" +
 	"\bRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12C\n" +
 	"\bretained\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12*\n" +
-	"\x11needs_version_gap\x18\x03 \x01(\bR\x0fneedsVersionGap\"\x83\x01\n" +
+	"\x11needs_version_gap\x18\x03 \x01(\bR\x0fneedsVersionGap\x12\x1b\n" +
+	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\"\x83\x01\n" +
 	"\aLineage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
 	"\x03map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12'\n" +
@@ -516,7 +709,7 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12<\n" +
 	"\alineage\x18\x04 \x01(\v2\".quire.internal.membership.LineageR\alineage\"@\n" +
 	"\vJoinRequest\x121\n" +
-	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\x93\x01\n" +
+	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\xbb\x02\n" +
 	"\n" +
 	"Recoveries\x12\x1d\n" +
 	"\n" +
@@ -524,7 +717,16 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\n" +
 	"recoveries\x18\x02 \x03(\v2#.quire.internal.membership.RecoveryR\n" +
 	"recoveries\x12!\n" +
-	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\"\a\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12#\n" +
+	"\rdiscarded_ids\x18\x04 \x03(\x06R\fdiscardedIds\x125\n" +
+	"\x03map\x18\x05 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12J\n" +
+	"\fmap_position\x18\x06 \x01(\v2'.quire.internal.topology.CommitPositionR\vmapPosition\"\x8e\x01\n" +
+	"\rDecideRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12?\n" +
+	"\brecovery\x18\x02 \x01(\v2#.quire.internal.membership.RecoveryR\brecovery\x12\x1d\n" +
+	"\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked\"\a\n" +
 	"\x05EmptyBIZGgithub.com/palisade-docs/quire/internal/cluster/membership/membershippbb\x06proto3"
 
 var (
@@ -539,37 +741,44 @@ func file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(
 	return file_internal_cluster_membership_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []any{
 	(*Identity)(nil),                  // 0: quire.internal.membership.Identity
-	(*Recovery)(nil),                  // 1: quire.internal.membership.Recovery
-	(*Lineage)(nil),                   // 2: quire.internal.membership.Lineage
-	(*DescribeRequest)(nil),           // 3: quire.internal.membership.DescribeRequest
-	(*DescribeResponse)(nil),          // 4: quire.internal.membership.DescribeResponse
-	(*JoinRequest)(nil),               // 5: quire.internal.membership.JoinRequest
-	(*Recoveries)(nil),                // 6: quire.internal.membership.Recoveries
-	(*Empty)(nil),                     // 7: quire.internal.membership.Empty
-	(*topologypb.ClusterMap)(nil),     // 8: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 9: quire.internal.topology.CommitPosition
-	(*topologypb.Node)(nil),           // 10: quire.internal.topology.Node
+	(*Rewind)(nil),                    // 1: quire.internal.membership.Rewind
+	(*Recovery)(nil),                  // 2: quire.internal.membership.Recovery
+	(*Lineage)(nil),                   // 3: quire.internal.membership.Lineage
+	(*DescribeRequest)(nil),           // 4: quire.internal.membership.DescribeRequest
+	(*DescribeResponse)(nil),          // 5: quire.internal.membership.DescribeResponse
+	(*JoinRequest)(nil),               // 6: quire.internal.membership.JoinRequest
+	(*Recoveries)(nil),                // 7: quire.internal.membership.Recoveries
+	(*DecideRequest)(nil),             // 8: quire.internal.membership.DecideRequest
+	(*Empty)(nil),                     // 9: quire.internal.membership.Empty
+	(*topologypb.ClusterMap)(nil),     // 10: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 11: quire.internal.topology.CommitPosition
+	(*topologypb.Node)(nil),           // 12: quire.internal.topology.Node
 }
 var file_internal_cluster_membership_membershippb_membership_proto_depIdxs = []int32{
-	8,  // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
-	8,  // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
-	1,  // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
-	9,  // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
-	9,  // 4: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
-	8,  // 5: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
-	2,  // 6: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
-	10, // 7: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
-	2,  // 8: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
-	10, // 9: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
-	1,  // 10: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
+	10, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
+	2,  // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
+	11, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
+	1,  // 4: quire.internal.membership.Identity.rewind:type_name -> quire.internal.membership.Rewind
+	7,  // 5: quire.internal.membership.Rewind.answer:type_name -> quire.internal.membership.Recoveries
+	11, // 6: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
+	10, // 7: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
+	3,  // 8: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
+	12, // 9: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
+	3,  // 10: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
+	12, // 11: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
+	2,  // 12: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
+	10, // 13: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
+	11, // 14: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
+	2,  // 15: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_membership_membershippb_membership_proto_init() }
@@ -583,7 +792,7 @@ func file_internal_cluster_membership_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_membership_membershippb_membership_proto_rawDesc), len(file_internal_cluster_membership_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

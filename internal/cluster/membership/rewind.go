@@ -1,0 +1,43 @@
+package membership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+)
+
+// ErrRestartRequired is wrapped by the fatal error of a node that continues after a restart on the same data directory.
+var ErrRestartRequired = errors.New("the node restarts to discard that")
+
+// requestRewind stores a Rewind and stops the node. answer is confirmed, and cause says what the disputed
+// recoveries do not retain. The node's data is kept, since it may be the last copy of retained commits.
+func (f *Fence) requestRewind(answer *membershippb.Recoveries, disputed []*membershippb.Recovery, cause error) {
+	rewind := &membershippb.Rewind{Version: math.MaxUint64, Answer: answer.CloneVT()}
+	for _, recovery := range disputed {
+		if recovery.NeedsVersionGap && hasRecovery(answer, recovery.Id) && !topology.HasVersionGap(answer.Map, recovery.Id) {
+			return // The peer's map may precede one that this node has acted on. The next poll retries.
+		}
+		rewind.Version = min(rewind.Version, recovery.Retained.GetVersion())
+	}
+	if placement.FindNodeByDisk(answer.Map, findNode(f.member.getIdentity()).GetDiskId()).GetId() != f.env.NodeID {
+		f.env.OnFatal(fmt.Errorf("%w; it is no longer a member, so empty %s to join as a new one", cause, f.member.config.Directory))
+		return
+	}
+	err := f.member.updateIdentity(func(next *membershippb.Identity) { next.Rewind = rewind })
+	f.env.OnFatal(fmt.Errorf("%w; %w", cause, cmp.Or(err, ErrRestartRequired)))
+}
+
+// FinishRewind adopts the recoveries and the map of the identity's Rewind, and returns the new identity. The
+// caller has discarded the node's state above the version of the Rewind.
+func (m *Member) FinishRewind() (*membershippb.Identity, error) {
+	err := m.updateIdentity(func(next *membershippb.Identity) {
+		answer := next.Rewind.Answer
+		next.Recoveries, next.Map, next.MapPosition, next.Rewind = answer.Recoveries, answer.Map, answer.MapPosition, nil
+	})
+	return m.getIdentity(), err
+}

@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+// Suffixes of a replica's directory during RewindReplica.
+const (
+	rewoundSuffix = ".rewound"
+	droppedSuffix = ".dropped"
+)
+
+// RewindReplica replaces the closed replica in directory by its state at version, without a change journal.
+// It changes nothing if the replica no longer has that state. The caller repeats it after a crash.
+func RewindReplica(ctx context.Context, env environment.Environment, directory string, options Options, version keyspace.Version) error {
+	rewound, dropped := directory+rewoundSuffix, directory+droppedSuffix
+	// The directory is missing only between the two renames.
+	if _, err := env.FS.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		if err := errors.Join(env.FS.RemoveAll(rewound), env.FS.RemoveAll(dropped)); err != nil {
+			return err
+		}
+		source, err := RecoverReplica(env, directory, options)
+		if err != nil {
+			return err
+		}
+		source.tasks.Stop()
+		if err := errors.Join(source.copyStore(ctx, rewound, version), source.closeFiles()); err != nil {
+			return err
+		}
+		if err := store.RenameDirectory(env.FS, directory, dropped); err != nil {
+			return err
+		}
+	}
+	if err := store.RenameDirectory(env.FS, rewound, directory); err != nil {
+		return err
+	}
+	return env.FS.RemoveAll(dropped)
+}
+
+// copyStore writes the held ranges through version to a new replica in directory.
+func (r *Replica) copyStore(ctx context.Context, directory string, version keyspace.Version) (err error) {
+	if r.incompleteRecovery != nil {
+		return errors.New("some files of the shard replica are damaged or unreadable")
+	}
+	state, version := r.ranges.Load(), min(version, r.GetAppliedVersion())
+	floors := state.floors.Restrict(state.held)
+	if floor := floors.GetMax(keyspace.FullRange); floor > version {
+		return fmt.Errorf("the shard replica has reclaimed the versions below %d, and cannot return to version %d", floor, version)
+	}
+	if err := durable.MakeDirectory(r.env.FS, directory); err != nil {
+		return err
+	}
+	target, _, err := r.openStore(r.env.FS.PathJoin(directory, storeDirectory))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, target.Close()) }()
+	for _, keyRange := range state.held {
+		if err := r.copyRange(ctx, target, keyRange, version); err != nil {
+			return err
+		}
+	}
+	if err := target.RaiseFloors(floors); err != nil {
+		return err
+	}
+	metadata, err := encodeCheckpoint(version, state.held)
+	if err != nil {
+		return err
+	}
+	waitUntilDurable, err := target.BeginCheckpoint(metadata)
+	if err != nil {
+		return err
+	}
+	return waitUntilDurable(ctx)
+}
+
+func (r *Replica) copyRange(ctx context.Context, target store.Store, keyRange keyspace.Range, version keyspace.Version) error {
+	for cursor := (store.Cursor{}); ctx.Err() == nil; {
+		entries, isDone, err := r.store.Export(keyRange, version, cursor, r.options.TransferPageBytes)
+		if err == nil {
+			err = target.Import(version, entries)
+		}
+		if err != nil || isDone {
+			return err
+		}
+		if count := len(entries); count > 0 {
+			cursor = store.Cursor{Key: entries[count-1].Key, Version: entries[count-1].Version}
+		}
+	}
+	return ctx.Err()
+}
