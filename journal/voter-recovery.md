@@ -76,8 +76,8 @@ so that a removed dead voter is not waited for after a power loss.
 
 ## Limits
 
-- A voter whose disk is known to be lost counts as an answer with an empty log; see placement.md. That answer
-  needs a term fence with 5 voters; see test-reviews.md.
+- A voter whose disk was known to be lost once counted as an answer with an empty log; see placement.md and
+  bug-L20-empty-disk-and-old-image.md.
 - With 3 voters, one dead and another restarted, the cluster waits. `ForceRecovery` is the override.
   It skips 1,000 terms so that no term is reused. A voter that later returns with dropped entries that it
   knows as committed stops with an error.

@@ -1,0 +1,24 @@
+# An image of a sole voter led a second cluster
+
+The manual admitted it, and a model-made test reproduced it. The first node of a cluster had no `--join`. After growth to three it started on an image from
+before, while the others were down, served old data and acknowledged commits that were later discarded.
+
+## Cause
+
+That image, its command line and its silent network are exactly those of a one-node cluster after a restart, which must serve. Only the command line can differ.
+
+## Fix
+
+`ValidateChange` refuses a join, a cancelled drain or a configuration that gives a sole voter further voters, unless one of its seeds is another member. On an
+old image it then waits for that seed. Admitting the nodes without votes was rejected, because three nodes would silently tolerate no failure.
+
+Two cases remain, by the same argument. The operator may remove the seed again. And all three or more voters of an earlier configuration may return on images of it,
+without a newer seed. Closing that would demand a restart of the voters before each change of the voters, also before a repair.
+
+## Evidence
+
+`TestSoleVoterNeedsSeedBeforeGrowth`. The reproduction script `seedless-old-image-forks-cluster` passes; it accepts the refusal.
+
+## Cost
+
+A node that was started alone restarts once before its cluster gets a third node.
