@@ -12,7 +12,8 @@ It was derived from heartbeats and member counts alone.
 It is the minimum, in hosts, over the majority of nodes, the voters, the write quorum, and every shard and group. A node that is copying,
 unverified, stalled, full, lagging or restarted since its heartbeat does not count where that matters. Each node syncs one byte every 3 s, so that an idle
 disk's stall shows, and reports a stall after 3 s. Syncing inside the status request was rejected, because one slow sync would fail it.
-An unstated f is at most half of the storage nodes, so the five nodes above have f = 1 and survive one.
+The five nodes above now report 0, and 1 if the operator states that. The first version lowered their default to 1. A model-made test of that
+version destroyed two of its three voters, which the earlier five had survived, so the default follows the node count again.
 
 ## Evidence
 

@@ -10,6 +10,7 @@ Only a stated f was protected. The requests were idempotent, but not ordered aga
 ## Fix
 
 `ValidateChange` refuses a drain, removal or replacement that lowers the provided f. The operator states the lower one first.
+A model-made test of the fix lowered the reported f by leaving one host with half of the nodes. That is refused too (`TestRemovalKeepsTheHostsEven`).
 
 Drains, removals and configurations carry the map epoch that the client read at the start of the call, and the map records the
 epoch of the latest such command. An older request is refused unless it is in effect already. A command that changes nothing is

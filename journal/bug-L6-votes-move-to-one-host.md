@@ -10,8 +10,8 @@ A shared host was only a cost in the choice of a voter, and ranked below a decla
 ## Fix
 
 No node gets a vote that would let the tolerated number of hosts hold a majority. A voter that is down stays instead, since it may return.
-When Raft removes one of several voters, it takes the one with the most voters on its host. An unstated f does not rise if the
-further voters would lower the number of tolerated hosts.
+When Raft removes one of several voters, it takes the one with the most voters on its host. The first version also lowered an unstated f
+where one host had most nodes. A model-made test then ended such a cluster by destroying a minority of its nodes, so that was undone.
 
 Random layouts found two more triggers in the first version. A falling f dropped the voter that was down, although it was the only one of its
 host. A rising f promoted only a part of the further voters.

@@ -22,4 +22,6 @@ each would have needed the same change. With a higher number they stay right.
 
 ## Cost
 
-Writes are refused while too few storage hosts are up. A group with a shared host waits for all three members.
+Writes are refused while too few storage hosts are up. A group with a shared host waits for all three members. If every group needs one node, its restart
+delays commits by over 2 s, until the leader has added a group. A model-made test of the fix found that a stalled disk there stopped commits for good; the planner
+now treats it like a full one (`TestStalledMemberOfEveryQuorumGetsNoWrites`).

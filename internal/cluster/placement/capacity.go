@@ -40,36 +40,25 @@ func countCapacity(nodes []*topologypb.Node, stated *uint32) capacity {
 	return c
 }
 
-// limitByStorage returns the highest fault tolerance for storageCount nodes or hosts. The default leaves
-// enough of them for a write quorum after failures.
-func (c capacity) limitByStorage(storageCount int) int {
-	if c.stated != nil {
-		return storageCount - 1
-	}
-	return storageCount / 2
-}
-
 // getTolerance returns the stated or default fault tolerance, as far as the nodes allow it.
 func (c capacity) getTolerance() uint32 {
-	limit := uint32(max(0, min((c.voterCount-1)/2, c.limitByStorage(c.storageCount))))
+	tolerance := uint32(max(0, min((c.voterCount-1)/2, c.storageCount-1)))
 	if c.stated != nil {
-		return min(limit, *c.stated)
+		return min(tolerance, *c.stated)
 	}
-	// Further voters on the same hosts may give fewer hosts a majority.
-	var best uint32
-	for tolerance := range min(limit, (MaxSmallClusterNodes-1)/2) + 1 {
-		if c.getHostTolerance(tolerance) >= c.getHostTolerance(best) {
-			best = tolerance
-		}
-	}
-	return best
+	return min(tolerance, (MaxSmallClusterNodes-1)/2)
 }
 
 // getHostTolerance returns the number of hosts whose destruction the votes and the data survive, in the
 // best placement for faultTolerance.
 func (c capacity) getHostTolerance(faultTolerance uint32) int {
 	f := min(int(faultTolerance), (c.voterCount-1)/2)
-	return max(0, min(c.voterHosts.spreadEvenly(2*f+1).getTolerance(f+1), c.limitByStorage(len(c.storageHosts))))
+	storageLimit := len(c.storageHosts) - 1
+	if c.stated == nil {
+		// A higher default would make each write need hosts whose loss it claims to survive.
+		storageLimit = len(c.storageHosts) / 2
+	}
+	return max(0, min(c.voterHosts.spreadEvenly(2*f+1).getTolerance(f+1), storageLimit))
 }
 
 // getWriteHostCount returns the number of hosts on which each write must be at faultTolerance.

@@ -137,7 +137,8 @@ func ListWritableGroups(clusterMap *topologypb.ClusterMap) []*topologypb.BlobGro
 
 // updateHostTolerance lowers the map's host tolerance at once, and raises it as far as the placement provides it.
 func (p *planner) updateHostTolerance() {
-	tolerance := p.capacity.getHostTolerance(p.next.FaultTolerance) * convertBool(!isSingleHost(p.next.Nodes))
+	// Further voters on the same hosts may give fewer hosts a majority.
+	tolerance := min(p.capacity.getHostTolerance(p.next.FaultTolerance), p.capacity.getHostTolerance(p.targetTolerance)) * convertBool(!isSingleHost(p.next.Nodes))
 	if current := int(p.next.HostTolerance); tolerance > current {
 		voters := filterItems(p.getMembers(p.RaftVoters), (*member).isMember)
 		tolerance = min(tolerance, countByDomain(voters, getHost).getTolerance(len(p.RaftVoters)/2+1))

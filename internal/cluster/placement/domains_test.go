@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -71,6 +72,21 @@ func (m *model) checkSurvivors(claim string, isSurvivor func(topology.NodeID) bo
 	if voters := m.input.RaftVoters; 2*countIf(voters, isSurvivor) <= len(voters) {
 		m.t.Fatalf("%s: no quorum of the voters %v survives: %v", claim, voters, m.input.Map.Nodes)
 	}
+	m.checkSurvivingData(claim, isSurvivor)
+}
+
+// checkZones requires that the data survives the loss of any zone, if there are three and two of them store data.
+func (m *model) checkZones() {
+	p := newPlanner(m.input, m.input.Map)
+	if len(p.zoneIndexes) < minZoneCount || len(countByDomain(filterItems(p.members, func(m *member) bool { return m.IsStorage }), getZone)) < 2 {
+		return
+	}
+	for zone := range p.zoneIndexes {
+		m.checkSurvivingData(zone, func(id topology.NodeID) bool { return p.getMember(id).Zone != zone })
+	}
+}
+
+func (m *model) checkSurvivingData(claim string, isSurvivor func(topology.NodeID) bool) {
 	for _, shard := range m.input.Map.Shards {
 		if !slices.ContainsFunc(shard.Replicas, func(id topology.NodeID) bool {
 			return isSurvivor(id) && m.nodes[id].held.Covers(topology.DecodeRange(shard.Range))
@@ -99,6 +115,9 @@ func (m *model) checkClaims() {
 			m.t.Fatalf("the destruction of %v leaves no majority of the nodes", destroyedIDs)
 		}
 	})
+	if len(assessment.Problems) == 0 && isEvery(m.input.Map.Nodes, func(node *topologypb.Node) bool { return m.input.Health[node.Id].IsUp }) {
+		m.checkZones()
+	}
 	// The fault tolerance counts on the nodes that are down. Raft passes through other configurations between two sets of voters.
 	if slices.Equal(m.input.RaftVoters, GetDesiredVoters(m.input.Map)) {
 		visitDestructions(units, int(assessment.FaultTolerance), nil, func(destroyedIDs []topology.NodeID) {
@@ -231,11 +250,12 @@ func TestReportedToleranceOfLayouts(t *testing.T) {
 		{"a a b", nil, 0, 3},
 		{"a a b", new(uint32(1)), refused, 0},
 		{"a b c a b c a b c", nil, 1, 9},
-		{"a a a b c", nil, 0, 3},
+		{"a a a b c", nil, 0, 5},
 		{"a b c d a b c d a b c d", new(uint32(2)), refused, 0},
 		{"a b c d e a b c d e a b", new(uint32(2)), 1, 5},
 		{"a b c d e a b c d e", new(uint32(2)), 2, 5},
-		{"av bv c d e", nil, 1, 3},
+		{"av bv c d e", nil, 0, 5},
+		{"av bv c d e", new(uint32(1)), 1, 3},
 		{"av bv c d e", new(uint32(2)), 0, 5},
 		{"av b c", nil, 0, 3},
 	} {
@@ -301,5 +321,46 @@ func TestToleratedFailuresExcludeDoubtfulNodes(t *testing.T) {
 		if count := AssessRedundancy(m.input).ToleratedFailures; count != 1 {
 			t.Errorf("with one %s node of five, %d failures are tolerated, expected 1", name, count)
 		}
+	}
+}
+
+// newLayoutModel returns a model of parseLayout(layout) with fault tolerance 1, and one letter of zones for each node.
+func newLayoutModel(t *testing.T, layout, zones string) *model {
+	nodes := parseLayout(layout)
+	return newModelWithLayout(t, 1, len(nodes), 1, new(uint32(1)), func(index int, node *topologypb.Node) {
+		node.Host, node.Zone, node.DeclaredRole = nodes[index].Host, zones[index:index+1], nodes[index].DeclaredRole
+	})
+}
+
+func TestDataSpansBothStorageZones(t *testing.T) {
+	newLayoutModel(t, "as bs cs d ev fv", "xxxywz").requireHealthy()
+}
+
+func TestStalledMemberOfEveryQuorumGetsNoWrites(t *testing.T) {
+	m := newLayoutModel(t, "a b c dv", "xxyz")
+	m.input.Health[1].Report.IsDiskStalled = true
+	groups := ListWritableGroups(PlanNextMap(m.input))
+	if !slices.ContainsFunc(groups, func(group *topologypb.BlobGroup) bool {
+		return len(subtractItems(group.Members, 1)) >= int(group.WriteQuorum)
+	}) {
+		t.Errorf("each of the groups %v needs the stalled node 1", groups)
+	}
+}
+
+func TestRemovalKeepsTheHostsEven(t *testing.T) {
+	m := newLayoutModel(t, "a b c a b", "xxxxx")
+	if _, err := RemoveNode(m.input, 5, false); !strings.Contains(fmt.Sprint(err), "would fall to 0") {
+		t.Fatalf("the removal returned %v, expected a refusal", err)
+	}
+	for _, id := range []topology.NodeID{4, 5} {
+		next, err := SetDraining(m.input.Map, id, true)
+		m.setMap(next, cmp.Or(err, ValidateChange(m.input, next, 0)))
+	}
+	m.settle()
+	for _, id := range []topology.NodeID{4, 5} {
+		m.setMap(RemoveNode(m.input, id, false))
+	}
+	if tolerance := m.requireHealthy().FaultTolerance; len(m.input.Map.Nodes) != 3 || tolerance != 1 {
+		t.Errorf("got %d nodes and fault tolerance %d, expected 3 and 1", len(m.input.Map.Nodes), tolerance)
 	}
 }

@@ -50,6 +50,8 @@ func (m *member) isResponsive() bool { return !m.isFailed && m.Silence < abortDe
 
 func (m *member) isUp() bool { return m.IsUp }
 
+func (m *member) acceptsData() bool { return !m.isFull && !m.Report.GetIsDiskStalled() }
+
 // isMember is false for a retired id.
 func (m *member) isMember() bool { return m.Address != "" }
 

@@ -31,9 +31,9 @@ type pool struct {
 	minConflicts int
 	// requiredHostCount is that of the planner.
 	requiredHostCount int
-	// A well spread set is on memberHostCount hosts, and any baseQuorum of its members are on spreadHostCount
-	// hosts and in spreadZoneCount zones.
-	memberHostCount, baseQuorum, spreadHostCount, spreadZoneCount int
+	// A well spread set is on memberHostCount hosts and in memberZoneCount zones, and any baseQuorum of its members
+	// are on spreadHostCount hosts and in spreadZoneCount zones.
+	memberHostCount, memberZoneCount, baseQuorum, spreadHostCount, spreadZoneCount int
 	// maxMoveCount applies to each node, and totalTargetCount is the sum of targetCounts.
 	maxMoveCount, totalTargetCount int
 	// These are by member index. loads is the weight that a node has once all moves have finished.
@@ -80,7 +80,7 @@ func (p *planner) newPool(hasRole func(*member) bool, maxMoveCount int) *pool {
 		spread = append(spread, best)
 	}
 	pl.requiredHostCount, pl.baseQuorum = p.requiredHostCount, GetWriteQuorum(p.targetTolerance, pl.copyCount)
-	pl.memberHostCount = min(p.targetHostCount, countHosts(spread))
+	pl.memberHostCount, pl.memberZoneCount = min(p.targetHostCount, countHosts(spread)), min(2, len(countByDomain(spread, getZone)))
 	pl.spreadHostCount = min(p.targetHostCount, countByDomain(spread, getHost).countSpanned(pl.baseQuorum))
 	pl.spreadZoneCount = min(2, countByDomain(spread, getZone).countSpanned(pl.baseQuorum))
 	return pl
@@ -88,9 +88,9 @@ func (p *planner) newPool(hasRole func(*member) bool, maxMoveCount int) *pool {
 
 // isWellSpread reports whether a set on members survives the loss of as many failure domains as the best one of pl.
 func (pl *pool) isWellSpread(members []*member) bool {
-	hosts := countByDomain(members, getHost)
+	hosts, zones := countByDomain(members, getHost), countByDomain(members, getZone)
 	return len(hosts) >= pl.memberHostCount && hosts.countSpanned(pl.baseQuorum) >= pl.spreadHostCount &&
-		countByDomain(members, getZone).countSpanned(pl.baseQuorum) >= pl.spreadZoneCount
+		len(zones) >= pl.memberZoneCount && zones.countSpanned(pl.baseQuorum) >= pl.spreadZoneCount
 }
 
 func (pl *pool) hasCandidate(m *member) bool { return pl.isCandidate[m.index] }
@@ -144,7 +144,7 @@ func (set *replicaSet) chooseTarget(kept []*member) (best *member, isBusy bool) 
 	var bestRank targetRank
 	needsNewHost := countHosts(kept)+pl.copyCount-len(kept) <= pl.requiredHostCount
 	for _, m := range pl.candidates {
-		if !m.IsUp && !m.isStarting || m.isFull || slices.Contains(kept, m) || slices.Contains(set.members, m) || needsNewHost && countHostPeers(m, kept) > 0 {
+		if !m.IsUp && !m.isStarting || !m.acceptsData() || slices.Contains(kept, m) || slices.Contains(set.members, m) || needsNewHost && countHostPeers(m, kept) > 0 {
 			continue
 		}
 		rank := targetRank{

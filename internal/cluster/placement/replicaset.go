@@ -112,7 +112,7 @@ func (set *replicaSet) acceptsChunks() bool { return set.canStoreChunks() && !se
 // canStoreChunks is acceptsChunks without regard to a seal.
 func (set *replicaSet) canStoreChunks() bool {
 	return set.group != nil && !set.group.IsForBundles && !set.isMoving() && isQuorumSafe(set.members, set.group, set.pool.requiredHostCount) &&
-		countIf(set.members, func(m *member) bool { return m.IsUp && !m.isFull || m.isStarting }) >= int(set.group.WriteQuorum)
+		countIf(set.members, func(m *member) bool { return m.IsUp && m.acceptsData() || m.isStarting }) >= int(set.group.WriteQuorum)
 }
 
 // countConflicts is the function of that name, plus the cost of the avoided zone.
@@ -163,7 +163,8 @@ func (set *replicaSet) isMisplaced() bool {
 
 // isAtTarget reports whether set has the copies for targetTolerance, in the right failure domains.
 func (p *planner) isAtTarget(set *replicaSet) bool {
-	return p.hasAllCopies(set) && set.countHolderHosts((*member).isMember) >= p.targetHostCount && !set.isMisplaced()
+	return p.hasAllCopies(set) && set.countHolderHosts((*member).isMember) >= p.targetHostCount && !set.isMisplaced() &&
+		(set.shard != nil || int(set.group.WriteQuorum) >= p.getTargetQuorum(set.members))
 }
 
 func (p *planner) hasAllCopies(set *replicaSet) bool {

@@ -61,7 +61,7 @@ func (p *planner) assessTolerance(a *Assessment) {
 	}
 	if a.TargetTolerance < p.targetTolerance {
 		a.Notices = append(a.Notices, fmt.Sprintf("the fault tolerance is %d and not %d, because the loss of %d of the %d hosts can leave no majority of the nodes or of the voters, "+
-			"or no write quorum; add hosts, or spread the nodes and their roles more evenly", a.TargetTolerance, p.targetTolerance, a.TargetTolerance+1, len(c.memberHosts)))
+			"or no write quorum; add hosts, spread the nodes and their roles more evenly, or state a lower one", a.TargetTolerance, p.targetTolerance, a.TargetTolerance+1, len(c.memberHosts)))
 	}
 	if len(p.members) > 1 && isSingleHost(p.Map.Nodes) {
 		a.Notices = append(a.Notices, fmt.Sprintf("all nodes run on host %q, so the fault tolerance counts nodes, and the loss of that host loses everything", p.members[0].Host))

@@ -121,17 +121,28 @@ func validateTolerance(current, next *topologypb.ClusterMap) error {
 	before, after := countCapacity(current.Nodes, next.StatedFaultTolerance), countCapacity(next.Nodes, next.StatedFaultTolerance)
 	previousF := min(current.FaultTolerance, before.getTolerance())
 	nextF := min(previousF, after.getTolerance())
-	// The last pair protects the voters of a cluster on two hosts, which survives only the loss of some nodes.
+	// A join takes no node away. Hosts could not be added or filled one node at a time if it were refused.
+	if after.nodeCount > before.nodeCount {
+		return nil
+	}
+	// Hosts may be uneven until the other draining nodes have been removed too.
+	remaining := filterItems(next.Nodes, func(node *topologypb.Node) bool { return !node.IsDraining })
+	reported := max(after.getReportedTolerance(nextF, len(next.Nodes)), countCapacity(remaining, next.StatedFaultTolerance).getReportedTolerance(nextF, len(remaining)))
 	for _, pair := range [][2]int{
 		{before.getServiceTolerance(previousF), after.getServiceTolerance(nextF)},
 		{before.getHostTolerance(previousF), after.getHostTolerance(nextF)},
-		{min(1, int(previousF)), int(nextF)},
 	} {
-		// A node on a second host makes hosts the unit, and takes no protection away.
-		if pair[1] < pair[0] && after.nodeCount <= before.nodeCount {
+		if pair[1] < pair[0] {
 			return errcode.New(errcode.InvalidArgument, "fault tolerance %d would fall to %d; add a node first, or run `quire cluster configure --fault-tolerance %d`",
 				pair[0], pair[1], pair[1])
 		}
+	}
+	if previous := before.getReportedTolerance(previousF, len(current.Nodes)); reported < previous && len(next.Nodes) < len(current.Nodes) {
+		return errcode.New(errcode.InvalidArgument, "fault tolerance %d would fall to %d, because too few hosts would have half of the nodes; first drain nodes "+
+			"of the larger hosts too, or run `quire cluster configure --fault-tolerance %d`", previous, reported, reported)
+	}
+	if previousF > 0 && nextF == 0 {
+		return errcode.New(errcode.InvalidArgument, "only one voter would remain; add a node first, or run `quire cluster configure --fault-tolerance 0`")
 	}
 	return nil
 }
