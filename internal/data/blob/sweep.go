@@ -61,6 +61,7 @@ func (s *chunkStore) sweepRange(ctx context.Context, groupID, leaseFloor uint64,
 	for scannedCount := listPageItems; scannedCount == listPageItems; {
 		scannedCount = 0
 		var expired []chunkEntry
+		pageStart := start
 		err = s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
 			if (entry.isTombstone() && entry.sweptAt+retentionSeconds < leaseFloor) || (!entry.isTombstone() && !isLive(entry.id)) {
 				expired = append(expired, entry)
@@ -73,7 +74,7 @@ func (s *chunkStore) sweepRange(ctx context.Context, groupID, leaseFloor uint64,
 			return sweptCount, err
 		}
 		for entries := range slices.Chunk(expired, indexBatchEntries) {
-			_, err = s.index.replaceEntries(entries, func(index int) (chunkEntry, bool) {
+			replacedCount, err := s.index.replaceEntries(entries, func(index int) (chunkEntry, bool) {
 				if entries[index].isTombstone() {
 					return chunkEntry{}, false
 				}
@@ -84,6 +85,10 @@ func (s *chunkStore) sweepRange(ctx context.Context, groupID, leaseFloor uint64,
 			s.mayHaveGarbage.Store(true)
 			if err != nil {
 				return sweptCount, err
+			}
+			if replacedCount < len(entries) {
+				// A compaction has relocated a chunk since the scan, so the page is scanned again.
+				start, scannedCount = pageStart, listPageItems
 			}
 		}
 		if err := s.env.Background.WaitForBytes(ctx, scannedCount*chunkKeyBytes); err != nil {

@@ -171,3 +171,26 @@ func TestSealedGroupIsEmptyOnlyWithoutChunksAndBatches(t *testing.T) {
 		})
 	}
 }
+
+func TestSweepDeletesChunkThatIsRelocatedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, newGroup(1, 1, 1))
+		dead, holder := f.putChunks(1, 1, 3, 100), f.holders[1]
+		requireNoError(t, holder.useChunks(func(chunks *chunkStore) error {
+			var relocation sync.Once
+			_, err := chunks.sweepRange(t.Context(), 1, 2, itemID{}, maxItemID, func(id itemID) bool {
+				relocation.Do(func() {
+					entry, err := chunks.index.findEntry(1, id)
+					requireNoError(t, err)
+					_, err = chunks.relocateChunks([]chunkEntry{entry})
+					requireNoError(t, err)
+				})
+				return false
+			})
+			return err
+		}))
+		if count := f.countLocalChunks(1, dead); count != 0 {
+			t.Errorf("%d dead chunks remain after the sweep", count)
+		}
+	})
+}
