@@ -27,7 +27,7 @@ func (f *Fence) requestDecision(ctx context.Context, nodeID topology.NodeID, rec
 	return err
 }
 
-func (f *Fence) decideRecovery(ctx context.Context, request *membershippb.DecideRequest) (*membershippb.Empty, error) {
+func (f *Fence) decideRecovery(_ context.Context, request *membershippb.DecideRequest) (*membershippb.Empty, error) {
 	f.adoptionSlot <- struct{}{}
 	defer func() { <-f.adoptionSlot }()
 	identity, id := f.member.getIdentity(), request.Recovery.GetId()
