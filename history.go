@@ -82,7 +82,7 @@ func (c *Client) ImportOutcomes(ctx context.Context, page []byte) error {
 }
 
 // FinishOutcomeImport makes the cluster refuse further pages, and treat every id without a decision as new.
-// It needs a token that can write every key, and is safe to repeat.
+// It needs root or the token that called BeginHistory, and is safe to repeat.
 func (c *Client) FinishOutcomeImport(ctx context.Context) error {
 	_, err := invokeChange(ctx, c, api.ImportOutcomes.Call, &quirev1.ImportOutcomesRequest{IsLast: true})
 	return err

@@ -35,9 +35,10 @@ const (
 
 // TokenOptions describes a new token. The zero value reads and writes every key.
 type TokenOptions struct {
-	// Prefix limits the token to the keys that start with it. "acme" also covers "acme-2/a", so a
-	// prefix usually ends with "/".
+	// Prefix limits the token to the keys that start with it. It must be empty or end with "/", unless AllowPartialName is set.
 	Prefix string
+	// AllowPartialName accepts a Prefix such as "acme", which also covers "acme-2/a".
+	AllowPartialName bool
 	// ReadOnly withholds RightWrite, and NoObjects withholds RightRead too.
 	ReadOnly, NoObjects bool
 	// Rights are granted in addition.
@@ -90,7 +91,10 @@ func convertToken(message *quirev1.Token) Token {
 // CreateToken returns a new token, which every node accepts at once. Like the other token calls, it
 // requires the root credential. After ErrOutcomeUnknown, ListTokens shows whether the token exists.
 func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, error) {
-	request := &quirev1.CreateTokenRequest{RequestId: rand.Text(), Prefix: options.Prefix, Description: options.Description, Replaces: options.Replaces, Separate: options.Separate}
+	request := &quirev1.CreateTokenRequest{
+		RequestId: rand.Text(), Prefix: options.Prefix, AllowPartialName: options.AllowPartialName,
+		Description: options.Description, Replaces: options.Replaces, Separate: options.Separate,
+	}
 	if !options.NoObjects {
 		request.Rights = append(request.Rights, string(RightRead))
 		if !options.ReadOnly {

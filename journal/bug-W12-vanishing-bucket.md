@@ -13,5 +13,5 @@ metadata of release 0.1.0's records and parts. An S3 write that would produce su
 Tests: `TestBucketOutlivesANativeDeleteOfItsLastObject`, `TestPutFailsIfItsBucketIsDeletedAndCreatedAgain` and `TestObjectsThatResembleUploadsAreListed`.
 The reproduction scripts `bucket-vanishes-at-native-delete` and `s3-listing-hides-object` pass.
 
-Cost: one more read for each S3 put and each missing key. A bucket of an earlier release has no record until its next S3 put, and backups lack the records.
-So a restore loses a bucket that native writes had emptied, which `TestKnownIssueBackupKeepsANativelyEmptiedBucket` shows.
+Cost: one more read for each S3 put and each missing key. A bucket of an earlier release has no record until its next S3 put.
+Backups at first lacked the records: see [that bug](bug-restore-and-hidden-records.md).

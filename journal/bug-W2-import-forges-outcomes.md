@@ -11,4 +11,4 @@ the marker that it has sent every page, so that it can resume between the two st
 
 Test: `TestOutcomesAreImportedOnlyByARestoreInProgress`. The reproduction script `import-outcomes-forges-other-principal` passes.
 
-Cost: one call to the leader for each page. A restore that 0.3.0 began must end before the upgrade.
+Cost: one call to the leader for each page. This fix had [bugs of its own](bug-restore-cannot-finish.md).

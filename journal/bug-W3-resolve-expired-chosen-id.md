@@ -13,3 +13,5 @@ Tests: `TestChosenIDWithAnExpiredSnapshotCannotRunLater`. The certifier's model 
 expected the old answer, and now expect the abort. The reproduction script `resolve-expired-chosen-id` passes.
 
 Cost: log entries have format 3. Entries of formats 1 and 2 replay under the old rule.
+
+The abort at a version of another history proved false after some restores: see [that bug](bug-wrong-outcomes-after-restore.md).

@@ -11,7 +11,13 @@ declared `separate`. Two options were rejected. Scoping ids by prefix gives two 
 Refusing every second token of a prefix breaks users who never choose an id, such as S3 clients.
 
 Three cases remain in which nothing is refused: the new token was created before the old one's first chosen id; the prefixes differ;
-or the old token was revoked, or backed up, by an earlier release, which kept no record.
+or the old token was revoked, or backed up, by an earlier release, which kept no record. Each has a test whose name starts with
+`TestKnownIssueResend`. The cluster cannot tell them from two services with one id. `--replaces` avoids all three.
+
+A second model-made test found a fourth: the token was created in the new cluster before the restore. The import of the owners now
+stops the restore at such a token, unless it was declared `separate`, which the map now stores, or runs the restore itself.
+`ResolveOutcome` now also makes a token an owner. Tests: `TestRestoreRefusesAnUnrelatedTokenWithThePrefixOfAnOwner` and
+`TestResolutionMakesATokenAnIDOwner`. The reproduction script `outcomes-5-new-token-commits-twice` passes for that case, and still fails for a backup of 0.3.0.
 
 ## Old backups
 

@@ -33,7 +33,7 @@ func encodeOutcome(id string, outcome certifier.Outcome) (*quirev1.Outcome, erro
 	case certifier.StatusAborted:
 		return &quirev1.Outcome{Id: id, Reason: outcome.Reason.String()}, nil
 	case certifier.StatusExpired:
-		return nil, errcode.New(errcode.OutcomeExpired, "transaction %q is older than the outcome retention; it cannot run again", id)
+		return nil, errcode.New(errcode.OutcomeExpired, "transaction %q is older than the outcome retention, or of another history; it cannot run again", id)
 	case certifier.StatusInvalid:
 		return nil, errcode.New(errcode.InvalidArgument, "transaction %q has a snapshot in the future or a malformed record", id)
 	case certifier.StatusSuspended:

@@ -46,7 +46,7 @@ func (g *Gateway) ImportOutcomes(ctx context.Context, request *quirev1.ImportOut
 	imports, importContext := errgroup.WithContext(ctx)
 	imports.SetLimit(maxPendingImportCount)
 	for index := 0; index < len(records) && importContext.Err() == nil; index++ {
-		records[index].Snapshot = snapshot
+		records[index].Snapshot = cmp.Or(records[index].Snapshot, snapshot)
 		imports.Go(func() error { return g.importOutcome(&records[index]) })
 	}
 	return &quirev1.ImportOutcomesResponse{}, cmp.Or(imports.Wait(), ctx.Err())
@@ -62,6 +62,8 @@ func (g *Gateway) importOutcome(record *certifier.Record) error {
 	switch outcome, _, err := g.batcher.submit(item); {
 	case err != nil || outcome.Status == certifier.StatusCommitted || outcome.Status == certifier.StatusAborted && record.IsResolve:
 		return err
+	case outcome.Status == certifier.StatusExpired && record.Snapshot == certifier.ExpiredImportSnapshot:
+		return nil
 	case outcome.Status == certifier.StatusAborted:
 		return errcode.New(errcode.AlreadyExists, "the transaction id with hash %x is committed in the page and aborted in this cluster", record.ID.Hash)
 	default:

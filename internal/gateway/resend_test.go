@@ -22,7 +22,9 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/cli/txnrequest"
+	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
 // fillableFS reports less than the reserve as free while isFull is set.
@@ -153,5 +155,25 @@ func TestUnknownOutcomeNamesTheGeneratedID(t *testing.T) {
 		if !errcode.Has(err, errcode.OutcomeUnknown) || !regexp.MustCompile(`"v\d+\.[0-9a-f]{24}"`).MatchString(err.Error()) {
 			t.Fatalf("error is %v, expected outcome_unknown with a generated id", err)
 		}
+	})
+}
+
+func TestRestoreOnFullDisksIsUnfinished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		client := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) {
+			config.FS = fillableFS{config.FS, &isFull}
+		}}).Connect()
+		options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
+		_, err := backup.Create(t.Context(), client, options)
+		requireErrorIs(t, err, nil)
+		isFull.Store(true)
+		time.Sleep(10 * time.Second)
+		_, err = backup.Restore(t.Context(), client, options)
+		requireErrorIs(t, err, backup.ErrUnfinished)
+		isFull.Store(false)
+		time.Sleep(10 * time.Second)
+		_, err = backup.Restore(t.Context(), client, options)
+		requireErrorIs(t, err, nil)
 	})
 }

@@ -406,7 +406,7 @@ func (c *call[Request, Response]) buildError(ctx context.Context) error {
 	if ctx.Err() != nil {
 		failure.Message = ctx.Err().Error()
 	} else if c.isOutageLasting() {
-		failure.Message = "the reachable nodes have long had no leader"
+		failure.Message = "every reachable node refuses the request, and a prompt retry is unlikely to help"
 	}
 	var details []string
 	for _, record := range c.records[max(0, len(c.records)-maxReportedFailures):] {

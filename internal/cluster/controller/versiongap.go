@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -118,8 +117,7 @@ func (c *Controller) skipVersions(ctx context.Context, request *controllerpb.Ski
 		if request.AwaitsOutcomes {
 			next.OutcomeImport.RefusalEndMs = math.MaxUint64
 		} else if request.LacksOutcomes {
-			retentionMs := cmp.Or(next.GetSettings().GetOutcomeRetentionMs(), topology.NewDefaultSettings().OutcomeRetentionMs)
-			next.OutcomeImport.RefusalEndMs = input.Watermarks.LogTimeMs + retentionMs
+			next.OutcomeImport.RefusalEndMs = computeRefusalEnd(next, input.Watermarks.LogTimeMs)
 		}
 		return next, nil
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -29,14 +30,24 @@ func (b *Backend) beginHistory(ctx context.Context, request *quirev1.BeginHistor
 	})
 }
 
-// ownerPageCursor follows the last page of decisions. No cursor of those pages has its length.
-const ownerPageCursor = "owners"
+// These cursors follow the last page of decisions. No cursor of those pages has their lengths.
+const (
+	ownerPageCursor      = "owners"
+	suspensionPageCursor = "suspension"
+)
 
-// exportOutcomes returns the pages of decisions, and then one of the principals that they may belong to.
+// exportOutcomes returns the pages of decisions, one of the principals that they may belong to, and
+// api.SuspensionPage if decisions are missing.
 func (b *Backend) exportOutcomes(ctx context.Context, request *quirev1.ExportOutcomesRequest) (*quirev1.ExportOutcomesResponse, error) {
-	if string(request.Cursor) == ownerPageCursor {
+	switch string(request.Cursor) {
+	case ownerPageCursor:
 		page, err := b.ExportOwners(ctx)
-		return &quirev1.ExportOutcomesResponse{Page: page}, err
+		return &quirev1.ExportOutcomesResponse{Page: page, NextCursor: []byte(suspensionPageCursor)}, err
+	case suspensionPageCursor:
+		if state, err := b.GetOutcomeImport(ctx); !state.GetIsSuspended() {
+			return &quirev1.ExportOutcomesResponse{}, err
+		}
+		return &quirev1.ExportOutcomesResponse{Page: []byte(api.SuspensionPage)}, nil
 	}
 	response, err := b.ExportOutcomes(ctx, request)
 	if err == nil && len(response.NextCursor) == 0 {
@@ -46,26 +57,33 @@ func (b *Backend) exportOutcomes(ctx context.Context, request *quirev1.ExportOut
 }
 
 func (b *Backend) importOutcomes(ctx context.Context, request *quirev1.ImportOutcomesRequest) (*quirev1.ImportOutcomesResponse, error) {
-	var err error
-	if len(request.Page) > 0 || !request.IsLast {
-		err = b.importPage(ctx, request)
+	principal, _ := auth.GetPrincipal(ctx)
+	state, err := b.GetOutcomeImport(ctx)
+	switch {
+	case err != nil:
+	case state.PrincipalName != "" && state.PrincipalName != principal.Name && !principal.IsRoot():
+		err = errcode.New(errcode.PermissionDenied, "only root and %s, which began the restore, can import outcomes or end the import", state.PrincipalName)
+	case len(request.Page) > 0 || !request.IsLast:
+		err = b.importPage(ctx, state, request)
 	}
 	if err == nil && request.IsLast {
-		err = b.FinishOutcomeImport(ctx)
+		err = b.FinishOutcomeImport(ctx, false)
 	}
 	return &quirev1.ImportOutcomesResponse{}, err
 }
 
 // importPage refuses a page outside a restore, where it would decide the ids of other principals.
-func (b *Backend) importPage(ctx context.Context, request *quirev1.ImportOutcomesRequest) error {
-	principal, _ := auth.GetPrincipal(ctx)
-	switch importerName, err := b.GetOutcomeImporter(ctx); {
-	case err != nil:
-		return err
-	case importerName == "":
-		return errcode.New(errcode.InvalidArgument, "no restore is in progress; outcomes can be imported only between BeginHistory and the last page")
-	case importerName != principal.Name && !principal.IsRoot():
-		return errcode.New(errcode.PermissionDenied, "only root and %s, which began the restore, can import outcomes", importerName)
+func (b *Backend) importPage(ctx context.Context, state *controllerpb.OutcomeImportResponse, request *quirev1.ImportOutcomesRequest) error {
+	isSuspension := string(request.Page) == api.SuspensionPage
+	// The suspension page ends the import, and may be resent.
+	if isAccepted := state.AcceptsPages || isSuspension && state.PrincipalName != ""; !isAccepted {
+		if err := b.checkRestoreByRoot(ctx); err != nil {
+			return err
+		}
+	}
+	switch {
+	case isSuspension:
+		return b.FinishOutcomeImport(ctx, true)
 	case tokenregistry.IsOwnerPage(request.Page):
 		return b.ImportOwners(ctx, request.Page)
 	}
@@ -73,12 +91,39 @@ func (b *Backend) importPage(ctx context.Context, request *quirev1.ImportOutcome
 	return err
 }
 
-// commitAndRecordOwner is Commit. It first records that the caller's token uses chosen ids.
+// checkRestoreByRoot lets root finish a restore of which only the marker is left, such as one that release 0.3.0
+// began. A token could put a marker itself.
+func (b *Backend) checkRestoreByRoot(ctx context.Context) error {
+	response, err := b.Read(ctx, &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: keyspace.RestoreMarkerPrefix, Recursive: true, Limit: 1}}})
+	switch principal, _ := auth.GetPrincipal(ctx); {
+	case err != nil:
+		return err
+	case len(response.Lists[0].Entries) == 0:
+		return errcode.New(errcode.InvalidArgument, "no restore is in progress; outcomes can be imported only between BeginHistory and the last page")
+	case !principal.IsRoot():
+		return errcode.New(errcode.PermissionDenied, "the cluster has no record of the token that began the restore, so only root can finish it")
+	}
+	return nil
+}
+
+// recordOwner records that the caller's token uses chosen ids, if id is one.
+func (b *Backend) recordOwner(ctx context.Context, id string) error {
+	if principal, _ := auth.GetPrincipal(ctx); principal.AccessKeyID != "" && id != "" && keyspace.GetEmbeddedSnapshot(id) == 0 {
+		return b.RecordChosenID(ctx, principal.AccessKeyID)
+	}
+	return nil
+}
+
 func (b *Backend) commitAndRecordOwner(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
-	if principal, _ := auth.GetPrincipal(ctx); principal.AccessKeyID != "" && request.Id != "" && keyspace.GetEmbeddedSnapshot(request.Id) == 0 {
-		if err := b.RecordChosenID(ctx, principal.AccessKeyID); err != nil {
-			return nil, err
-		}
+	if err := b.recordOwner(ctx, request.Id); err != nil {
+		return nil, err
 	}
 	return b.Commit(ctx, request)
+}
+
+func (b *Backend) resolveAndRecordOwner(ctx context.Context, request *quirev1.ResolveOutcomeRequest) (*quirev1.ResolveOutcomeResponse, error) {
+	if err := b.recordOwner(ctx, request.Id); err != nil {
+		return nil, err
+	}
+	return b.ResolveOutcome(ctx, request)
 }

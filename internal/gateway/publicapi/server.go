@@ -112,7 +112,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.EndTurn, (*Backend).EndTurn)
 	routeMethod(s, api.ConfirmSnapshot, (*Backend).ConfirmSnapshot)
 	routeMethod(s, api.GetOutcome, (*Backend).GetOutcome)
-	routeMethod(s, api.ResolveOutcome, (*Backend).ResolveOutcome)
+	routeMethod(s, api.ResolveOutcome, (*Backend).resolveAndRecordOwner)
 	s.objects.pinSnapshot = routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)
 	s.objects.unpinSnapshot = routeMethod(s, api.UnpinSnapshot, (*Backend).UnpinSnapshot)
 	routeMethod(s, api.Search, recordLoad((*Backend).Search))

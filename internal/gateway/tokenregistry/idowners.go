@@ -48,6 +48,7 @@ func mergePrincipals(tokens []*topologypb.AccessToken) (principals []*topologypb
 			byName[getPrincipalName(token)], principals = merged, append(principals, merged)
 		}
 		merged.Rights |= token.Rights
+		merged.IsSeparate = merged.IsSeparate || token.IsSeparate
 		merged.HasNoChosenIds = merged.HasNoChosenIds && !isOwner(token)
 	}
 	return principals
@@ -129,8 +130,35 @@ func (l Leader) listOwners(ctx context.Context, _ *tokenregistrypb.FetchRequest)
 	return &tokenregistrypb.TokenList{Tokens: listPrincipals(l.GetMap())}, nil
 }
 
+// checkImportedOwners is checkSuccession for the valid tokens that were created before the cluster knew the
+// principals in imported. It exempts the token that runs the restore.
+func checkImportedOwners(clusterMap *topologypb.ClusterMap, imported []*topologypb.AccessToken) error {
+	isKnownOwner, isExempt := map[string]bool{}, map[string]bool{clusterMap.OutcomeImport.GetPrincipalName(): true}
+	for _, known := range slices.Concat(clusterMap.FormerTokens, clusterMap.AccessTokens) {
+		name := getPrincipalName(known)
+		isKnownOwner[name], isExempt[name] = isKnownOwner[name] || isOwner(known), isExempt[name] || known.IsSeparate
+	}
+	ownerIDsByPrefix := map[string]string{}
+	for _, token := range imported {
+		name := getPrincipalName(token)
+		if isExempt[name] = true; isOwner(token) && !isKnownOwner[name] {
+			ownerIDsByPrefix[token.Prefix] = token.AccessKeyId
+		}
+	}
+	for _, token := range clusterMap.AccessTokens {
+		if ownerID := ownerIDsByPrefix[token.Prefix]; ownerID != "" && canWrite(token) && !isExempt[getPrincipalName(token)] {
+			return errcode.New(errcode.AlreadyExists, "token %s of the backup, with prefix %q, may have used chosen transaction ids, which would commit again under token %s; "+
+				"revoke the latter, and create it with replaces to share them, or with separate for another service", ownerID, token.Prefix, token.AccessKeyId)
+		}
+	}
+	return nil
+}
+
 func (l Leader) importOwners(ctx context.Context, request *tokenregistrypb.TokenList) (*tokenregistrypb.TokenList, error) {
 	_, err := l.ChangeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
+		if err := checkImportedOwners(current, request.Tokens); err != nil {
+			return nil, err
+		}
 		next := current.CloneVT()
 		next.Epoch++
 		addFormerTokens(next, request.Tokens...)

@@ -59,6 +59,7 @@ func (l Leader) fetchTokens(ctx context.Context, request *tokenregistrypb.FetchR
 func (l Leader) addToken(ctx context.Context, addition *tokenregistrypb.AddRequest) (*topologypb.AccessToken, error) {
 	request := addition.Token
 	token, replacedName := request.CloneVT(), auth.GetPrincipalName(request.AccessKeyId)
+	token.IsSeparate = addition.IsSeparate
 	_, err := l.ChangeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
 		for _, existing := range current.AccessTokens {
 			if existing.RequestId != token.RequestId {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -29,6 +30,10 @@ func (r *Registry) CreateToken(ctx context.Context, request *quirev1.CreateToken
 	}
 	if keyspace.IsHidden(request.Prefix) {
 		return nil, errcode.New(errcode.InvalidArgument, "prefix %q is not valid UTF-8", request.Prefix)
+	}
+	if request.Prefix != "" && !strings.HasSuffix(request.Prefix, "/") && !request.AllowPartialName {
+		return nil, errcode.New(errcode.InvalidArgument, `prefix %q does not end with "/", so the token would also cover longer names; `+
+			`add the "/", or set allow_partial_name (--allow-partial-name, AllowPartialName in Go)`, request.Prefix)
 	}
 	if request.Replaces != "" && !auth.IsAccessKeyID(request.Replaces) {
 		return nil, newMalformedIDError(errcode.InvalidArgument, "replaces")

@@ -2,8 +2,11 @@ package certifier
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
 )
 
@@ -104,11 +107,13 @@ func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict
 	switch {
 	case record.snapshot == 0 || max(record.snapshot, record.id.Snapshot) > marks.Version:
 		return verdict{status: StatusInvalid}, nil
+	case record.isImported && record.isResolve && record.snapshot == ExpiredImportSnapshot && entryFormat > undecidedExpiryFormatVersion:
+		return verdict{status: StatusExpired, reason: reasonExpired}, nil
 	case !needsDecision && (isForeign || record.snapshot < marks.OutcomeFloor || isIDExpired(record.id, marks.OutcomeFloor)):
 		return verdict{status: StatusExpired}, nil
 	case needsDecision && marks.LogTimeMs < m.state.Map.GetOutcomeImport().GetRefusalEndMs():
 		return verdict{status: StatusSuspended}, nil
-	case needsDecision && record.snapshot < m.state.ChosenIdFloor && !isForeign:
+	case needsDecision && (record.snapshot < m.state.ChosenIdFloor || isForeign && mayPrecedeCopy(m.state.Map, record.snapshot)):
 		return verdict{status: StatusExpired, reason: reasonExpired}, nil
 	case record.isResolve:
 		return verdict{status: StatusAborted, reason: ReasonResolved}, nil
@@ -121,6 +126,14 @@ func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict
 		return verdict{status: StatusAborted, reason: ReasonConflict, conflictIndex: uint64(index)}, nil
 	}
 	return commitVerdict, nil
+}
+
+// mayPrecedeCopy reports whether snapshot lies before the start of a history that began empty. Such a history may
+// have a copy of a transaction's writes without its outcome, which one that a forced recovery began cannot.
+func mayPrecedeCopy(clusterMap *topologypb.ClusterMap, snapshot keyspace.Version) bool {
+	return slices.ContainsFunc(clusterMap.GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
+		return gap.LastShared <= keyspace.InitialVersion && snapshot < gap.End
+	})
 }
 
 func isIDExpired(id TransactionID, outcomeFloor uint64) bool {
@@ -198,15 +211,20 @@ func (m *Machine) findOutcome(id TransactionID) (outcome Outcome, isDecided bool
 }
 
 // LookupOutcome returns the decision for id, with IsDuplicate set. Without one, the status is
-// StatusExpired for a generated id whose snapshot is foreign or below the outcome floor, else StatusUnknown.
+// StatusExpired for a generated id whose snapshot is foreign or below the outcome floor,
+// StatusSuspended for a chosen id while those are refused, else StatusUnknown.
 // During the replay after a restart it answers as of the last entry that the checkpoint covers.
 func (m *Machine) LookupOutcome(id TransactionID) (Outcome, error) {
+	// This precedes the lookup, during which an import may store the outcome and end.
+	isSuspended := id.Snapshot == 0 && m.GetWatermarks().GetLogTimeMs() < m.GetMap().GetOutcomeImport().GetRefusalEndMs()
 	outcome, isDecided, err := m.findOutcome(id)
 	if err != nil {
 		return Outcome{}, m.reportCorruption(err)
 	}
 	if !isDecided && (isIDExpired(id, m.outcomes.GetFloors().Generated) || topology.IsForeignVersion(m.GetMap(), id.Snapshot)) {
 		outcome.Status = StatusExpired
+	} else if !isDecided && isSuspended {
+		outcome.Status = StatusSuspended
 	}
 	return outcome, nil
 }

@@ -60,7 +60,7 @@ const (
 	ReasonUploadExpired
 	// ReasonResolved reports that a resolve record preceded the transaction's own.
 	ReasonResolved
-	// reasonExpired makes StatusExpired permanent for a chosen id whose decision release 0.2.0 or earlier may have dropped.
+	// reasonExpired makes StatusExpired permanent for a chosen id whose decision a restore, or release 0.2.0 or earlier, may have dropped.
 	reasonExpired
 )
 

@@ -42,8 +42,11 @@ func (m *Machine) ExportOutcomes(version keyspace.Version, cursor []byte) (page,
 	return page, nextCursor, nil
 }
 
+// ExpiredImportSnapshot is the snapshot of an imported resolution that stores StatusExpired. Every other import has a later one.
+const ExpiredImportSnapshot = keyspace.InitialVersion
+
 // DecodeOutcomePage returns, for each decision of page, a record without keys or snapshot that repeats it:
-// an empty commit, or a resolution for an abort.
+// an empty commit, or a resolution for an abort. That of an expired id has ExpiredImportSnapshot.
 func DecodeOutcomePage(page []byte) ([]Record, error) {
 	outcomeCount := len(page) / pagedOutcomeBytes
 	if len(page)%pagedOutcomeBytes != 1 || outcomeCount > maxPageOutcomeCount || page[0] != outcomePageFormat {
@@ -54,6 +57,9 @@ func DecodeOutcomePage(page []byte) ([]Record, error) {
 		records = append(records, Record{
 			ID: TransactionID{Hash: [16]byte(encoded)}, WritesDigest: [8]byte(encoded[16:]), IsResolve: Reason(encoded[24]) != ReasonNone, IsImported: true,
 		})
+		if Reason(encoded[24]) == reasonExpired {
+			records[len(records)-1].Snapshot = ExpiredImportSnapshot
+		}
 	}
 	return records, nil
 }

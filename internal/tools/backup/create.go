@@ -116,7 +116,7 @@ func (s store) lockForWriting(canReplace bool) (io.Closer, error) {
 
 // writeBackup saves the snapshot, publishes its manifest, and removes the files that no retained version names.
 func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
-	if err := checkNoRestore(ctx, w.snapshot); err != nil {
+	if err := CheckNoRestore(ctx, w.snapshot); err != nil {
 		return err
 	}
 	if err := w.retainDamagedManifest(); err != nil {
@@ -134,7 +134,7 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
 			return err
 		}
 	}
-	if err := w.saveObjects(ctx); err != nil {
+	if err := w.saveObjects(ctx, client); err != nil {
 		return err
 	}
 	if err := w.saveOutcomes(ctx, client); err != nil {
@@ -148,7 +148,7 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
 	if err := w.recordSource(); err != nil {
 		return err
 	}
-	if err := w.publishManifest(); err != nil {
+	if err := w.publishManifest(ctx); err != nil {
 		return err
 	}
 	if err := w.removeUnretained(ctx); err != nil {

@@ -57,8 +57,8 @@ func TestRestoredClusterRefusesVersionsOfItsSource(t *testing.T) {
 			requireError(t, err, quire.ErrOutcomeExpired)
 			chosenID := fmt.Sprint("chosen-", foreign.Version)
 			_, err = destination.ResolveOutcome(t.Context(), chosenID, foreign.Version)
-			requireNoError(t, err)
-			requireError(t, putWithID(t, destination, chosenID), quire.ErrAborted)
+			requireError(t, err, quire.ErrOutcomeExpired)
+			requireError(t, putWithID(t, destination, chosenID), quire.ErrOutcomeExpired)
 		}
 		event, err := readFirstEvent(t, destination, restored.Version)
 		requireNoError(t, err)

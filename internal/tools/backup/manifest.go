@@ -36,7 +36,7 @@ func (m *manifest) encodeManifest() []byte {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	if buffer = appendDigests(buffer, m.packs); m.clusterID == "" {
-		// The marker of a restore is a hash of this encoding, so that of format 2 must not change.
+		// A legacy marker key is a hash of this encoding, so that of format 2 must not change.
 		return buffer
 	}
 	return append(appendDigests(buffer, m.outcomePages), m.clusterID...)

@@ -10,18 +10,32 @@ import (
 	"strings"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 const (
-	// markerPrefix and a hash of the manifest form the marker key, which the backup cannot contain.
-	markerPrefix = ".quire-restore-"
-	// receiptPageCount is the number of receipts that one transaction deletes.
-	receiptPageCount = 1000
+	// markerPrefix and a hash form the marker key.
+	markerPrefix = keyspace.RestoreMarkerPrefix
+	// deletePageCount is the number of keys that one transaction of deleteKeys deletes.
+	deletePageCount = 1000
 )
 
+// formatMarkerKey depends only on the cluster and the version, because an update at the same version may change the manifest.
 func (m *manifest) formatMarkerKey() string {
+	if m.clusterID == "" {
+		return m.formatLegacyMarkerKey()
+	}
+	return fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256(fmt.Appendf(nil, "%s %d", m.clusterID, m.version)))
+}
+
+// formatLegacyMarkerKey returns the marker that releases through 0.3.0 put.
+func (m *manifest) formatLegacyMarkerKey() string {
 	return fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256(m.encodeManifest()))
+}
+
+func (m *manifest) matchesMarkerKey(key string) bool {
+	return key == m.formatMarkerKey() || key == m.formatLegacyMarkerKey()
 }
 
 // findMarkerKey returns the marker of an unfinished restore, or "".
@@ -34,8 +48,8 @@ func findMarkerKey(ctx context.Context, reader quire.Reader) (string, error) {
 	return "", nil
 }
 
-// checkNoRestore keeps a partial copy from becoming a complete version.
-func checkNoRestore(ctx context.Context, reader quire.Reader) error {
+// CheckNoRestore returns ErrRestoreInProgress if reader has the marker of an unfinished restore.
+func CheckNoRestore(ctx context.Context, reader quire.Reader) error {
 	key, err := findMarkerKey(ctx, reader)
 	if key != "" {
 		return fmt.Errorf("%w: it has the marker key %q", ErrRestoreInProgress, key)
@@ -44,16 +58,12 @@ func checkNoRestore(ctx context.Context, reader quire.Reader) error {
 }
 
 // selectRestoredManifest is selectManifest, except that an unfinished restore of an earlier version continues by default.
-func (r *restorer) selectRestoredManifest(ctx context.Context) (*manifest, error) {
+func (r *restorer) selectRestoredManifest(markerKey string) (*manifest, error) {
 	if r.options.Version == 0 {
-		markerKey, err := findMarkerKey(ctx, r.client)
-		if err != nil {
-			return nil, err
-		}
 		// selectManifest reports an unreadable directory.
 		versions, _ := r.listEarlierVersions(0)
 		for index := 0; markerKey != "" && index < len(versions); index++ {
-			if m, err := r.readManifestFile(formatEarlierManifestName(versions[index])); err == nil && m.formatMarkerKey() == markerKey {
+			if m, err := r.readManifestFile(formatEarlierManifestName(versions[index])); err == nil && m.matchesMarkerKey(markerKey) {
 				r.options.Warn(fmt.Sprintf("resuming the restore of version %d, which is not the latest of the backup", m.version))
 				return m, nil
 			}
@@ -62,29 +72,41 @@ func (r *restorer) selectRestoredManifest(ctx context.Context) (*manifest, error
 	return r.selectManifest(r.options)
 }
 
-// getReceiptPrefix starts the receipts. A receipt is an empty object that is committed with restored objects,
-// so it tells one that another client has deleted from one that is yet to be restored.
-func (r *restorer) getReceiptPrefix() string { return r.markerKey + "/" }
-
-func (r *restorer) formatReceiptKey(objects []*quire.ObjectInfo) string {
-	return fmt.Sprintf("%s%x-%d", r.getReceiptPrefix(), sha256.Sum256([]byte(objects[0].Key)), len(objects))
+// statWithMarker returns the object or nil for each of keys. It fails if the marker is absent.
+func (r *restorer) statWithMarker(ctx context.Context, tx *quire.Tx, keys []string) ([]*quire.ObjectInfo, error) {
+	// The first key selects the gateway, so the marker comes last.
+	results, err := tx.Read(ctx, quire.Reads{Stats: append(slices.Clip(keys), r.markerKey)})
+	if err != nil {
+		return nil, err
+	}
+	if results.Stats[len(keys)] == nil {
+		return nil, fmt.Errorf("another client has deleted the marker key %q, or has finished this restore", r.markerKey)
+	}
+	return results.Stats[:len(keys)], nil
 }
 
-func (r *restorer) deleteReceipts(ctx context.Context) (err error) {
-	for deletedCount := receiptPageCount; deletedCount == receiptPageCount && err == nil; {
-		_, err = r.client.Transact(ctx, func(tx *quire.Tx) error {
-			listing, err := tx.List(ctx, r.getReceiptPrefix(), quire.Recursive(), quire.WithLimit(receiptPageCount))
+// deleteKeys deletes every key under prefix, in transactions that each call checkPrecondition, unless that is nil.
+func (r *restorer) deleteKeys(ctx context.Context, prefix string, checkPrecondition func(context.Context, quire.Reader) error) error {
+	for start := prefix; start != ""; {
+		var nextStart string
+		if _, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
+			listing, err := tx.List(ctx, prefix, quire.Recursive(), quire.StartingAt(start), quire.WithLimit(deletePageCount))
 			if err != nil {
 				return err
 			}
 			for _, entry := range listing.Entries {
 				tx.Delete(entry.Key)
 			}
-			deletedCount = len(listing.Entries)
-			return nil
-		})
+			if nextStart = listing.NextStart; checkPrecondition == nil || len(listing.Entries) == 0 {
+				return nil
+			}
+			return checkPrecondition(ctx, tx)
+		}); err != nil {
+			return err
+		}
+		start = nextStart
 	}
-	return err
+	return nil
 }
 
 // formatHoldPrefix and the id of a cluster name the file that keeps Options.KeepCount from removing version.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"slices"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // saveOutcomes stores the decisions of chosen transaction ids. Each page is a file like a large body.
@@ -47,6 +49,13 @@ func (s store) readOutcomePage(name digest) ([]byte, error) {
 // hasOutcomes is false for a version of release 0.2.0 or earlier.
 func (m *manifest) hasOutcomes() bool { return m.clusterID != "" }
 
+var suspensionPageName = sha256.Sum256([]byte(api.SuspensionPage))
+
+// hasSuspensionPage reports whether the source refused chosen ids, because it lacked outcomes itself.
+func (m *manifest) hasSuspensionPage() bool {
+	return slices.Contains(m.outcomePages, suspensionPageName)
+}
+
 // importedMetadataName is in the marker's metadata once the cluster has every outcome page.
 const importedMetadataName = "outcomes-imported"
 
@@ -62,11 +71,17 @@ func (r *restorer) restoreOutcomes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.manifest.hasSuspensionPage() {
+		return r.client.ImportOutcomes(ctx, []byte(api.SuspensionPage))
+	}
 	return r.client.FinishOutcomeImport(ctx)
 }
 
 func (r *restorer) importOutcomePages(ctx context.Context) error {
 	for _, name := range r.manifest.outcomePages {
+		if name == suspensionPageName {
+			continue
+		}
 		page, err := r.readOutcomePage(name)
 		if err == nil {
 			err = r.client.ImportOutcomes(ctx, page)

@@ -35,7 +35,11 @@ func appendOnce(t *testing.T, client *quire.Client, name string) quire.Result {
 }
 
 func connectWithToken(t *testing.T, cluster *testcluster.Cluster, replacedID string) (client *quire.Client, accessKeyID string) {
-	token, err := cluster.Connect().CreateToken(t.Context(), quire.TokenOptions{Prefix: "acme/", Replaces: replacedID})
+	return connectWithTokenOptions(t, cluster, quire.TokenOptions{Prefix: "acme/", Replaces: replacedID})
+}
+
+func connectWithTokenOptions(t *testing.T, cluster *testcluster.Cluster, options quire.TokenOptions) (client *quire.Client, accessKeyID string) {
+	token, err := cluster.Connect().CreateToken(t.Context(), options)
 	requireNoError(t, err)
 	config := cluster.GetClientConfig()
 	config.Token = token.Secret

@@ -155,7 +155,7 @@ func (t table) listPackedBodies() []*quire.ObjectInfo {
 // countPacked returns the number and the total size of the objects that have a small body.
 func (t table) countPacked() (objectCount, byteCount int64) {
 	for index := range t {
-		if isPacked(&t[index]) {
+		if isPacked(&t[index]) && !t.hasHiddenRecords() {
 			objectCount, byteCount = objectCount+1, byteCount+t[index].Size
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 type restorer struct {
@@ -30,11 +31,16 @@ type restorer struct {
 // the same backup.
 func Restore(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
 	r := &restorer{store: store{options.FS, options.Directory}, options: options, client: client, streamLimit: options.newStreamLimit()}
-	var err error
-	if r.manifest, err = r.selectRestoredManifest(ctx); err != nil {
+	foundMarkerKey, err := findMarkerKey(ctx, client)
+	if err != nil {
 		return Summary{}, err
 	}
-	r.markerKey = r.manifest.formatMarkerKey()
+	if r.manifest, err = r.selectRestoredManifest(foundMarkerKey); err != nil {
+		return Summary{}, err
+	}
+	if r.markerKey = foundMarkerKey; !r.manifest.matchesMarkerKey(foundMarkerKey) {
+		r.markerKey = r.manifest.formatMarkerKey()
+	}
 	// BeginRestore repeats this check.
 	isResumed, err := r.checkDestination(ctx, client)
 	if err != nil {
@@ -42,7 +48,7 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	}
 	r.holdVersion()
 	if err = r.verifyFiles(ctx, r.manifest, options); err == nil && !isResumed {
-		err = r.beginRestore(ctx)
+		_, err = client.BeginRestore(ctx, r.manifest.version, r.manifest.hasOutcomes())
 	}
 	if err != nil {
 		if !isResumed && !errors.Is(err, quire.ErrOutcomeUnknown) {
@@ -51,14 +57,23 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 		return Summary{}, err
 	}
 	var result quire.Result
-	if err = r.restoreObjects(ctx); err == nil {
+	if !isResumed {
+		err = r.prepareDestination(ctx)
+	}
+	if err == nil {
+		err = r.restoreObjects(ctx)
+	}
+	if err == nil {
+		err = r.restoreHiddenRecords(ctx)
+	}
+	if err == nil {
 		err = r.restoreOutcomes(ctx)
 	}
 	if err == nil {
 		err = r.compareListing(ctx)
 	}
 	if err == nil {
-		err = r.deleteReceipts(ctx)
+		err = r.deleteKeys(ctx, r.getReceiptPrefix(), nil)
 	}
 	if err == nil {
 		result, err = client.Delete(ctx, r.markerKey)
@@ -70,8 +85,8 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	if key, _ := findMarkerKey(ctx, client); key != "" {
 		options.Warn(fmt.Sprintf("objects may be missing: key %q shows that the backup was made during an unfinished restore", key))
 	}
-	if !r.manifest.hasOutcomes() {
-		options.Warn("the backup has no transaction outcomes, so the cluster refuses chosen ids and idempotency keys for its outcome retention; " +
+	if !r.manifest.hasOutcomes() || r.manifest.hasSuspensionPage() {
+		options.Warn("the backup has no transaction outcomes for some or all of its objects, so the cluster refuses chosen ids and idempotency keys for its outcome retention; " +
 			"if no client will resend a transaction from before the backup, end that with `quire outcome --accept-lost`")
 	}
 	summary := r.manifest.buildSummary()
@@ -79,9 +94,9 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	return summary, nil
 }
 
-// beginRestore begins a history and puts the marker.
-func (r *restorer) beginRestore(ctx context.Context) error {
-	if _, err := r.client.BeginRestore(ctx, r.manifest.version, r.manifest.hasOutcomes()); err != nil {
+// prepareDestination deletes the hidden keys, which describe the previous history, and then puts the marker.
+func (r *restorer) prepareDestination(ctx context.Context) error {
+	if err := r.deleteKeys(ctx, keyspace.HiddenPrefix, CheckNoRestore); err != nil {
 		return err
 	}
 	// Only a finished restore ends the refusal of chosen ids, so the marker is put also beside another client's write.
@@ -133,6 +148,9 @@ func (r *restorer) restoreObjects(ctx context.Context) error {
 	originals := make(map[digest]largeObject)
 	return r.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		return r.visitTables(ctx, r.manifest, func(name digest, objects table) error {
+			if objects.hasHiddenRecords() {
+				return nil
+			}
 			submit(func() error { return r.restorePack(ctx, name) })
 			for index := range objects {
 				info := &objects[index]
@@ -166,35 +184,23 @@ func (r *restorer) findMissing(ctx context.Context, reader *quire.Tx, objects ..
 	for _, info := range objects {
 		keys = append(keys, info.Key)
 	}
-	// The first key selects the gateway, so the marker comes last.
-	results, err := reader.Read(ctx, quire.Reads{Stats: append(keys, r.markerKey)})
+	stats, err := r.statWithMarker(ctx, reader, keys)
 	if err != nil {
 		return nil, err
 	}
-	if results.Stats[len(keys)] == nil {
-		return nil, fmt.Errorf("another client has deleted the marker key %q, or has finished this restore", r.markerKey)
-	}
 	var missing []*quire.ObjectInfo
 	var overwrittenKey string
-	for index, stored := range results.Stats[:len(keys)] {
+	for index, stored := range stats {
 		if stored == nil {
 			missing = append(missing, objects[index])
 		} else if !isSameObject(stored, objects[index]) {
 			overwrittenKey = stored.Key
 		}
 	}
-	receiptKey := r.formatReceiptKey(objects)
-	if len(missing) > 0 {
-		if _, err := reader.Stat(ctx, receiptKey); err == nil {
-			return nil, newChangedError(missing[0].Key, fmt.Sprintf("was deleted by another client; to restore it again, remove key %q", receiptKey))
-		} else if !errors.Is(err, quire.ErrNotFound) {
+	if len(missing) > 0 || overwrittenKey != "" {
+		if err := r.checkReceipt(ctx, reader, r.formatReceiptKey(objects), missing, overwrittenKey); err != nil {
 			return nil, err
 		}
-	}
-	if overwrittenKey != "" {
-		// An operator who deletes the key after this error expects the backup's object there.
-		_, err := r.client.Delete(ctx, receiptKey)
-		return nil, errors.Join(newChangedError(overwrittenKey, "has another object"), err)
 	}
 	return missing, nil
 }
@@ -217,7 +223,7 @@ func (r *restorer) writeMissing(ctx context.Context, write writeFunc, objects ..
 		}
 		return err
 	})
-	if errors.Is(err, quire.ErrTooLarge) && len(objects) > 1 {
+	if errors.Is(err, errGroupSplit) || errors.Is(err, quire.ErrTooLarge) && len(objects) > 1 {
 		return r.writeHalves(ctx, write, objects)
 	}
 	return writtenBytes, err
@@ -225,6 +231,13 @@ func (r *restorer) writeMissing(ctx context.Context, write writeFunc, objects ..
 
 // writeHalves is writeMissing for objects whose metadata exceeds a node's memory for one request.
 func (r *restorer) writeHalves(ctx context.Context, write writeFunc, objects []*quire.ObjectInfo) (int64, error) {
+	if _, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
+		_, err := r.statWithMarker(ctx, tx, nil)
+		tx.Put(r.formatReceiptKey(objects)+splitSuffix, nil)
+		return err
+	}); err != nil {
+		return 0, err
+	}
 	firstBytes, err := r.writeMissing(ctx, write, objects[:len(objects)/2]...)
 	if err != nil {
 		return 0, err
@@ -330,6 +343,9 @@ func (r *restorer) compareListing(ctx context.Context) error {
 		return item, err
 	}
 	err := r.visitTables(ctx, r.manifest, func(_ digest, objects table) error {
+		if objects.hasHiddenRecords() {
+			return nil
+		}
 		for index := range objects {
 			expected := &objects[index]
 			switch stored, err := readStored(); {

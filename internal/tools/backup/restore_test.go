@@ -157,7 +157,22 @@ func TestRestoreSplitsAPackThatExceedsTheMemoryOfARequest(t *testing.T) {
 		_, err := Create(t.Context(), source, newOptions(fs))
 		requireNoError(t, err)
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = 256 << 20 }})
-		_, err = Restore(t.Context(), cluster.Connect(), newOptions(fs))
+		destination := cluster.Connect()
+		m, err := store{fs, testDirectory}.readManifest(nil)
+		requireNoError(t, err)
+		// A key that the backup lacks stops the restore after it has written every object.
+		for _, key := range []string{m.formatLegacyMarkerKey(), "unrelated"} {
+			_, err = destination.Put(t.Context(), key, nil)
+			requireNoError(t, err)
+		}
+		_, err = Restore(t.Context(), destination, newOptions(fs))
+		requireError(t, err, ErrClusterChanged)
+		_, err = destination.Copy(t.Context(), getNoteKey(2), "unrelated", quire.Overwrite())
+		requireNoError(t, err)
+		requireDeleteIsDetected(t, destination, fs, getNoteKey(2))
+		_, err = destination.Move(t.Context(), "unrelated", getNoteKey(2))
+		requireNoError(t, err)
+		_, err = Restore(t.Context(), destination, newOptions(fs))
 		requireNoError(t, err)
 	})
 }

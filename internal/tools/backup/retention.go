@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -114,7 +115,7 @@ func (w *writer) recoverManifests() (err error) {
 }
 
 // publishManifest makes w.manifest the latest version, and retains the previous one.
-func (w *writer) publishManifest() error {
+func (w *writer) publishManifest(ctx context.Context) error {
 	switch previous, err := w.readManifestFile(manifestName); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
@@ -123,8 +124,28 @@ func (w *writer) publishManifest() error {
 		if err := w.writeManifestFile(formatEarlierManifestName(previous.version), previous); err != nil {
 			return err
 		}
+	case !bytes.Equal(previous.encodeManifest(), w.manifest.encodeManifest()):
+		if isInUse, err := w.isInUseByRestore(ctx, previous); isInUse || err != nil {
+			return err
+		}
 	}
 	return w.writeManifestFile(manifestName, &w.manifest)
+}
+
+// isInUseByRestore reports, with a warning, whether a restore holds m and the files of m are intact.
+func (w *writer) isInUseByRestore(ctx context.Context, m *manifest) (bool, error) {
+	names, err := w.fs.List(w.directory)
+	holdName := findHoldName(names, m.version)
+	if holdName == "" {
+		return false, err
+	}
+	if err := w.verifyFiles(ctx, m, w.options); errors.Is(err, ErrDamaged) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	w.options.Warn(fmt.Sprintf("version %d keeps its earlier manifest for an unfinished restore; if that was abandoned, delete %s", m.version, w.getPath(holdName)))
+	return true, nil
 }
 
 // removeOldVersions removes the versions beyond Options.KeepCount.

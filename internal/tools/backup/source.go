@@ -28,7 +28,7 @@ func (s store) checkSource(ctx context.Context, client *quire.Client) error {
 		return err
 	}
 	defer snapshot.Close()
-	if err := checkNoRestore(ctx, snapshot); err != nil {
+	if err := CheckNoRestore(ctx, snapshot); err != nil {
 		return err
 	}
 	switch {

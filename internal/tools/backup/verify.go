@@ -75,8 +75,11 @@ func (s store) visitTables(ctx context.Context, m *manifest, visit func(name dig
 		if objects[0].Key <= previousKey {
 			return newDamageError(s.getPath(manifestName), "has key %q after key %q", objects[0].Key, previousKey)
 		}
+		if !objects.hasHiddenRecords() {
+			objectCount += int64(len(objects))
+		}
 		for index := range objects {
-			objectCount, byteCount, previousKey = objectCount+1, byteCount+objects[index].Size, objects[index].Key
+			byteCount, previousKey = byteCount+objects[index].Size, objects[index].Key
 		}
 		if err := visit(name, objects); err != nil {
 			return err

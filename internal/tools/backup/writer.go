@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
@@ -30,7 +31,13 @@ type writer struct {
 	largeBodies map[digest]bool
 }
 
-func (w *writer) saveObjects(ctx context.Context) error {
+func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
+	// The pin of w.snapshot covers no hidden key.
+	recordSnapshot, err := client.SnapshotAt(ctx, w.snapshot.Version(), quire.PinOnlyPrefix(keyspace.HiddenPrefix))
+	if err != nil {
+		return err
+	}
+	defer recordSnapshot.Close()
 	totalObjects, totalBytes, err := w.countObjects(ctx)
 	if err != nil {
 		return err
@@ -44,12 +51,13 @@ func (w *writer) saveObjects(ctx context.Context) error {
 	return w.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		var objects table
 		var packBytes int64
-		for item, err := range w.snapshot.Scan(ctx, "", quire.Recursive()) {
+		for item, err := range scanSavedKeys(ctx, w.snapshot, recordSnapshot) {
 			if err != nil {
 				return err
 			}
 			itemBytes := getPackedBytes(&item.ObjectInfo)
-			if len(objects) == maxPackObjectCount || packBytes+itemBytes > maxPackBytes || saved.hasBoundaryBefore(item.Key) {
+			isFirstRecord := keyspace.IsHidden(item.Key) && !objects.hasHiddenRecords()
+			if isFirstRecord || len(objects) == maxPackObjectCount || packBytes+itemBytes > maxPackBytes || saved.hasBoundaryBefore(item.Key) {
 				w.submitObjects(ctx, submit, objects, saved)
 				objects, packBytes = nil, 0
 			}
@@ -87,6 +95,9 @@ func (w *writer) submitObjects(ctx context.Context, submit func(func() error), o
 		defer w.options.Progress.AddDone(objects.countPacked())
 		return w.savePack(ctx, objects, encodedTable, overlapping)
 	})
+	if objects.hasHiddenRecords() {
+		return
+	}
 	for index := range objects {
 		info := &objects[index]
 		w.manifest.objectCount++

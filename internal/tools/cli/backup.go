@@ -139,7 +139,7 @@ func annotateBackupError(err error) error {
 	case errors.Is(err, backup.ErrClusterChanged):
 		annotated.hint = "Stop the other clients, remove the key with `quire rm`, and run the same command again."
 	case errors.Is(err, quire.ErrPermissionDenied):
-		annotated.hint = "Use a token without a prefix. A restore also needs the right to write."
+		annotated.hint = "Use a token without a prefix. A restore also needs the right to write, and only root or the token that began it can finish it."
 	case errors.Is(err, backup.ErrRestoreInProgress):
 		annotated.hint = "Run `quire restore` again to finish it. To abandon it, remove the keys that start with the marker key."
 	case annotated.hasManyRequests:

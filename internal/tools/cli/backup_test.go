@@ -36,6 +36,12 @@ func TestBackupVerifyAndRestore(t *testing.T) {
 	runCommand(t, "watch", "", fmt.Sprint("--from=", version), endpoint, "--json").requireError(4, "journal_truncated", "another history")
 	requireEqual(t, "body", getText(t, "../key", endpoint), body)
 
+	markerKey := fmt.Sprintf(".quire-restore-%064x", 1)
+	runCommandWithInput(t, body, "put", markerKey, "-", endpoint).requireExitCode(0)
+	runCommand(t, "outcome", "--accept-lost", endpoint, "--json").requireError(4, "invalid_argument", markerKey)
+	runJSON(t, "rm", markerKey, endpoint)
+	runJSON(t, "outcome", "--accept-lost", endpoint)
+
 	requireNoError(t, os.RemoveAll(filepath.Join(directory, "bodies")))
 	runCommand(t, "backup", "--verify", versionFlag, directory, "--json").requireError(4, "checksum_mismatch", "is missing", `"../key"`)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/tools/backup"
 )
 
 // outcomeJSON is the output of txn and outcome. It depends only on the logged decision, so that
@@ -74,6 +75,9 @@ there is no decision. A transaction without a decision may still commit; --resol
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		if *shouldAcceptLoss {
+			if err := backup.CheckNoRestore(ctx, client); err != nil {
+				return annotateBackupError(err)
+			}
 			if err := client.FinishOutcomeImport(ctx); err != nil {
 				return err
 			}

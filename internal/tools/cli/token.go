@@ -33,7 +33,8 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
   quire token create --replaces ACCESS_KEY_ID`,
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Prefix, "prefix", "", "limit the token to the keys that start with `PREFIX`")
+	flags.StringVar(&options.Prefix, "prefix", "", "limit the token to the keys that start with `PREFIX`, which ends with /")
+	flags.BoolVar(&options.AllowPartialName, "allow-partial-name", false, "accept a prefix without a final /: acme then also covers acme-2/a")
 	flags.BoolVar(&options.ReadOnly, "read-only", false, "allow no writes")
 	flags.BoolVar(&options.NoObjects, "no-objects", false, "allow neither reads nor writes")
 	flags.StringSliceVar(&rights, "allow", nil, "grant cluster-wide `RIGHTS` too: status, metrics, pprof, admin")
@@ -66,9 +67,6 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 		case err != nil:
 			return err
 		}
-		if token.Prefix != "" && !strings.HasSuffix(token.Prefix, "/") && !inv.isJSON {
-			fmt.Fprintf(inv.stderr, "The prefix does not end with \"/\", so the token also reaches keys such as %q.\n", token.Prefix+"-other/a")
-		}
 		return inv.printResult(token, "access_key_id: %s\nsecret:        %s", token.AccessKeyID, token.Secret)
 	})
 	return command
@@ -85,6 +83,7 @@ func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Cl
 		return nil
 	}
 	options.Prefix, options.Description = cmp.Or(options.Prefix, replaced.Prefix), cmp.Or(options.Description, replaced.Description)
+	options.AllowPartialName = options.AllowPartialName || options.Prefix == replaced.Prefix
 	options.NoObjects = options.NoObjects || !hasObjectRights
 	for _, right := range replaced.Rights {
 		if isObjectRight := right == quire.RightRead || right == quire.RightWrite; !hasObjectRights && (isObjectRight || !hasClusterRights) {

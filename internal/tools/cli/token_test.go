@@ -73,3 +73,12 @@ func TestResendUnderAReplacementTokenCommitsOnce(t *testing.T) {
 	refused := runCommand(t, "token", "create", "--replaces", third.Secret).requireExitCode(4)
 	requireEqual(t, "the error has the secret", strings.Contains(refused.stderr, third.Secret), false)
 }
+
+func TestTokenPrefixWithoutASlashNeedsAFlag(t *testing.T) {
+	prefix := getNamespace(t)
+	runCommand(t, "token", "create", "--prefix", prefix, "--json").requireError(4, "invalid_argument", "--allow-partial-name")
+	var token quire.Token
+	created := runCommand(t, "token", "create", "--prefix", prefix, "--allow-partial-name", "--json").requireExitCode(0)
+	requireNoError(t, json.Unmarshal([]byte(created.stdout), &token))
+	runCommand(t, "token", "create", "--replaces", token.AccessKeyID).requireExitCode(0)
+}

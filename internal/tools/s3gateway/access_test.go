@@ -69,7 +69,7 @@ func TestPrefixTokenStaysInsideItsPrefix(t *testing.T) {
 	f := startFixture(t)
 	f.putObject("private", []byte("private"))
 	f.putNativeObjects("other/key")
-	f.requireBuckets(f.newClient(f.createToken(quire.TokenOptions{Prefix: "ot"})), "other")
+	f.requireBuckets(f.newClient(f.createToken(quire.TokenOptions{Prefix: "ot", AllowPartialName: true})), "other")
 	bucketClient := f.newClient(f.createToken(quire.TokenOptions{Prefix: "fresh/"}))
 	f.requireBuckets(bucketClient)
 	_, err := bucketClient.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: new("fresh")})

@@ -19,7 +19,7 @@ import (
 // A bucket exists while it has a record, or any key starts with "NAME/". The record is the hidden key
 // "NAME/", which CreateBucket or the first S3 put writes, and only DeleteBucket removes.
 //
-// Backups and native listings lack hidden keys. For them an empty bucket has a marker at the key
+// Native listings lack hidden keys. For them an empty bucket has a marker at the key
 // "NAME/" itself, which the transaction that writes its first object deletes, and the one that
 // deletes its last object writes again. A bucket with objects therefore consists of only those.
 const markerContentType = "application/x-quire-s3-bucket"

@@ -5,9 +5,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	"github.com/palisade-docs/quire/internal/tools/backup"
+	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
 func TestSharedDateIsDetectedAfterTheReadWindowByAnotherGateway(t *testing.T) {
@@ -56,4 +61,50 @@ func TestSharedDateIsDetectedAfterTheReadWindowByAnotherGateway(t *testing.T) {
 			t.Errorf("the records are %+v with error %v, expected those of the 2 modified objects", listing, err)
 		}
 	})
+}
+
+// checkSharedDateAfterRestore states one date for two versions of a key, and restores the one with savedBody.
+func checkSharedDateAfterRestore(t *testing.T, savedBody string) {
+	const key = "acme/key"
+	ctx, options := t.Context(), backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
+	requireSuccess := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	startGatewayRequest := func() *request {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		server, err := Connect(ctx, Config{Cluster: cluster.GetClientConfig()})
+		requireSuccess(nil, err)
+		t.Cleanup(server.Close)
+		return &request{ctx: ctx, server: server, client: cluster.Connect(), startTime: time.Now()}
+	}
+	source, destination := startGatewayRequest(), startGatewayRequest()
+	date := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(date))
+	for _, body := range []string{"first", "second"} {
+		requireSuccess(source.client.Put(ctx, key, []byte(body)))
+		info, err := source.client.Stat(ctx, key)
+		if requireSuccess(nil, err); body == savedBody {
+			requireSuccess(backup.Create(ctx, source.client, options))
+		} else {
+			source.recordOpenDates("", &info)
+		}
+	}
+	requireSuccess(backup.Restore(ctx, destination.client, options))
+	info, err := destination.client.Stat(ctx, key)
+	requireSuccess(nil, err)
+	if isModified, err := destination.isModifiedInAnyHistory(&info, date); !isModified || err != nil || !getLastModified(&info).Equal(date) {
+		t.Errorf("the object with change time %v is modified since %v: %v with error %v, expected true in the same second", info.ChangeTime, date, isModified, err)
+	}
+}
+
+func TestRestoreKeepsTheDateOfAReplacedVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { checkSharedDateAfterRestore(t, "second") })
+}
+
+func TestKnownIssueDateOfAVersionThatARestoreDropped(t *testing.T) {
+	knownissue.ExpectFailure(t, "false with error <nil>")
+	synctest.Test(t, func(t *testing.T) { checkSharedDateAfterRestore(t, "first") })
 }

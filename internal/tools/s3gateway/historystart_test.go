@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
@@ -36,13 +36,33 @@ func TestRestoreKeepsLastModifiedAndMatchesNoDroppedDate(t *testing.T) {
 	f.requireModifiedSince(droppedDate)
 }
 
-func TestKnownIssueBackupKeepsANativelyEmptiedBucket(t *testing.T) {
-	knownissue.ExpectFailure(t, "the set of buckets")
+func TestBackupKeepsANativelyEmptiedBucket(t *testing.T) {
 	f := startFixture(t)
 	f.requireNoError(discardResult(f.native.DeletePrefix(f.ctx, "acme/")))
 	options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
 	f.requireNoError(discardResult(backup.Create(f.ctx, f.native, options)))
 	f.requireNoError(discardResult(f.native.DeletePrefix(f.ctx, keyspace.HiddenPrefix+"acme/")))
 	f.requireNoError(discardResult(backup.Restore(f.ctx, f.native, options)))
+	f.requireBuckets(f.client, "acme")
+}
+
+func TestRestoreInPlaceHasOnlyTheBucketsAndCompletionsOfTheBackup(t *testing.T) {
+	f := startFixture(t)
+	saved := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("report")}, []byte("first"))
+	f.completeUpload(saved)
+	f.putObject("report", []byte("second"))
+	dropped := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("report")}, []byte("third"))
+	options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
+	summary, err := backup.Create(f.ctx, f.native, options)
+	f.requireNoError(err)
+	f.requireEqual("the object count", summary.ObjectCount, int64(1))
+	f.completeUpload(dropped)
+	f.requireNoError(discardResult(f.client.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: new("later")})))
+	f.requireNoError(discardResult(f.native.DeletePrefix(f.ctx, "", quire.AllowWholeStore())))
+	f.requireNoError(discardResult(backup.Restore(f.ctx, f.native, options)))
+
+	f.requireCode(discardResult(f.client.CompleteMultipartUpload(f.ctx, dropped)), "NoSuchUpload")
+	f.completeUpload(saved)
+	f.requireBody(newGetInput("report"), []byte("second"))
 	f.requireBuckets(f.client, "acme")
 }

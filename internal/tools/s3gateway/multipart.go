@@ -31,10 +31,10 @@ import (
 // Release 0.1.0 stored records and parts as ordinary keys, directly under the scope. The ids of
 // those uploads lack hiddenIDSuffix.
 const (
-	internalDirectory = ".quire-s3/"
-	recordsDirectory  = internalDirectory + "uploads/"
-	partsDirectory    = internalDirectory + "parts/"
-	stampsDirectory   = internalDirectory + "age/"
+	internalDirectory = keyspace.S3Directory
+	recordsDirectory  = keyspace.S3UploadsDirectory
+	partsDirectory    = keyspace.S3PartsDirectory
+	stampsDirectory   = keyspace.S3StampsDirectory
 	receiptsDirectory = internalDirectory + "done/"
 	hiddenIDSuffix    = "-h"
 	uploadContentType = "application/x-quire-s3-upload"

@@ -51,7 +51,9 @@ func (c *completion) hasWritten(object *quire.ObjectInfo) bool {
 // getReceiptState reports whether the pass must write its log time to receipt, or delete it.
 func (p expiryPass) getReceiptState(receipt *quire.ObjectInfo) (needsStamp, isExpired bool) {
 	stampTimeMs, err := strconv.ParseUint(receipt.Metadata[stampTimeName], 10, 63)
-	return err != nil && receipt.Metadata != nil && receipt.Version <= p.status.Version, err == nil && p.isExpired(stampTimeMs)
+	// A restored receipt may have a later log time of another cluster.
+	isStamped := err == nil && stampTimeMs <= p.status.LogTimeMs
+	return !isStamped && receipt.Metadata != nil && receipt.Version <= p.status.Version, isStamped && p.isExpired(stampTimeMs)
 }
 
 // examineReceipts stamps or deletes the receipts at keys.

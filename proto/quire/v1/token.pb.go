@@ -116,9 +116,11 @@ type CreateTokenRequest struct {
 	Replaces string `protobuf:"bytes,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// The token replaces none, and has transaction ids of its own. Either this or replaces is required for a token
 	// with the right to write, once another token with the same prefix has used a chosen id.
-	Separate      bool `protobuf:"varint,6,opt,name=separate,proto3" json:"separate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Separate bool `protobuf:"varint,6,opt,name=separate,proto3" json:"separate,omitempty"`
+	// Accept a prefix that does not end with "/": "acme" then also covers "acme-2/a".
+	AllowPartialName bool `protobuf:"varint,7,opt,name=allow_partial_name,json=allowPartialName,proto3" json:"allow_partial_name,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CreateTokenRequest) Reset() {
@@ -189,6 +191,13 @@ func (x *CreateTokenRequest) GetReplaces() string {
 func (x *CreateTokenRequest) GetSeparate() bool {
 	if x != nil {
 		return x.Separate
+	}
+	return false
+}
+
+func (x *CreateTokenRequest) GetAllowPartialName() bool {
+	if x != nil {
+		return x.AllowPartialName
 	}
 	return false
 }
@@ -496,7 +505,7 @@ const file_proto_quire_v1_token_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06rights\x18\x04 \x03(\tR\x06rights\x12 \n" +
-	"\vdescription\x18\x05 \x01(\tR\vdescription\"\xbd\x01\n" +
+	"\vdescription\x18\x05 \x01(\tR\vdescription\"\xeb\x01\n" +
 	"\x12CreateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -504,7 +513,8 @@ const file_proto_quire_v1_token_proto_rawDesc = "" +
 	"\x06rights\x18\x03 \x03(\tR\x06rights\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\tR\breplaces\x12\x1a\n" +
-	"\bseparate\x18\x06 \x01(\bR\bseparate\"<\n" +
+	"\bseparate\x18\x06 \x01(\bR\bseparate\x12,\n" +
+	"\x12allow_partial_name\x18\a \x01(\bR\x10allowPartialName\"<\n" +
 	"\x13CreateTokenResponse\x12%\n" +
 	"\x05token\x18\x01 \x01(\v2\x0f.quire.v1.TokenR\x05token\"\x13\n" +
 	"\x11ListTokensRequest\"=\n" +

@@ -463,8 +463,10 @@ func (x *SkipVersionsRequest) GetAwaitsOutcomes() bool {
 
 // OutcomeImportRequest asks for the state of the import of outcomes.
 type OutcomeImportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShouldFinish  bool                   `protobuf:"varint,1,opt,name=should_finish,json=shouldFinish,proto3" json:"should_finish,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ShouldFinish bool                   `protobuf:"varint,1,opt,name=should_finish,json=shouldFinish,proto3" json:"should_finish,omitempty"`
+	// With should_finish: chosen ids without a decision are refused for the outcome retention.
+	LacksOutcomes bool `protobuf:"varint,2,opt,name=lacks_outcomes,json=lacksOutcomes,proto3" json:"lacks_outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +508,75 @@ func (x *OutcomeImportRequest) GetShouldFinish() bool {
 	return false
 }
 
+func (x *OutcomeImportRequest) GetLacksOutcomes() bool {
+	if x != nil {
+		return x.LacksOutcomes
+	}
+	return false
+}
+
+type OutcomeImportResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The principal that began the history, or empty once the import and the refusal have been ended.
+	PrincipalName string `protobuf:"bytes,1,opt,name=principal_name,json=principalName,proto3" json:"principal_name,omitempty"`
+	AcceptsPages  bool   `protobuf:"varint,2,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
+	// Chosen ids without a decision are refused.
+	IsSuspended   bool `protobuf:"varint,3,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeImportResponse) Reset() {
+	*x = OutcomeImportResponse{}
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeImportResponse) ProtoMessage() {}
+
+func (x *OutcomeImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeImportResponse.ProtoReflect.Descriptor instead.
+func (*OutcomeImportResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *OutcomeImportResponse) GetPrincipalName() string {
+	if x != nil {
+		return x.PrincipalName
+	}
+	return ""
+}
+
+func (x *OutcomeImportResponse) GetAcceptsPages() bool {
+	if x != nil {
+		return x.AcceptsPages
+	}
+	return false
+}
+
+func (x *OutcomeImportResponse) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
 var File_internal_cluster_controller_controllerpb_controller_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "" +
@@ -541,9 +612,14 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x0elacks_outcomes\x18\x03 \x01(\bR\rlacksOutcomes\x12%\n" +
 	"\x0eprincipal_name\x18\x04 \x01(\tR\rprincipalName\x12#\n" +
 	"\rempty_version\x18\x05 \x01(\x04R\femptyVersion\x12'\n" +
-	"\x0fawaits_outcomes\x18\x06 \x01(\bR\x0eawaitsOutcomes\";\n" +
+	"\x0fawaits_outcomes\x18\x06 \x01(\bR\x0eawaitsOutcomes\"b\n" +
 	"\x14OutcomeImportRequest\x12#\n" +
-	"\rshould_finish\x18\x01 \x01(\bR\fshouldFinishBIZGgithub.com/palisade-docs/quire/internal/cluster/controller/controllerpbb\x06proto3"
+	"\rshould_finish\x18\x01 \x01(\bR\fshouldFinish\x12%\n" +
+	"\x0elacks_outcomes\x18\x02 \x01(\bR\rlacksOutcomes\"\x86\x01\n" +
+	"\x15OutcomeImportResponse\x12%\n" +
+	"\x0eprincipal_name\x18\x01 \x01(\tR\rprincipalName\x12#\n" +
+	"\raccepts_pages\x18\x02 \x01(\bR\facceptsPages\x12!\n" +
+	"\fis_suspended\x18\x03 \x01(\bR\visSuspendedBIZGgithub.com/palisade-docs/quire/internal/cluster/controller/controllerpbb\x06proto3"
 
 var (
 	file_internal_cluster_controller_controllerpb_controller_proto_rawDescOnce sync.Once
@@ -557,7 +633,7 @@ func file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(
 	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescData
 }
 
-var file_internal_cluster_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_cluster_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_cluster_controller_controllerpb_controller_proto_goTypes = []any{
 	(*AdmitRequest)(nil),              // 0: quire.internal.controller.AdmitRequest
 	(*AdmitResponse)(nil),             // 1: quire.internal.controller.AdmitResponse
@@ -567,16 +643,17 @@ var file_internal_cluster_controller_controllerpb_controller_proto_goTypes = []a
 	(*DescribeMemberResponse)(nil),    // 5: quire.internal.controller.DescribeMemberResponse
 	(*SkipVersionsRequest)(nil),       // 6: quire.internal.controller.SkipVersionsRequest
 	(*OutcomeImportRequest)(nil),      // 7: quire.internal.controller.OutcomeImportRequest
-	(*topologypb.Node)(nil),           // 8: quire.internal.topology.Node
-	(*topologypb.ClusterMap)(nil),     // 9: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 10: quire.internal.topology.CommitPosition
+	(*OutcomeImportResponse)(nil),     // 8: quire.internal.controller.OutcomeImportResponse
+	(*topologypb.Node)(nil),           // 9: quire.internal.topology.Node
+	(*topologypb.ClusterMap)(nil),     // 10: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 11: quire.internal.topology.CommitPosition
 }
 var file_internal_cluster_controller_controllerpb_controller_proto_depIdxs = []int32{
-	8,  // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
-	9,  // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
-	10, // 2: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
-	10, // 3: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
-	10, // 4: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
+	9,  // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
+	10, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
+	11, // 2: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
+	11, // 3: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
+	11, // 4: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -595,7 +672,7 @@ func file_internal_cluster_controller_controllerpb_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_controller_controllerpb_controller_proto_rawDesc), len(file_internal_cluster_controller_controllerpb_controller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

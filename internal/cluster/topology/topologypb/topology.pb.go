@@ -616,8 +616,10 @@ type AccessToken struct {
 	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The token has sent no commit with a chosen id. It is false for a token of a release that did not record this.
 	HasNoChosenIds bool `protobuf:"varint,10,opt,name=has_no_chosen_ids,json=hasNoChosenIds,proto3" json:"has_no_chosen_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The token's creator stated that it replaces no other token.
+	IsSeparate    bool `protobuf:"varint,11,opt,name=is_separate,json=isSeparate,proto3" json:"is_separate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessToken) Reset() {
@@ -688,6 +690,13 @@ func (x *AccessToken) GetRequestId() string {
 func (x *AccessToken) GetHasNoChosenIds() bool {
 	if x != nil {
 		return x.HasNoChosenIds
+	}
+	return false
+}
+
+func (x *AccessToken) GetIsSeparate() bool {
+	if x != nil {
+		return x.IsSeparate
 	}
 	return false
 }
@@ -2270,7 +2279,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1f\n" +
 	"\vblob_groups\x18\x03 \x03(\rR\n" +
 	"blobGroups\x12)\n" +
-	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\"\xcd\x01\n" +
+	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\"\xee\x01\n" +
 	"\vAccessToken\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -2279,7 +2288,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12)\n" +
 	"\x11has_no_chosen_ids\x18\n" +
-	" \x01(\bR\x0ehasNoChosenIds\"\xa7\x03\n" +
+	" \x01(\bR\x0ehasNoChosenIds\x12\x1f\n" +
+	"\vis_separate\x18\v \x01(\bR\n" +
+	"isSeparate\"\xa7\x03\n" +
 	"\bSettings\x12,\n" +
 	"\x12conflict_window_ms\x18\x01 \x01(\x04R\x10conflictWindowMs\x12,\n" +
 	"\x12conflict_key_limit\x18\x02 \x01(\x04R\x10conflictKeyLimit\x12$\n" +

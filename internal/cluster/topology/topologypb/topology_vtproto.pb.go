@@ -249,6 +249,7 @@ func (m *AccessToken) CloneVT() *AccessToken {
 	r.Description = m.Description
 	r.RequestId = m.RequestId
 	r.HasNoChosenIds = m.HasNoChosenIds
+	r.IsSeparate = m.IsSeparate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1314,6 +1315,16 @@ func (m *AccessToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSeparate {
+		i--
+		if m.IsSeparate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.HasNoChosenIds {
 		i--
@@ -2989,6 +3000,9 @@ func (m *AccessToken) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasNoChosenIds {
+		n += 2
+	}
+	if m.IsSeparate {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5277,6 +5291,26 @@ func (m *AccessToken) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNoChosenIds = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSeparate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSeparate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10765,6 +10799,26 @@ func (m *AccessToken) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasNoChosenIds = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSeparate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSeparate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+// A hidden record is an empty hidden key in which the S3 gateway records a bucket, a stated date or a
+// completed upload. The records have packs of their own after those of the objects, and no total counts them.
+
+func isHiddenRecord(info *quire.ObjectInfo) bool {
+	uploadDirectories := []string{keyspace.S3UploadsDirectory, keyspace.S3PartsDirectory, keyspace.S3StampsDirectory}
+	return info.Size == 0 && !slices.ContainsFunc(uploadDirectories, func(directory string) bool { return strings.Contains(info.Key, directory) })
+}
+
+func (t table) hasHiddenRecords() bool { return len(t) > 0 && keyspace.IsHidden(t[0].Key) }
+
+// scanSavedKeys yields the objects and then the hidden records, which is their key order.
+func scanSavedKeys(ctx context.Context, objectReader, recordReader quire.Reader) iter.Seq2[quire.ListItem, error] {
+	return func(yield func(quire.ListItem, error) bool) {
+		for item, err := range objectReader.Scan(ctx, "", quire.Recursive()) {
+			if !yield(item, err) {
+				return
+			}
+		}
+		for item, err := range recordReader.Scan(ctx, keyspace.HiddenPrefix, quire.Recursive()) {
+			if (err != nil || isHiddenRecord(&item.ObjectInfo)) && !yield(item, err) {
+				return
+			}
+		}
+	}
+}
+
+// restoreHiddenRecords runs after restoreObjects, because an S3 gateway removes the date records of absent objects.
+func (r *restorer) restoreHiddenRecords(ctx context.Context) error {
+	for _, name := range slices.Backward(r.manifest.packs) {
+		records, err := r.readTable(name)
+		if err != nil || !records.hasHiddenRecords() {
+			return err
+		}
+		if _, err := r.client.Transact(ctx, func(tx *quire.Tx) error { return r.putMissingRecords(ctx, tx, records) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *restorer) putMissingRecords(ctx context.Context, tx *quire.Tx, records table) error {
+	keys := make([]string, len(records))
+	for index := range records {
+		keys[index] = records[index].Key
+	}
+	stats, err := r.statWithMarker(ctx, tx, keys)
+	for index, stored := range stats {
+		if stored == nil {
+			tx.Put(keys[index], nil, quire.RestoreAttributes(records[index]))
+		}
+	}
+	return err
+}

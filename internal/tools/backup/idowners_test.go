@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+func TestRestoreRefusesAnUnrelatedTokenWithThePrefixOfAnOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, destination := testcluster.Start(t, testcluster.Options{NodeCount: 1}), startEmptyCluster(t, 1)
+		service, accessKeyID := connectWithToken(t, cluster, "")
+		requireNoError(t, putWithID(t, service, "acme/id"))
+		for _, options := range []quire.TokenOptions{
+			{Prefix: "acme/", Replaces: accessKeyID}, {Prefix: "acme/", Separate: true}, {Prefix: "acme/", ReadOnly: true}, {Prefix: "other/"},
+		} {
+			_, err := destination.CreateToken(t.Context(), options)
+			requireNoError(t, err)
+		}
+		unrelated, err := destination.CreateToken(t.Context(), quire.TokenOptions{Prefix: "acme/"})
+		requireNoError(t, err)
+		requireError(t, copyCluster(t, cluster.Connect(), destination), quire.ErrAlreadyExists)
+		requireNoError(t, destination.RevokeToken(t.Context(), unrelated.AccessKeyID))
+		requireNoError(t, copyCluster(t, cluster.Connect(), destination))
+	})
+}
+
+func TestResolutionMakesATokenAnIDOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		service, _ := connectWithToken(t, cluster, "")
+		_, err := service.ResolveOutcome(t.Context(), "id", 1)
+		requireNoError(t, err)
+		_, err = cluster.Connect().CreateToken(t.Context(), quire.TokenOptions{Prefix: "acme/"})
+		requireError(t, err, quire.ErrAlreadyExists)
+	})
+}
+
+// requireNoSecondCommit resends the committed putWithID of id, and fails if that changes the key.
+func requireNoSecondCommit(t *testing.T, client *quire.Client, id string) {
+	before, err := client.Stat(t.Context(), id)
+	requireNoError(t, err)
+	resendErr := putWithID(t, client, id)
+	after, err := client.Stat(t.Context(), id)
+	if requireNoError(t, err); after.Version != before.Version {
+		t.Fatalf("id %q committed twice, at versions %d and %d; the error of the resend is %v", id, before.Version, after.Version, resendErr)
+	}
+}
+
+// requireRefusalOrNoSecondCommit is requireNoSecondCommit under a new token, unless the cluster refuses that token.
+func requireRefusalOrNoSecondCommit(t *testing.T, cluster *testcluster.Cluster, options quire.TokenOptions, id string) {
+	if _, err := cluster.Connect().CreateToken(t.Context(), options); !errors.Is(err, quire.ErrAlreadyExists) {
+		client, _ := connectWithTokenOptions(t, cluster, options)
+		requireNoSecondCommit(t, client, id)
+	}
+}
+
+func TestKnownIssueResendUnderATokenCreatedBeforeTheFirstChosenID(t *testing.T) {
+	knownissue.ExpectFailure(t, "committed twice")
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		first, _ := connectWithToken(t, cluster, "")
+		second, _ := connectWithToken(t, cluster, "")
+		requireNoError(t, putWithID(t, first, "acme/id"))
+		requireNoSecondCommit(t, second, "acme/id")
+	})
+}
+
+func TestKnownIssueResendUnderATokenWithAnotherPrefix(t *testing.T) {
+	knownissue.ExpectFailure(t, "committed twice")
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		service, _ := connectWithToken(t, cluster, "")
+		requireNoError(t, putWithID(t, service, "acme/jobs/id"))
+		requireRefusalOrNoSecondCommit(t, cluster, quire.TokenOptions{Prefix: "acme/jobs/"}, "acme/jobs/id")
+	})
+}
+
+func TestKnownIssueResendAfterTheRestoreOfABackupWithoutIDOwners(t *testing.T) {
+	knownissue.ExpectFailure(t, "committed twice")
+	synctest.Test(t, func(t *testing.T) {
+		source, destination := testcluster.Start(t, testcluster.Options{NodeCount: 1}), testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		service, _ := connectWithToken(t, source, "")
+		requireNoError(t, putWithID(t, service, "acme/id"))
+		files := store{vfs.NewMem(), testDirectory}
+		_, err := Create(t.Context(), source.Connect(), newOptions(files.fs))
+		requireNoError(t, err)
+		m, err := files.readManifest(nil)
+		requireNoError(t, err)
+		// Release 0.3.0 wrote only pages of decisions.
+		m.outcomePages = m.outcomePages[:1]
+		requireNoError(t, files.writeManifestFile(manifestName, m))
+		_, err = Restore(t.Context(), destination.Connect(), newOptions(files.fs))
+		requireNoError(t, err)
+		requireRefusalOrNoSecondCommit(t, destination, quire.TokenOptions{Prefix: "acme/"}, "acme/id")
+	})
+}

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+func TestRestoreResumesAfterAnUpdateAtTheSameVersion(t *testing.T) {
+	for name, isHeld := range map[string]bool{"held": true, "read_only_backup": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source, destination, files := startLoadedCluster(t), startEmptyCluster(t, 1), store{vfs.NewMem(), testDirectory}
+				updateWithNewToken := func() {
+					_, err := source.CreateToken(t.Context(), quire.TokenOptions{})
+					requireNoError(t, err)
+					_, err = Create(t.Context(), source, newUpdateOptions(files.fs))
+					requireNoError(t, err)
+				}
+				updateWithNewToken()
+				restored, err := files.readManifest(nil)
+				requireNoError(t, err)
+				if interruptRestore(t, destination, files.fs); !isHeld {
+					requireNoError(t, files.fs.Remove(files.getPath(formatHoldPrefix(restored.version)+destination.GetClusterID())))
+				}
+				if updateWithNewToken(); isHeld {
+					requireNoError(t, files.verifyFiles(t.Context(), restored, newOptions(files.fs)))
+				}
+				_, err = Restore(t.Context(), destination, newOptions(files.fs))
+				requireNoError(t, err)
+				requireSameObjects(t, destination, source)
+			})
+		})
+	}
+}
+
+func TestRootFinishesARestoreWithoutImportState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, cluster, options := startEmptyCluster(t, 1), testcluster.Start(t, testcluster.Options{NodeCount: 1}), newOptions(vfs.NewMem())
+		requireNoError(t, putWithID(t, source, "id"))
+		_, err := Create(t.Context(), source, options)
+		requireNoError(t, err)
+		m, err := store{options.FS, testDirectory}.readManifest(nil)
+		requireNoError(t, err)
+		root := cluster.Connect()
+		service, _ := connectWithTokenOptions(t, cluster, quire.TokenOptions{})
+		// A restore of release 0.3.0 leaves only its marker.
+		_, err = root.Put(t.Context(), m.formatLegacyMarkerKey(), nil)
+		requireNoError(t, err)
+		_, err = Restore(t.Context(), service, options)
+		requireError(t, err, quire.ErrPermissionDenied)
+		_, err = Restore(t.Context(), root, options)
+		requireNoError(t, err)
+		requireSameObjects(t, root, source)
+		if outcome, err := root.GetOutcome(t.Context(), "id"); !outcome.Committed {
+			t.Fatalf("the outcome is %+v with error %v, expected a commit", outcome, err)
+		}
+	})
+}
+
+func TestOverwrittenKeyDoesNotHideDeletesInItsPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, fs, _ := createBackup(t)
+		destination := startEmptyCluster(t, 1)
+		interruptRestore(t, destination, fs)
+		_, err := destination.Put(t.Context(), getNoteKey(1), []byte("foreign"))
+		requireNoError(t, err)
+		_, err = Restore(t.Context(), destination, newOptions(fs))
+		requireError(t, err, ErrClusterChanged)
+		_, err = destination.Delete(t.Context(), getNoteKey(1))
+		requireNoError(t, err)
+		requireDeleteIsDetected(t, destination, fs, getNoteKey(2))
+	})
+}
+
+// requireDeleteIsDetected deletes key, and requires that a resumed restore reports it.
+func requireDeleteIsDetected(t *testing.T, destination *quire.Client, fs vfs.FS, key string) {
+	t.Helper()
+	_, err := destination.Delete(t.Context(), key)
+	requireNoError(t, err)
+	_, err = Restore(t.Context(), destination, newOptions(fs))
+	if requireError(t, err, ErrClusterChanged); !strings.Contains(err.Error(), key) {
+		t.Fatalf("the error is %q, expected one about key %q", err, key)
+	}
+}
