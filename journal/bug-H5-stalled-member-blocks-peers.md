@@ -14,3 +14,6 @@ The cost is that a replica copies its ranges after a stall that
 outlasts the read window.
 
 The stalled node still adopts no map. It cannot read data that has moved wholly to other holders, or to nodes that it does not know.
+That part is **open**: after four nodes have joined three, gets at the stalled node fail with `unavailable` while its `/readyz` returns 200.
+A node adopts a map only once it has stored it. The fix to try is to route reads by the newest map in memory, and otherwise to fail `/readyz`.
+`TestKnownIssueStalledNodeIsReadyButCannotReadMovedData` shows it.

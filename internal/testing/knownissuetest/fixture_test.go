@@ -1,0 +1,173 @@
+package knownissuetest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/testing/scenario"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+// recoveryTimeout is in simulated time, as are all durations in this package.
+const recoveryTimeout = 45 * time.Second
+
+// fixture is a simulated cluster and a client that discovers all its nodes.
+type fixture struct {
+	*testcluster.Cluster
+	faults *scenario.Cluster
+	t      *testing.T
+	client *quire.Client
+	random *rand.ChaCha8
+}
+
+// runCluster runs test in a bubble, on disks that never fill.
+func runCluster(t *testing.T, options testcluster.Options, test func(*testing.T, *fixture)) {
+	runClusterWithDiskBytes(t, 0, options, test)
+}
+
+func runClusterWithDiskBytes(t *testing.T, diskBytes int64, options testcluster.Options, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		options.LogLevel = slog.LevelWarn
+		options.OnNodeFailure = func(index int, err error) {
+			if !strings.Contains(err.Error(), "no longer a member") {
+				t.Errorf("node %d failed: %v", index, err)
+			}
+		}
+		cluster := scenario.StartCluster(t, diskBytes, options)
+		test(t, &fixture{Cluster: cluster.Cluster, faults: cluster, t: t, client: cluster.Connect(), random: rand.NewChaCha8([32]byte{})})
+	})
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// retryUntilSuccess repeats operation every second until it returns nil or recoveryTimeout passes, and returns its last error.
+func retryUntilSuccess(operation func() error) error {
+	for deadline := time.Now().Add(recoveryTimeout); ; time.Sleep(time.Second) {
+		if err := operation(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// startWorkers repeats operation on workerCount goroutines, until the returned function is called or the test ends.
+func (f *fixture) startWorkers(workerCount int, pause time.Duration, operation func(context.Context)) (stopWorkers func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			for lifetime.Sleep(ctx, pause) {
+				operation(ctx)
+			}
+		})
+	}
+	stopWorkers = func() {
+		cancel()
+		workers.Wait()
+	}
+	f.t.Cleanup(stopWorkers)
+	return stopWorkers
+}
+
+func (f *fixture) visitNodes(visit func(index int)) {
+	for index := range f.GetNodeCount() {
+		visit(index)
+	}
+}
+
+func (f *fixture) generateBody(byteCount int) []byte {
+	body := make([]byte, byteCount)
+	_, _ = f.random.Read(body)
+	return body
+}
+
+func (f *fixture) putObject(key string, byteCount int) error {
+	_, err := f.client.Put(f.t.Context(), key, f.generateBody(byteCount))
+	return err
+}
+
+// putObjects writes the keys "objects/0" and up.
+func (f *fixture) putObjects(objectCount, byteCount int) {
+	f.t.Helper()
+	for index := range objectCount {
+		f.requireNoError(f.putObject(fmt.Sprint("objects/", index), byteCount))
+	}
+}
+
+const noCommitMessage = "no put succeeded within the recovery timeout"
+
+func (f *fixture) requireCommit() {
+	f.t.Helper()
+	if err := retryUntilSuccess(func() error { return f.putObject("probe", 2000) }); err != nil {
+		f.t.Fatalf("%s of %v: %v", noCommitMessage, recoveryTimeout, err)
+	}
+}
+
+func (f *fixture) getNodeStatus(index int) quire.NodeStatus {
+	f.t.Helper()
+	hasAddress := func(member quire.NodeStatus) bool { return member.Endpoint == f.GetAddress(index) }
+	status := f.WaitForStatus(recoveryTimeout, func(status *quire.ClusterStatus) bool { return slices.ContainsFunc(status.Nodes, hasAddress) })
+	return status.Nodes[slices.IndexFunc(status.Nodes, hasAddress)]
+}
+
+const unfinishedDrainMessage = "the drain did not finish"
+
+// drainNode is `quire cluster drain --wait`, and returns the id of the node.
+func (f *fixture) drainNode(index int) uint64 {
+	f.t.Helper()
+	const drainTimeout = 2 * time.Minute
+	id := f.getNodeStatus(index).ID
+	f.requireNoError(f.client.DrainNode(f.t.Context(), id))
+	for deadline := time.Now().Add(drainTimeout); f.getNodeStatus(index).State != "drained"; time.Sleep(500 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.t.Fatalf("%s within %v on node %d", unfinishedDrainMessage, drainTimeout, id)
+		}
+	}
+	return id
+}
+
+func (f *fixture) createToken(options quire.TokenOptions) quire.Token {
+	f.t.Helper()
+	token, err := f.client.CreateToken(f.t.Context(), options)
+	f.requireNoError(err)
+	return token
+}
+
+func (f *fixture) connectWithToken(token quire.Token) *quire.Client {
+	f.t.Helper()
+	config := f.GetClientConfig()
+	config.Token = token.Secret
+	return f.connectWithConfig(config)
+}
+
+func (f *fixture) connectWithConfig(config quire.Config) *quire.Client {
+	f.t.Helper()
+	client, err := quire.Connect(f.t.Context(), config)
+	f.requireNoError(err)
+	f.t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func (f *fixture) newHTTPClient() *http.Client {
+	dial := f.Network.NewDialer(testcluster.ClientAddress)
+	return &http.Client{Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+	}}
+}
