@@ -33,12 +33,13 @@ The status has a problem for each node with unreadable items or blob files that 
 
 ## Defects of the first fix
 
-A model-made attempt to break it found four. Each test fails on that version.
+A model-made attempt to break it found five, and one that is open. Each test fails on that version.
 
 | Defect | Correction | Test |
 |---|---|---|
 | Compaction skipped a row whose damage mark had changed since its scan, and removed the pack | Rows are compared without the mark | `TestRelocationMovesAChunkThatIsMarkedMeanwhile` |
 | Growth from one node raised the write quorum, which seemed to prove other copies of an unreadable pack | The holder stores the quorum from before the damage | `TestHigherWriteQuorumDoesNotReplaceAnUnreadablePack` |
+| A chunk that was unreadable during growth kept one copy under a healthy status | Its holder stays unverified until it has sent it to a write quorum | `TestMemberIsUnverifiedUntilARereadChunkHasAQuorum` |
 | A pending handoff and a damaged pack waited for each other | The handoff counts the holders with unreadable data | `TestUnindexedPackDelaysAHandoffOnlyWithoutOtherCopies` |
 | Different flipped bits on two holders never healed | A record's two checksums prove its id intact, so only that item is marked | `TestDifferentDamagedChunksOnTwoMembersAreRepaired` |
 
@@ -56,6 +57,8 @@ and `transient-read-error-destroys-page` pass with one and three nodes.
 - A sole replica with a page that stays damaged stops applying commits at 64 MiB of skipped writes, or at twice the journal's limit.
 - A damaged replica waits 1 s before it copies from a peer, and a start that meets EIO takes about 2 s longer.
 - If errors outlast those 2 s on every replica, the shard returns only with a restart.
+- Open, not attempted: if EIO on the journal outlasts those 2 s after a crash and no peer has the entries, watches cannot resume
+  from before that start. Objects are not affected.
 - A damaged replica still empties its store once an undamaged peer reports a durable copy, and not after the transfer.
 - If damage hides item ids on as many holders as the write quorum, nothing proves that their files lack a common item. The status
   stays unhealthy until an operator moves them away.

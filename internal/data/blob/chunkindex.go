@@ -238,10 +238,11 @@ func (x *chunkIndex) setEntries(entries []chunkEntry) error {
 	})
 }
 
+// addEntryIfAbsent also replaces a damaged row with an undamaged entry.
 func (x *chunkIndex) addEntryIfAbsent(entry chunkEntry) error {
 	return x.commitBatch(func(batch *pebble.Batch) error {
 		current, err := x.findEntry(entry.groupID, entry.id)
-		if err == nil && current == (chunkEntry{}) {
+		if err == nil && (current == chunkEntry{} || current.isDamaged && !entry.isDamaged) {
 			setEntry(batch, entry)
 		}
 		return err

@@ -125,7 +125,12 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 	}
 	for _, entry := range damaged {
 		damage := fmt.Errorf("the record at %+v fails its checksum: %w", entry.position, wal.ErrCorrupt)
-		if err := errors.Join(s.index.addEntryIfAbsent(entry), s.markDamaged(entry, damage)); err != nil {
+		// A damaged row at another position may be only unreadable for now.
+		current, err := s.index.findEntry(entry.groupID, entry.id)
+		if err == nil && !current.isDamaged {
+			err = errors.Join(s.index.addEntryIfAbsent(entry), s.markDamaged(entry, damage))
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -36,10 +36,13 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	h.mutex.Lock()
 	state.cancelComparison = cancel
 	damageCount, wasVerified := state.damageCount, state.verificationID != 0
+	hasNewDamage := damageCount != state.repairedCount
 	h.mutex.Unlock()
 	var sources comparisonSources
 	if slices.Contains(group.Members, h.env.NodeID) {
-		sources.addMember(wasVerified, h.hasUnreadableData(group.Id))
+		hasUnreadableData := h.hasUnreadableData(group.Id)
+		sources.addMember(wasVerified, hasUnreadableData)
+		state.mayHaveUnsentItems = state.mayHaveUnsentItems || hasUnreadableData || hasNewDamage
 	}
 
 	// A stalled member counts as unreachable, but only a retry can tell when it has returned.
@@ -72,17 +75,37 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	if err != nil {
 		return unreachable, err
 	}
+	sendErr := h.sendRereadItems(ctx, group, state, unreadable)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	state.unreadableItemCount = unreadable.itemCount
 	if sources.isSufficient(group) && len(errs) == 0 {
 		state.isCompared, state.comparedEpoch, state.isCopying, state.repairedCount = true, group.Epoch, false, damageCount
-		state.setVerified(sources.isProof(group) && state.damageCount == damageCount && unreadable.itemCount == 0)
+		state.setVerified(sources.isProof(group) && state.damageCount == damageCount && unreadable.itemCount == 0 && sendErr == nil)
 	}
-	if state.verificationID == 0 && sources.unreadableCount+unreadable.itemCount > 0 {
+	if state.mayHaveUnsentItems || state.verificationID == 0 && sources.unreadableCount+unreadable.itemCount > 0 {
 		errs = append(errs, fmt.Errorf("%d members have unreadable data, and this node has %d unreadable items", sources.unreadableCount, unreadable.itemCount))
 	}
 	return unreachable, errors.Join(append(errs, stallErrs...)...)
+}
+
+// sendRereadItems gives the other members the items that were unreadable during their comparisons. It returns an
+// error if fewer than write_quorum members have them.
+func (h *Holder) sendRereadItems(ctx context.Context, group *topologypb.BlobGroup, state *groupState, unreadable unreadableCounts) error {
+	if !state.mayHaveUnsentItems {
+		return nil
+	}
+	copyCount := uint32(0)
+	for _, member := range group.Members {
+		if member == h.env.NodeID || h.env.Peers.IsHealthy(member) && h.sendToMember(ctx, group, member) == nil {
+			copyCount++
+		}
+	}
+	if copyCount < group.WriteQuorum {
+		return fmt.Errorf("%d members have the items of this node, expected %d", copyCount, group.WriteQuorum)
+	}
+	state.mayHaveUnsentItems = unreadable != unreadableCounts{}
+	return nil
 }
 
 // isRemoved reports whether the node with the given id has left the cluster.

@@ -46,6 +46,9 @@ type groupState struct {
 	damageCount, repairedCount uint64
 	// unreadableItemCount is the number of damaged items that the last comparison did not replace.
 	unreadableItemCount int
+	// mayHaveUnsentItems is set from unreadable data, which other members cannot copy, to the next sendRereadItems
+	// that succeeds. It belongs to the group's goroutine.
+	mayHaveUnsentItems bool
 	// verificationID is 0 while the node's inventory is unverified.
 	verificationID uint64
 	// handoffEpoch is the last epoch at which write_quorum members had every local item, or 0.

@@ -224,3 +224,21 @@ func TestDifferentDamagedChunksOnTwoMembersAreRepaired(t *testing.T) {
 		f.waitForLocalChunks(2, chunks)
 	})
 }
+
+func TestMemberIsUnverifiedUntilARereadChunkHasAQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, devices := newFixture(t, 3, newGroup(1, 1, 1)), make([]faultfs.Device, 3)
+		f.restartOnDevices(devices)
+		chunks := f.putChunks(1, 1, 3, 1000)
+		devices[0].FailReads(isLogSegment)
+		grownMap := f.changeGroup([]uint64{1, 2, 3}, nil)
+		grownMap.BlobGroups[0].WriteQuorum = 2
+		f.SetMap(grownMap)
+		time.Sleep(10 * time.Second)
+		devices[0].FailReads(nil)
+		f.waitForUnreadableReports(false)
+		if count := max(f.countLocalChunks(2, chunks), f.countLocalChunks(3, chunks)); count != len(chunks) {
+			t.Errorf("another member has %d chunks, expected %d", count, len(chunks))
+		}
+	})
+}
