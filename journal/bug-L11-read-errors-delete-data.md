@@ -58,7 +58,7 @@ and `transient-read-error-destroys-page` pass with one and three nodes.
 - A damaged replica waits 1 s before it copies from a peer, and a start that meets EIO takes about 2 s longer.
 - If errors outlast those 2 s on every replica, the shard returns only with a restart.
 - Open, not attempted: if EIO on the journal outlasts those 2 s after a crash and no peer has the entries, watches cannot resume
-  from before that start. Objects are not affected.
+  from before that start. Objects are not affected. `TestKnownIssueJournalReadErrorAfterACrashTruncatesItsHistory` shows it.
 - A damaged replica still empties its store once an undamaged peer reports a durable copy, and not after the transfer.
 - If damage hides item ids on as many holders as the write quorum, nothing proves that their files lack a common item. The status
   stays unhealthy until an operator moves them away.
