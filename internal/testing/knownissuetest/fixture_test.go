@@ -46,6 +46,8 @@ func runClusterWithDiskBytes(t *testing.T, diskBytes int64, options testcluster.
 			}
 		}
 		cluster := scenario.StartCluster(t, diskBytes, options)
+		// A node halts by waiting on a mutex for its HTTP handlers, which stops the simulated clock. So they end first.
+		t.Cleanup(func() { time.Sleep(5 * time.Second) })
 		test(t, &fixture{Cluster: cluster.Cluster, faults: cluster, t: t, client: cluster.Connect(), random: rand.NewChaCha8([32]byte{})})
 	})
 }
