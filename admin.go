@@ -63,18 +63,28 @@ const maxCommandAttempts = 32
 // invokeCommand is invokeChange for a request that is conditional on the map epoch at the start of the
 // call. A copy that is delayed in the network or in a gateway then cannot undo a later command.
 func invokeCommand[Request, Response any](ctx context.Context, c *Client, send routing.SendFunc[Request, Response], buildRequest func(mapEpoch uint64) *Request) (*Response, error) {
+	hasUnknownEffect := false
+	var err error
 	for range maxCommandAttempts {
 		// Unlike the status, this needs no right beyond those of the command.
-		current, err := sendRequest(ctx, c, &routing.Options{}, api.ConfigureCluster.Call, &quirev1.ConfigureClusterRequest{})
-		if err != nil {
-			return nil, err
+		var current *quirev1.ConfigureClusterResponse
+		if current, err = sendRequest(ctx, c, &routing.Options{}, api.ConfigureCluster.Call, &quirev1.ConfigureClusterRequest{}); err != nil {
+			break
 		}
-		response, err := invokeChange(ctx, c, send, buildRequest(current.MapEpoch))
-		if err == nil || string(convertError(err).Code) != string(errcode.PreconditionFailed) {
-			return response, err
+		options := &routing.Options{IsDecision: true, HedgeDelay: routing.BulkHedgeDelay}
+		var response *Response
+		if response, err = sendRequest(ctx, c, options, send, buildRequest(current.MapEpoch)); err == nil {
+			return response, nil
 		}
+		if hasUnknownEffect = hasUnknownEffect || options.HasUnknownEffect; string(convertError(err).Code) != string(errcode.PreconditionFailed) {
+			break
+		}
+		err = newError(CodeOverloaded, "another cluster command came first in each of %d attempts", maxCommandAttempts)
 	}
-	return nil, newError(CodeOverloaded, "another cluster command came first in each of %d attempts", maxCommandAttempts)
+	if hasUnknownEffect {
+		return nil, newUnknownChangeError(err)
+	}
+	return nil, err
 }
 
 func newUnknownChangeError(cause error) error {

@@ -13,7 +13,7 @@ quorum equalled its target, whether or not the remaining member still existed. T
 A move does not complete while that would leave a running member's copy to a node that is down or retired, or give a group
 whose running members cannot supply its data. It is aborted and planned again. `ValidateChange` refuses any map, also the
 planner's, that leaves a shard or a write quorum on retired nodes only. A removal also counts a joining node as a possible last
-holder. Refusing removals during moves was rejected: a node that dies has the same effect, and a large cluster is rarely without a move.
+holder, and relies on no stalled disk (`TestRemovalReliesOnNoStalledDisk`). Refusing removals during moves was rejected: a node that dies has the same effect, and a large cluster is rarely without a move.
 
 ## Evidence
 

@@ -25,3 +25,6 @@ each would have needed the same change. With a higher number they stay right.
 Writes are refused while too few storage hosts are up. A group with a shared host waits for all three members. If every group needs one node, its restart
 delays commits by over 2 s, until the leader has added a group. A model-made test of the fix found that a stalled disk there stopped commits for good; the planner
 now treats it like a full one (`TestStalledMemberOfEveryQuorumGetsNoWrites`).
+
+The delay stays open (`TestKnownIssueRestartInSharedZoneDelaysWrites`). Permanent groups of two would avoid it, and were rejected because their data would keep two
+copies. Avoiding it with three needs quorums by domain in the writer, the comparisons and the planner, which was not attempted.

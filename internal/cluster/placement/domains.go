@@ -91,10 +91,17 @@ func (set *replicaSet) countHolderHosts(isHolder func(*member) bool) int {
 }
 
 // spansDomains reports whether any quorum of holders, which are among members, is on hostCount hosts and in
-// two zones, as far as the members allow that. Zones count only if the loss of one can leave a majority.
+// two zones, as far as the members allow that. Of only two zones, just one with a minority of the nodes can be
+// lost, so a quorum may lie in the other.
 func (p *planner) spansDomains(holders []*member, quorum int, members []*member, hostCount int) bool {
-	return countByDomain(holders, getHost).countSpanned(quorum) >= min(hostCount, countHosts(members)) &&
-		(len(p.zoneIndexes) < minZoneCount || countByDomain(holders, getZone).countSpanned(quorum) >= min(2, len(countByDomain(members, getZone))))
+	if countByDomain(holders, getHost).countSpanned(quorum) < min(hostCount, countHosts(members)) {
+		return false
+	}
+	if len(p.zoneIndexes) >= minZoneCount {
+		return countByDomain(holders, getZone).countSpanned(quorum) >= min(2, len(countByDomain(members, getZone)))
+	}
+	isInMinorityZone := func(m *member) bool { return m.isMember() && 2*p.zoneSizes[m.zone] < len(p.members) }
+	return countIf(holders, isInMinorityZone) < quorum || isEvery(members, isInMinorityZone)
 }
 
 // getTargetQuorum returns the write quorum of a blob group on members. Where members share a failure domain it

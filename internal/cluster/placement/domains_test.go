@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 var layoutSeedCount = flag.Uint64("layout-seeds", 60, "number of seeds of the tests over random layouts")
@@ -75,13 +76,16 @@ func (m *model) checkSurvivors(claim string, isSurvivor func(topology.NodeID) bo
 	m.checkSurvivingData(claim, isSurvivor)
 }
 
-// checkZones requires that the data survives the loss of any zone, if there are three and two of them store data.
+// checkZones requires that the data survives the loss of any of three zones, or of the smaller of two, if two store data.
 func (m *model) checkZones() {
 	p := newPlanner(m.input, m.input.Map)
-	if len(p.zoneIndexes) < minZoneCount || len(countByDomain(filterItems(p.members, func(m *member) bool { return m.IsStorage }), getZone)) < 2 {
+	if len(countByDomain(filterItems(p.members, func(m *member) bool { return m.IsStorage }), getZone)) < 2 {
 		return
 	}
-	for zone := range p.zoneIndexes {
+	for zone, index := range p.zoneIndexes {
+		if len(p.zoneIndexes) < minZoneCount && 2*p.zoneSizes[index] >= len(p.members) {
+			continue
+		}
 		m.checkSurvivingData(zone, func(id topology.NodeID) bool { return p.getMember(id).Zone != zone })
 	}
 }
@@ -362,5 +366,27 @@ func TestRemovalKeepsTheHostsEven(t *testing.T) {
 	}
 	if tolerance := m.requireHealthy().FaultTolerance; len(m.input.Map.Nodes) != 3 || tolerance != 1 {
 		t.Errorf("got %d nodes and fault tolerance %d, expected 3 and 1", len(m.input.Map.Nodes), tolerance)
+	}
+}
+
+func TestNoWriteQuorumIsInTheSmallerOfTwoZones(t *testing.T) {
+	newLayoutModel(t, "a b c d e f g", "xxxxyyy").requireHealthy()
+}
+
+func TestRemovalReliesOnNoStalledDisk(t *testing.T) {
+	m := newLayoutModel(t, "av bv cv ds es fs gs", "xxxxxxx")
+	m.input.Health[4].Report.IsDiskStalled = true
+	if _, err := RemoveNode(m.input, 5, false); !strings.Contains(fmt.Sprint(err), "data would be lost") {
+		t.Errorf("the removal returned %v, expected a refusal", err)
+	}
+}
+
+func TestKnownIssueRestartInSharedZoneDelaysWrites(t *testing.T) {
+	knownissue.ExpectFailure(t, "needs node 1")
+	groups := ListWritableGroups(newLayoutModel(t, "a b c dv", "xxyz").input.Map)
+	if !slices.ContainsFunc(groups, func(group *topologypb.BlobGroup) bool {
+		return len(subtractItems(group.Members, 1)) >= int(group.WriteQuorum)
+	}) {
+		t.Errorf("each of the groups %v needs node 1", groups)
 	}
 }

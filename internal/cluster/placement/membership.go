@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -95,6 +96,12 @@ func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.Clu
 		return input.Map, nil
 	} else if err != nil {
 		return nil, err
+	}
+	// A node with a stalled disk can neither supply data nor take part in a quorum.
+	input.Health = maps.Clone(input.Health)
+	for memberID, health := range input.Health {
+		health.IsUp = health.IsUp && !health.Report.IsDiskStalled
+		input.Health[memberID] = health
 	}
 	next := beginNextMap(input.Map)
 	next.Nodes = slices.Delete(next.Nodes, index, index+1)

@@ -63,6 +63,8 @@ type planner struct {
 	members     []*member
 	membersByID map[topology.NodeID]*member
 	zoneIndexes map[string]int
+	// zoneSizes counts the members by member.zone.
+	zoneSizes map[int]int
 	// targetTolerance is the fault tolerance that the roles and copies are placed for.
 	targetTolerance uint32
 	capacity        capacity
@@ -121,7 +123,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 }
 
 func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
-	p := &planner{Input: input, next: next, membersByID: make(map[topology.NodeID]*member, len(next.Nodes)), zoneIndexes: map[string]int{}}
+	p := &planner{Input: input, next: next, membersByID: make(map[topology.NodeID]*member, len(next.Nodes)), zoneIndexes: map[string]int{}, zoneSizes: map[int]int{}}
 	hostIndexes := map[string]int{}
 	internName := func(indexes map[string]int, name string) int {
 		indexes[name] = cmp.Or(indexes[name], len(indexes)+1)
@@ -138,6 +140,7 @@ func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 			isFull:     disk.GetSpaceLevel(usage) != disk.SpaceAvailable,
 		}
 		p.members, p.membersByID[node.Id] = append(p.members, m), m
+		p.zoneSizes[m.zone]++
 	}
 	if isSingleHost(next.Nodes) {
 		for _, m := range p.members {

@@ -203,6 +203,31 @@ func TestConcurrentCommandsAllSucceed(t *testing.T) {
 	})
 }
 
+// The first attempt gets no reply, and another command then invalidates its map epoch.
+func TestCommandSucceedsAfterUnansweredAndOutdatedAttempt(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 5, Init: quire.InitOptions{FaultTolerance: new(1)}}, func(t *testing.T, f *fixture) {
+		const delay = 20 * time.Millisecond
+		leader := f.FindLeader()
+		config := f.GetClientConfig(leader)
+		config.Dial = f.Network.NewDialer("remover")
+		remover, err := quire.Connect(t.Context(), config)
+		f.requireNoError(err)
+		defer remover.Close()
+		_, err = remover.ConfigureCluster(t.Context(), quire.ConfigureOptions{})
+		f.requireNoError(err)
+		f.Network.SetDelay(delay, 0)
+		var removal errgroup.Group
+		removal.Go(func() error { return remover.RemoveNode(t.Context(), 5, quire.RemoveOptions{}) })
+		// The query of the map epoch has arrived, and its reply has not.
+		time.Sleep(2 * delay)
+		f.Network.SetBlocked("remover", f.GetAddress(leader), true)
+		f.requireNoError(f.Connect(leader).DrainNode(t.Context(), 4))
+		f.Network.ResetConnections("remover")
+		f.Network.SetBlocked("remover", f.GetAddress(leader), false)
+		f.requireNoError(removal.Wait())
+	})
+}
+
 var commandSeedCount = flag.Uint64("command-seeds", 8, "number of seeds of TestRandomCommandsKeepQuorumAndData")
 
 // No command waits for the effects of the previous one.
