@@ -17,7 +17,8 @@ holder, and relies on no stalled disk (`TestRemovalReliesOnNoStalledDisk`). Refu
 
 ## Evidence
 
-`TestRemovalAfterCancelledDrainKeepsBodies` and `TestRandomCommandsKeepQuorumAndData`. The planner's model passes each map
+`TestMoveDoesNotCompleteOntoRemovedNode` and `TestRandomCommandsKeepQuorumAndData` fail without the fixes. `TestRemovalAfterCancelledDrainKeepsBodies`
+runs the same commands on a simulated cluster, but passed without the fix in the one run that was made. The planner's model passes each map
 through `ValidateChange`. The reproduction script `move-completes-onto-removed-node` passes.
 
 ## Cost
