@@ -10,7 +10,10 @@ One stalled turn also made the predicted wait of a short queue exceed every dead
 These changes come from a larger build that was not released. On it, with 5,000/s on one tenant, admission cut aborts from 8.2% to 0.35% and the p99 apply lag from 7,487 to 388 ms. With 32, 64 and 128 slots, two
 runs each on three nodes aborted 0.5 and 0.6%, 6.6 and 2.1%, and 41 and 2.0%. An expiry of 50 to 100 ms admitted more than the nodes could commit, so it is 200 to 400 ms.
 
-**Cost.** Transactions slower than 400 ms get about 200 turns a second from each processor.
+**A regression,** found by a model-made test of this fix: 4,000 callers that each waited 500 ms inside their transaction got 11% `overloaded` from nearly idle nodes, because a slot covers the client's time too.
+The slots now apply only while the process uses 45% of its processors (`TestIdleHomeDelaysNoSlowTransaction`).
+
+**Cost.** On such a node, transactions slower than 400 ms get about 200 turns a second from each processor.
 
 **Still open.** That build held 25,000/s without a failure only together with a faster spreading of hot shards, which is speed work and was left out. The kept part was not measured on separate machines. A tenant that
 exceeds its three replicas still gets `overloaded` until its shard has split.

@@ -7,6 +7,8 @@
 **Fix.** Accepted connections may take 80% of the open files, and those of clients 75%. That alone keeps the node alive but lets strangers exclude everyone, so connections that have presented no
 credential get 25%, and a new one evicts the oldest. Refusing the new one would also refuse every legitimate caller, who is anonymous until its first request. The limit is read at each accept, since it can change at run time.
 
+A model-made test then broke it: with 55% held by clients, strangers reached 80% below their own share, and excluded peers too. Above 70% in all, their share is now 3%.
+
 **Cost.** Three `getrlimit` calls for each connection, and a mutex for each HTTP request. A flood of a quarter of the limit within one handshake can still evict that handshake. `quire-s3` has no such limit.
 
 **Tests.** `TestAnonymousConnectionsExcludeNoClient`, `TestConnectionsAreLimitedByTheOpenFileLimit`. The reproduction script `idle-connections-exhaust-descriptors` passes.

@@ -24,6 +24,8 @@ type Config struct {
 	Turns     *turn.Table
 	Blobs     *blob.Client
 	Garbage   GarbageHints
+	// IsBusy reports whether the node's processors may be saturated.
+	IsBusy func() bool
 	// TokenSecret authenticates upload tokens and sealed descriptors. It is the same on every node.
 	TokenSecret []byte
 }

@@ -94,7 +94,7 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 	}
 	ticket, position := turn.Ticket(request.TurnTicket), 1
 	if ticket == 0 {
-		slot, err := g.turnSlots.WaitForAdmission(ctx, admission.NewFlow(getPrincipalName(ctx), getFirstKey(request)), 1)
+		slot, err := g.admitTurn(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -142,6 +142,14 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 	}
 	response.TurnTicket, response.MayBeStale = uint64(ticket), request.MinSnapshot != 0
 	return response, nil
+}
+
+// admitTurn takes a turn slot only on a busy node, since a slot also covers the time that the client spends elsewhere.
+func (g *Gateway) admitTurn(ctx context.Context, request *quirev1.ReadRequest) (admission.Ticket, error) {
+	if !g.config.IsBusy() {
+		return admission.Ticket{}, nil
+	}
+	return g.turnSlots.WaitForAdmission(ctx, admission.NewFlow(getPrincipalName(ctx), getFirstKey(request)), 1)
 }
 
 // waitForTurn returns the snapshot of a granted turn, which is at least minSnapshot, or fresh for 0.

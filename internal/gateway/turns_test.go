@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +29,8 @@ type separatedFixture struct {
 	*testing.T
 	cluster *testcluster.Cluster
 	client  *quire.Client
+	// isBusy replaces the measured load of every node.
+	isBusy *atomic.Bool
 }
 
 func runWithSeparateRoles(t *testing.T, test func(f *separatedFixture)) {
@@ -37,12 +40,15 @@ func runWithSeparateRoles(t *testing.T, test func(f *separatedFixture)) {
 func runWithSeparateRolesAndOptions(t *testing.T, options quire.InitOptions, test func(f *separatedFixture)) {
 	options.FaultTolerance = new(1)
 	synctest.Test(t, func(t *testing.T) {
+		isBusy := new(atomic.Bool)
 		cluster := testcluster.Start(t, testcluster.Options{
 			NodeCount: len(separateMachines.roles), Init: options,
-			ConfigureNode: func(index int, config *node.Config) { config.Role = separateMachines.roles[index] },
+			ConfigureNode: func(index int, config *node.Config) {
+				config.Role, config.IsBusy = separateMachines.roles[index], isBusy.Load
+			},
 		})
 		cluster.Network.SetDelay(roundTrip/2, 0)
-		test(&separatedFixture{T: t, cluster: cluster, client: cluster.Connect()})
+		test(&separatedFixture{T: t, cluster: cluster, client: cluster.Connect(), isBusy: isBusy})
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 // anonymousConnections holds the connections that have presented no credential. It closes the oldest when
 // they exceed their share of the open files, so that they cannot exclude a caller that has one.
 type anonymousConnections struct {
-	getOpenFileLimit func() int64
+	listener *limitedListener
 
 	mutex    sync.Mutex
 	byAge    list.List
@@ -43,7 +43,7 @@ func (a *anonymousConnections) addConnection(connection net.Conn) (evicted net.C
 		a.elements = map[net.Conn]*list.Element{}
 	}
 	a.elements[connection] = a.byAge.PushBack(connection)
-	if int64(a.byAge.Len()) > a.getOpenFileLimit()*maxAnonymousPercent/100 {
+	if int64(a.byAge.Len()) > a.listener.getMaxAnonymousCount() {
 		evicted, _ = a.byAge.Remove(a.byAge.Front()).(net.Conn)
 		delete(a.elements, evicted)
 	}

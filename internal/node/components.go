@@ -156,7 +156,11 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	controllerClient.ServeRecoveries(fence, replica.GetAppliedVersion, heartbeats.HasHeardLeader)
 	n.deferClose(fence.Close)
 	n.member.ServeJoins(controllerClient.AdmitNode)
-	commitGateway := gateway.New(gateway.Config{Environment: env, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
+	isBusy := n.config.IsBusy
+	if isBusy == nil {
+		isBusy = heartbeats.IsBusy
+	}
+	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: env, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
 	tokens := tokenregistry.Start(env.View, env.Clock, leader, n.deriveSecret(env, "access tokens"))
 	n.deferClose(tokens.Close)
 	aggregator := statistics.Start(env, &commitGateway.Statistics)

@@ -43,6 +43,8 @@ type Config struct {
 	OpenFileLimit int64
 	// ExtractorCommand is a command line that calls subprocess.Serve. Without it, the node parses documents itself.
 	ExtractorCommand []string
+	// IsBusy replaces heartbeat.Sender.IsBusy, if set.
+	IsBusy func() bool
 	// PlanNextMap replaces placement.PlanNextMap, if set.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }

@@ -11,7 +11,10 @@ import (
 
 // These are shares of the limit of open files. A connection that arrives above maxClientPercent may be used only by a peer.
 const (
+	// Connections without a credential get maxAnonymousPercent, or minAnonymousPercent once all exceed evictionPercent.
 	maxAnonymousPercent = 25
+	minAnonymousPercent = 3
+	evictionPercent     = 70
 	maxClientPercent    = 75
 	maxOpenPercent      = 80
 )
@@ -37,6 +40,14 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		_ = counted.Close()
 	}
+}
+
+func (l *limitedListener) getMaxAnonymousCount() int64 {
+	limit := l.getOpenFileLimit()
+	if l.openCount.Load() > limit*evictionPercent/100 {
+		return limit * minAnonymousPercent / 100
+	}
+	return limit * maxAnonymousPercent / 100
 }
 
 type clientRefusalKey struct{}

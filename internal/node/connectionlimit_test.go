@@ -45,6 +45,9 @@ func TestAnonymousConnectionsExcludeNoClient(t *testing.T) {
 	dialNode := startLimitedNode(t)
 	earlyClient := dialNode()
 	fetchBody(t, earlyClient, "/metrics")
+	for range 60 {
+		fetchBody(t, dialNode(), "/metrics")
+	}
 	for index := range 2 * openFileLimit {
 		if fetchBody(t, dialNode(), "/healthz") == "" {
 			t.Fatalf("connection %d was not served", index)
@@ -58,7 +61,7 @@ func TestAnonymousConnectionsExcludeNoClient(t *testing.T) {
 }
 
 func TestConnectionsAreLimitedByTheOpenFileLimit(t *testing.T) {
-	const maxClientCount, maxOpenCount = 75, 80
+	const maxClientCount = 75
 	dialNode := startLimitedNode(t)
 	var sockets []net.Conn
 	for index := range openFileLimit {
@@ -66,11 +69,15 @@ func TestConnectionsAreLimitedByTheOpenFileLimit(t *testing.T) {
 		if index < maxClientCount {
 			fetchBody(t, sockets[index], "/metrics")
 		}
-		if isServed := fetchBody(t, sockets[index], "/healthz") != ""; isServed != (index < maxOpenCount) {
-			t.Fatalf("connection %d was served: %v; expected a limit of %d", index, isServed, maxOpenCount)
+		// A peer is anonymous until its first request too.
+		if fetchBody(t, sockets[index], "/healthz") == "" {
+			t.Fatalf("connection %d was not served", index)
 		}
 	}
-	for index, expected := range map[int]string{maxClientCount - 1: "# HELP", maxClientCount: "limit of 75 connections"} {
+	if fetchBody(t, sockets[maxClientCount], "/healthz") != "" {
+		t.Error("the oldest anonymous connection is still open")
+	}
+	for index, expected := range map[int]string{maxClientCount - 1: "# HELP", openFileLimit - 1: "limit of 75 connections"} {
 		if body := fetchBody(t, sockets[index], "/metrics"); !strings.Contains(body, expected) {
 			t.Errorf("connection %d got %.100q, expected %q", index, body, expected)
 		}

@@ -43,7 +43,7 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 
 	getLimit := func() int64 { return cmp.Or(n.config.OpenFileLimit, getOpenFileLimit()) }
 	listener := &limitedListener{Listener: n.config.Listener, getOpenFileLimit: getLimit}
-	n.anonymous.getOpenFileLimit = getLimit
+	n.anonymous.listener = listener
 	// Each request holds a read lock, so that stop can wait for all of them.
 	var requests sync.RWMutex
 	server := &http.Server{

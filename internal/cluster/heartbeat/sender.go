@@ -41,6 +41,7 @@ type Sender struct {
 	mapFetchSlot, mapSaveSlot chan struct{}
 	// incarnation is NodeReport.Incarnation.
 	incarnation atomic.Uint64
+	isBusy      atomic.Bool
 	// These belong to the goroutine of sendRound. stalledAt is zero unless the disk is stalled.
 	shardsReportedAt, stalledAt time.Time
 
@@ -109,6 +110,7 @@ func (s *Sender) sendRound() (memberCount int) {
 		s.stalledAt = time.Time{}
 	}
 	report.Signals = s.meter.takeSignals(s.env.Disk.TakeSyncTotals(), time.Duration(report.CpuSeconds*float64(time.Second)), time.Now())
+	s.isBusy.Store(report.Signals.CpuUtilization >= minBusyUtilization)
 	if time.Since(s.shardsReportedAt) < shardReportInterval {
 		report.Shards = nil
 	} else {
@@ -223,3 +225,9 @@ func (s *Sender) fetchMap(ctx context.Context, method mapMethod, source *transpo
 	}
 	s.env.View.SetMap(topology.NewMap(next))
 }
+
+// minBusyUtilization is low, because the kernel's network stack may take half of a saturated machine.
+const minBusyUtilization = 0.45
+
+// IsBusy reports whether the process has used minBusyUtilization of its processors in about the last second.
+func (s *Sender) IsBusy() bool { return s.isBusy.Load() }

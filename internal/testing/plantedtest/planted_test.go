@@ -45,7 +45,7 @@ var defects = []defect{
 	},
 	{
 		"trust_cached_segment_header",
-		"storage/wal/open.go", "if header.state != stateClosed {", "if header.state == stateClosed {\nreturn header, file.SyncData()\n} else {",
+		"storage/wal/open.go", "if header.state != stateClosed {", "if header.state == stateClosed {\nreturn header.length, false, file.SyncData()\n} else {",
 		"storage/wal", "TestRestartAfterFailedSyncMakesCachedRecordsDurable", `has a successor but no final length`,
 	},
 	{
