@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -16,6 +17,9 @@ import (
 
 // attributeDigestBytes is the length of the part of an entity tag that covers the attributes.
 const attributeDigestBytes = 8
+
+// optionalETagTimeout bounds the wait for the start of a body that only the ETag of a response needs.
+const optionalETagTimeout = 2 * time.Second
 
 // formatETag returns the strong entity tag of an object: the SHA-256 of its body, followed by a
 // digest of the attributes that a caller has stated, if any. A detected type follows from the body.
@@ -33,23 +37,35 @@ func formatETag(object *quirev1.ObjectInfo) string {
 
 // resolveDeclaredType returns the object of the only get of response, or nil, ready for formatETag. Releases up to
 // 0.2.0 did not record whether a caller stated the type, so one that the body does not imply counts as stated.
-func (o *objectServer) resolveDeclaredType(ctx context.Context, response *quirev1.ReadResponse) (*quirev1.ObjectInfo, error) {
+func (o *objectServer) resolveDeclaredType(ctx context.Context, response *quirev1.ReadResponse, isETagOptional bool) (*quirev1.ObjectInfo, error) {
 	object, head := response.Gets[0].Object, response.Gets[0].Body
 	if object == nil || object.ContentTypeDeclared {
 		return object, nil
 	}
 	if headBytes := min(object.Size, contenttype.HeadBytes); uint64(len(head)) < headBytes {
+		if isETagOptional {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, optionalETagTimeout)
+			defer cancel()
+		}
 		read, err := callWithRetry(ctx, o.readBody, &quirev1.ReadBodyRequest{Snapshot: response.Snapshot, Key: object.Key, Length: headBytes})
 		if err != nil {
 			return nil, err
 		}
 		head = read.Data
 	}
-	if contenttype.DetectType(head) != object.ContentType {
+	if !isDetectedType(object.ContentType, head) {
 		object = object.CloneVT()
 		object.ContentTypeDeclared = true
 	}
 	return object, nil
+}
+
+// isDetectedType reports whether this release or an earlier one detects contentType for a body that starts with head.
+func isDetectedType(contentType string, head []byte) bool {
+	detected := contenttype.DetectType(head)
+	wasPlainText := detected == contenttype.Mail || detected == contenttype.RTF
+	return contentType == detected || contentType == http.DetectContentType(head) || contentType == contenttype.PlainText && wasPlainText
 }
 
 // matchesIfRange reports whether an If-Range header is absent or names the body of object. The

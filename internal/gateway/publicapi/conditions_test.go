@@ -1,6 +1,7 @@
 package publicapi_test
 
 import (
+	"encoding/base64"
 	"net/http"
 	"strings"
 	"testing"
@@ -73,5 +74,15 @@ func TestETagCoversAStatedTypeThatIsNotMarkedAsDeclared(t *testing.T) {
 			f.expectStatus(http.StatusNotModified, http.MethodHead, objects+"key", "", "If-None-Match: "+previousETag)
 		}
 		f.expectStatus(http.StatusOK, http.MethodDelete, objects+"key", "", "If-Match: "+previousETag)
+	})
+}
+
+func TestETagIgnoresATypeThatAnEarlierReleaseDetected(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		for _, body := range []string{"From: a\rTo: b\r\rbody", "\r\n{\\rtf1 x}"} {
+			f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/Commit", `{"writes": [{"put": {"key": "key", "body": "`+
+				base64.StdEncoding.EncodeToString([]byte(body))+`", "content_type_detected": true, "content_type": "text/plain; charset=utf-8"}}]}`, "Content-Type: application/json")
+			f.expectStatus(http.StatusOK, http.MethodPut, objects+"key", "new", "If-Match: "+computeETag(body))
+		}
 	})
 }

@@ -46,7 +46,12 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 	if object == nil {
 		return errcode.New(errcode.NotFound, "key %q does not exist at version %d", key, response.Snapshot)
 	}
-	if object, err = o.resolveDeclaredType(request.Context(), response); err != nil {
+	// A response that needs neither the ETag nor the whole body omits the ETag if the first chunk is unavailable.
+	isETagOptional := !expected.hasETag() && request.Header.Get("If-Range") == "" && (!isGet || rangeHeader != "")
+	resolved, err := o.resolveDeclaredType(request.Context(), response, isETagOptional)
+	if err == nil {
+		object = resolved
+	} else if !isETagOptional {
 		return err
 	}
 	if err := expected.checkIfMatch(key, object); err != nil {
@@ -66,7 +71,7 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	slowlink.LimitUnsentBytes(latewrite.GetConnection(request.Context()))
-	body := &bodyWriter{writer: writer, object: object, selected: selected, isPartial: isPartial}
+	body := &bodyWriter{writer: writer, object: object, selected: selected, isPartial: isPartial, omitsETag: resolved == nil}
 	if attached := response.Gets[0].Body; !isGet || !isPartial && uint64(len(attached)) == object.Size {
 		err = body.writeData(attached)
 	} else {
@@ -109,6 +114,7 @@ type bodyWriter struct {
 	object    *quirev1.ObjectInfo
 	selected  byteRange
 	isPartial bool
+	omitsETag bool
 	hasHeader bool
 }
 
@@ -116,7 +122,9 @@ func (w *bodyWriter) writeData(data []byte) error {
 	if !w.hasHeader {
 		w.hasHeader = true
 		header, status := w.writer.Header(), http.StatusOK
-		describeObject(header, w.object)
+		if describeObject(header, w.object); w.omitsETag {
+			header.Del("Etag")
+		}
 		header.Set("Content-Length", strconv.FormatUint(w.selected.end-w.selected.start, 10))
 		if w.isPartial {
 			header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", w.selected.start, w.selected.end-1, w.object.Size))

@@ -2,13 +2,16 @@ package publicapi_test
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -48,5 +51,90 @@ func TestConcurrentUnconditionalWritesOfOneKeyAllCommit(t *testing.T) {
 			requests.Go(func() { f.expectStatus(http.StatusOK, http.MethodPut, "/v1/objects/acme/a", "body") })
 		}
 		requests.Wait()
+	})
+}
+
+// putWithPause calls duringPause between the two halves of the body of a PUT, and returns the status.
+func (f *fixture) putWithPause(key string, duringPause func()) int {
+	body, sender := io.Pipe()
+	go func() {
+		_, _ = io.WriteString(sender, "la")
+		duringPause()
+		_, _ = io.WriteString(sender, "te")
+		_ = sender.Close()
+	}()
+	return f.sendRequest(f.newRequest(http.MethodPut, objects+key, body)).status
+}
+
+func TestPutWithADelayedBodyUndoesNoNewerWrite(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		for _, delay := range []time.Duration{0, 45 * time.Second} {
+			status := f.putWithPause("acme/a", func() {
+				time.Sleep(2 * time.Second)
+				f.putText("acme/a", "new")
+				time.Sleep(delay)
+			})
+			if f.expectStored("acme/a", "new"); status != http.StatusServiceUnavailable {
+				f.Errorf("the status after a delay of %v is %d, expected 503", delay, status)
+			}
+		}
+	})
+}
+
+func TestStalledPutOutlastsTheConflictWindow(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		status := f.putWithPause("acme/b", func() {
+			for range 45 {
+				time.Sleep(time.Second)
+				f.putText("acme/b2", "unrelated")
+			}
+		})
+		if f.expectStored("acme/b", "late"); status != http.StatusOK {
+			f.Errorf("the status is %d, expected 200", status)
+		}
+	})
+}
+
+// countRefusedPuts sends putCount consecutive puts of one key from each of writerCount writers, through nodeCount nodes.
+func (f *fixture) countRefusedPuts(nodeCount, writerCount, putCount int) int64 {
+	f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+	var writers sync.WaitGroup
+	var refusedCount atomic.Int64
+	for index := range writerCount {
+		writers.Go(func() {
+			for range putCount {
+				request := f.newRequest(http.MethodPut, objects+"acme/a", strings.NewReader("body"))
+				if request.URL.Host = f.cluster.GetAddress(index % nodeCount); f.sendRequest(request).status != http.StatusOK {
+					refusedCount.Add(1)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	return refusedCount.Load()
+}
+
+func TestQueueOfOneKeyIsNoStall(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		if refusedCount := f.countRefusedPuts(1, 200, 1); refusedCount > 0 {
+			f.Errorf("%d puts were refused, expected 0", refusedCount)
+		}
+	})
+}
+
+func TestNoNodeLosesEveryConflictOnOneKey(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		if refusedCount := f.countRefusedPuts(3, 6, 100); refusedCount > 0 {
+			f.Errorf("%d puts were refused, expected 0", refusedCount)
+		}
+	})
+}
+
+func TestKnownIssueBurstOfPutsOfOneKeyThroughSeveralNodes(t *testing.T) {
+	knownissue.ExpectFailure(t, "puts were refused")
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		if refusedCount := f.countRefusedPuts(3, 200, 1); refusedCount > 0 {
+			f.Errorf("%d puts were refused, expected 0", refusedCount)
+		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -48,11 +49,14 @@ type objectServer struct {
 	commit        handlerFunc[quirev1.CommitRequest, quirev1.CommitResponse]
 	pinSnapshot   handlerFunc[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse]
 	unpinSnapshot handlerFunc[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse]
+	watch         handlerFunc[quirev1.WatchRequest, quirev1.WatchResponse]
+	takeTurn      handlerFunc[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse]
+	endTurn       handlerFunc[quirev1.EndTurnRequest, quirev1.EndTurnResponse]
 	getBackend    func() (*Backend, error)
 	// memory counts the bytes of requests, and buffers those of bodies that wait for their callers.
 	memory, buffers   *admission.Queue
 	streamWindowBytes int64
-	writeLocks        keyLocks
+	writeLocks        latewrite.KeyLocks
 }
 
 func (o *objectServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -34,8 +34,6 @@ type requestBody struct {
 	// size is the declared size, or -1.
 	size, receivedBytes int64
 	isEnd               bool
-	// onEnd, if set, is called when the last byte has arrived.
-	onEnd func()
 
 	buffers        *admission.Queue
 	flow           admission.Flow
@@ -101,9 +99,6 @@ func (b *requestBody) readPart(ctx context.Context) (bufferedPart, error) {
 		return bufferedPart{}, errcode.New(errcode.InvalidArgument, "the body was cut short after %d bytes: %v", b.receivedBytes, err)
 	}
 	if b.isEnd {
-		if b.onEnd != nil {
-			b.onEnd()
-		}
 		_ = b.controller.SetReadDeadline(time.Time{})
 	}
 	if b.isFast = len(part.data) == chunkBytes && time.Since(startTime) < fastPartTime; len(part.data) < chunkBytes {

@@ -1,7 +1,6 @@
 package publicapi
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -24,25 +23,28 @@ import (
 // maxEmbeddedBodyBytes is the largest body that travels in the commit. A retry stores it again.
 const maxEmbeddedBodyBytes = 256 << 10
 
+// turnHoldMs bounds how long the turn of a write that has lost a conflict delays the others.
+const turnHoldMs = 350
+
 // objectWrite is a transaction with one put or delete.
 type objectWrite struct {
 	key      string
 	expected conditions
 	writes   []*quirev1.Write
-	guard    latewrite.Guard
-	// knownVersion was committed before the request had arrived in full. It is 0 on a node that is starting.
-	knownVersion uint64
+	guard    *latewrite.Guard
+	// hasTriedKnownVersion is set once an attempt has used the known version of guard as its snapshot.
+	hasTriedKnownVersion bool
 }
 
-// markReceived is called when the caller of write begins to wait for the response.
-func (o *objectServer) markReceived(write *objectWrite) {
-	write.guard.BeginStep()
+// getKnownVersion returns 0 on a node that is starting.
+func (o *objectServer) getKnownVersion() uint64 {
 	if backend, err := o.getBackend(); err == nil {
-		write.knownVersion = backend.GetKnownVersion()
+		return backend.GetKnownVersion()
 	}
+	return 0
 }
 
-func newObjectWrite(request *http.Request, key string, write *quirev1.Write) (*objectWrite, error) {
+func (o *objectServer) newObjectWrite(request *http.Request, key string, write *quirev1.Write) (*objectWrite, error) {
 	expected, err := parseConditions(request.Header)
 	if err != nil {
 		return nil, err
@@ -51,19 +53,18 @@ func newObjectWrite(request *http.Request, key string, write *quirev1.Write) (*o
 		return nil, err
 	}
 	writes := []*quirev1.Write{write}
-	guard := latewrite.Guard{Connection: latewrite.GetConnection(request.Context()), StallThreshold: latewrite.DefaultStallThreshold}
+	guard := latewrite.NewGuard(latewrite.GetConnection(request.Context()), latewrite.DefaultStallThreshold, time.Now(), o.getKnownVersion())
 	return &objectWrite{key: key, expected: expected, writes: writes, guard: guard}, authorizeEarly(request.Context(), api.Commit.GetName(), &quirev1.CommitRequest{Writes: writes})
 }
 
 func (o *objectServer) deleteObject(writer http.ResponseWriter, request *http.Request, key string) error {
-	write, err := newObjectWrite(request, key, &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: key}}})
+	write, err := o.newObjectWrite(request, key, &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: key}}})
 	if err != nil {
 		return err
 	}
 	if err := validateFraming(request); err != nil {
 		return err
 	}
-	o.markReceived(write)
 	outcome, err := o.commitWrite(request.Context(), writer.Header(), write)
 	if err == nil {
 		writeOutcome(writer, outcome)
@@ -73,7 +74,7 @@ func (o *objectServer) deleteObject(writer http.ResponseWriter, request *http.Re
 
 func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Request, key string) error {
 	ctx, put := request.Context(), &quirev1.Put{Key: key, ContentType: request.Header.Get("Content-Type")}
-	write, err := newObjectWrite(request, key, &quirev1.Write{Operation: &quirev1.Write_Put{Put: put}})
+	write, err := o.newObjectWrite(request, key, &quirev1.Write{Operation: &quirev1.Write_Put{Put: put}})
 	if err != nil {
 		return err
 	}
@@ -93,7 +94,7 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 			return err
 		}
 	}
-	body.onEnd = func() { o.markReceived(write) }
+	body.reader = &latewrite.Reader{Guard: write.guard, Source: body.reader, IsFromCaller: true, GetVersion: o.getKnownVersion}
 	renewals := lifetime.NewGroup()
 	defer renewals.Stop()
 	digest, err := o.receiveBody(ctx, body, put, renewals)
@@ -148,7 +149,7 @@ func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) 
 	}
 	current := response.Gets[0].Object
 	if write.expected.hasETag() {
-		if current, err = o.resolveDeclaredType(ctx, response); err != nil {
+		if current, err = o.resolveDeclaredType(ctx, response, false); err != nil {
 			return 0, err
 		}
 	}
@@ -166,27 +167,33 @@ func (w *objectWrite) buildDependency() *quirev1.ReadDependency {
 
 // commitWrite commits write if its conditions hold at the commit, and evaluates them again after a
 // conflict. It names the last attempt in header, so that the caller can resolve an unknown outcome.
-func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (*quirev1.Outcome, error) {
-	unlock, err := o.writeLocks.lockKey(ctx, write.key)
+func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (committed *quirev1.Outcome, err error) {
+	unlock, err := o.writeLocks.LockKey(ctx, write.key, write.guard, retryTimeout)
 	if err != nil {
 		return nil, err
 	}
-	defer unlock()
+	defer func() { unlock(committed.GetVersion()) }()
 	reads := []*quirev1.ReadDependency{write.buildDependency()}
+	var turnTicket uint64
+	defer func() {
+		if turnTicket != 0 {
+			// A turn also ends by its timeout.
+			_, _ = o.endTurn(ctx, &quirev1.EndTurnRequest{Ticket: turnTicket, IsAbandoned: true})
+		}
+	}()
 	for deadline := time.Now().Add(retryTimeout); ; {
 		snapshot, err := o.checkConditions(ctx, write)
 		if err != nil {
 			return nil, err
 		}
-		if err := write.guard.CheckAttempt(ctx); err != nil {
+		if snapshot, err = o.chooseSnapshot(ctx, write, snapshot); err != nil {
 			return nil, err
-		}
-		if write.guard.HasStalled() {
-			snapshot = cmp.Or(write.knownVersion, snapshot)
 		}
 		id := keyspace.FormatGeneratedID(snapshot, rand.Uint32(), rand.Uint64())
 		header.Set(transactionIDHeader, id)
-		outcome, err := o.obtainOutcome(ctx, &quirev1.CommitRequest{Id: id, Snapshot: snapshot, Reads: reads, Writes: write.writes})
+		response, err := o.obtainOutcome(ctx, &quirev1.CommitRequest{Id: id, Snapshot: snapshot, Reads: reads, Writes: write.writes, TurnTicket: turnTicket})
+		outcome := response.GetOutcome()
+		turnTicket = 0
 		switch {
 		case err != nil || outcome.Committed:
 			return outcome, err
@@ -194,18 +201,23 @@ func (o *objectServer) commitWrite(ctx context.Context, header http.Header, writ
 			return nil, errcode.New(errcode.UploadExpired, "the lease of the body expired before the commit; send it again")
 		case time.Now().After(deadline):
 			return nil, errcode.New(errcode.Aborted, "every attempt within %v was aborted, the last with the reason %s", retryTimeout, outcome.Reason)
+		case response.Contention != nil:
+			// Without turns the node with the shortest commits would win every conflict. They are advisory.
+			if turn, err := o.takeTurn(ctx, &quirev1.TakeTurnRequest{Name: response.Contention.Name, HoldMs: turnHoldMs}); err == nil {
+				turnTicket = turn.Ticket
+			}
 		}
 	}
 }
 
 // obtainOutcome resends request until it is decided. Once a send may have taken effect, no later
 // refusal proves that the transaction did not commit.
-func (o *objectServer) obtainOutcome(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.Outcome, error) {
+func (o *objectServer) obtainOutcome(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	hasUnknownEffect := false
 	for deadline := time.Now().Add(retryTimeout); ; {
 		response, err := o.commit(ctx, request)
 		if err == nil {
-			return response.Outcome, nil
+			return response, nil
 		}
 		isUnknown := errcode.Has(err, errcode.OutcomeUnknown) || errcode.From(err).Code == errcode.Internal
 		hasUnknownEffect = hasUnknownEffect || isUnknown

@@ -7,5 +7,5 @@
 // snapshot, every write that it makes later either follows the commit or aborts it.
 //
 // A partition or a proxy can hide a disconnect. So a request that has stalled also gives way to every
-// concurrent write of its keys. No decision uses a wall clock.
+// concurrent write of its keys, except those that reached its gateway first. No decision uses a wall clock.
 package latewrite

@@ -14,39 +14,54 @@ const DefaultStallThreshold = time.Second
 
 // Guard holds the state of one request. It is not safe for concurrent use.
 type Guard struct {
-	// Connection is that of the caller, or nil if it is unknown.
-	Connection     net.Conn
-	StallThreshold time.Duration
+	connection     net.Conn
+	stallThreshold time.Duration
 
-	stepStartTime            time.Time
-	hasStalled, hasAttempted bool
+	stepStartTime time.Time
+	hasStalled    bool
+	// callerWaitDuration is the total of the waits for the caller since the last stall.
+	callerWaitDuration time.Duration
+	knownVersion       uint64
 }
 
-// BeginStep is called when the request arrives, and after each wait for the caller, which is no stall.
-func (g *Guard) BeginStep() { g.stepStartTime = time.Now() }
-
-// EndStep records whether the current step has stalled, and begins the next.
-func (g *Guard) EndStep() {
-	g.hasStalled = g.hasStalled || time.Since(g.stepStartTime) > g.StallThreshold
-	g.BeginStep()
+// NewGuard returns the guard of a request that began at arrivalTime. connection is that of the caller, or nil if it is unknown,
+// and knownVersion was committed by then, or is 0.
+func NewGuard(connection net.Conn, stallThreshold time.Duration, arrivalTime time.Time, knownVersion uint64) *Guard {
+	return &Guard{connection: connection, stallThreshold: stallThreshold, stepStartTime: arrivalTime, knownVersion: knownVersion}
 }
 
-// CheckAttempt returns Unavailable if an attempt that has taken its snapshot must not commit.
-func (g *Guard) CheckAttempt(ctx context.Context) error {
-	if ctx.Err() != nil || isDisconnected(g.Connection) {
+// endStep records whether the current step has stalled, begins the next, and returns the duration.
+func (g *Guard) endStep() time.Duration {
+	duration := time.Since(g.stepStartTime)
+	if g.stepStartTime = g.stepStartTime.Add(duration); duration > g.stallThreshold {
+		g.hasStalled, g.callerWaitDuration = true, 0
+	}
+	return duration
+}
+
+// GetKnownVersion returns the version through which the request may replace every write of its keys.
+func (g *Guard) GetKnownVersion() uint64 { return g.knownVersion }
+
+// ObserveVersion advances the known version to the committed version, unless the request has stalled.
+func (g *Guard) ObserveVersion(version uint64) {
+	if !g.hasStalled && time.Since(g.stepStartTime) <= g.stallThreshold {
+		g.ConfirmVersion(version)
+	}
+}
+
+// ConfirmVersion advances the known version to version, through which no key of the request has a newer write.
+func (g *Guard) ConfirmVersion(version uint64) { g.knownVersion = max(g.knownVersion, version) }
+
+// CheckAttempt returns Unavailable if an attempt that has taken snapshot must not commit. Otherwise the
+// attempt may commit at snapshot if GetKnownVersion has reached it.
+func (g *Guard) CheckAttempt(ctx context.Context, snapshot uint64) error {
+	if ctx.Err() != nil || isDisconnected(g.connection) {
 		return errcode.New(errcode.Unavailable, "the write was not committed, because the caller has closed the connection or the request has timed out")
 	}
-	// A previous attempt was aborted.
-	if g.EndStep(); g.hasStalled && g.hasAttempted {
-		return errcode.New(errcode.Unavailable, "the write was not committed, because a newer one overtook it during a delay of over %v; send it again", g.StallThreshold)
-	}
-	g.hasAttempted = true
+	// The wait for the key and all attempts are one step, because a lost conflict is no progress.
+	g.ObserveVersion(snapshot)
 	return nil
 }
-
-// HasStalled reports whether the attempt that CheckAttempt has accepted took its snapshot late. It must
-// then commit at a version from before the stall instead, so that a newer write aborts it.
-func (g *Guard) HasStalled() bool { return g.hasStalled }
 
 // isDisconnected asks the kernel whether the peer has closed connection. Unlike a read, that also works
 // behind unread bytes, such as a TLS alert, and does not depend on when another goroutine runs.

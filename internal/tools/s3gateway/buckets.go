@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 )
 
 // A bucket exists while it has a record, or any key starts with "NAME/". The record is the hidden key
@@ -210,9 +212,31 @@ func (r *request) createBucket() error {
 // deleteBucket also aborts the bucket's multipart uploads.
 func (r *request) deleteBucket() error {
 	r.exchange.Status(http.StatusNoContent)
+	var bucketID string
+	err := r.commitBucketDeletion(func(currentID string) bool {
+		bucketID = currentID
+		return true
+	})
+	if !errors.Is(err, quire.ErrTooLarge) {
+		return err
+	}
+	// The bucket is empty, but has more hidden keys than one transaction can delete.
+	version, err := r.deleteReceipts()
+	if err != nil {
+		return err
+	}
+	// That delay is no stall, because the id protects a newer bucket of the same name.
+	r.guard = latewrite.NewGuard(r.wire.connection, r.server.stallThreshold, time.Now(), version)
+	return r.commitBucketDeletion(func(currentID string) bool { return currentID == bucketID })
+}
+
+// commitBucketDeletion returns NoSuchBucket unless acceptID returns true for the id of the bucket.
+func (r *request) commitBucketDeletion(acceptID func(bucketID string) bool) error {
 	return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
-		if _, err := r.readBucket(ctx, tx); err != nil {
+		if bucketID, err := r.readBucket(ctx, tx); err != nil {
 			return err
+		} else if !acceptID(bucketID) {
+			return r.newNoSuchBucketError()
 		}
 		for item, err := range tx.Scan(ctx, r.getBucketPrefix(), quire.Recursive()) {
 			if err != nil {

@@ -53,6 +53,7 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
+	r.queueWrite()
 	var source quire.ObjectInfo
 	version, err := r.commitTransaction(func(ctx context.Context, tx *quire.Tx) (err error) {
 		if source, err = tx.Stat(ctx, sourceKey); err != nil {

@@ -27,6 +27,8 @@ const (
 	dateIdentityName  = internalNamePrefix + "identity"
 	// openDateDuration is the second of a date, and one more for commits in flight and for clock skew.
 	openDateDuration = 2 * time.Second
+	// dateRecordTimeout bounds the delay of a read while commits are unavailable.
+	dateRecordTimeout = 2 * time.Second
 	// dateRecordRetention outlasts every commit that was stamped with the record's date.
 	dateRecordRetention     = time.Minute
 	maxDateRecordBatchCount = 500
@@ -115,7 +117,9 @@ func (r *request) recordOpenDates(keyPrefix string, objects ...*quire.ObjectInfo
 	if len(records) == 0 {
 		return
 	}
-	_, err := r.server.callers.root.Transact(r.ctx, func(tx *quire.Tx) error {
+	ctx, cancel := context.WithTimeout(r.ctx, dateRecordTimeout)
+	defer cancel()
+	_, err := r.server.callers.root.Transact(ctx, func(tx *quire.Tx) error {
 		for _, record := range records {
 			record.addPut(tx)
 		}

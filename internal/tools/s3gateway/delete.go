@@ -17,6 +17,7 @@ const maxDeleteCount = 1000
 func (r *request) deleteObject() error {
 	object := deletedObject{Key: r.key, Size: r.getHeader("X-Amz-If-Match-Size"), LastModifiedTime: r.getHeader("X-Amz-If-Match-Last-Modified-Time")}
 	object.conditions = r.parseConditions("")
+	r.queueWrite()
 	failures, err := r.deleteBatch([]deletedObject{object})
 	if err != nil {
 		return err
@@ -92,7 +93,10 @@ func parseDeletedObject(elements []element) (object deletedObject, err error) {
 
 // deleteBatch deletes, in one transaction, each of objects whose element of failures is nil.
 func (r *request) deleteBatch(objects []deletedObject) (failures []error, err error) {
-	failures = make([]error, len(objects))
+	failures, r.writtenKeys = make([]error, len(objects)), make([]string, len(objects))
+	for index, object := range objects {
+		r.writtenKeys[index] = r.getBucketPrefix() + object.Key
+	}
 	return failures, r.commitDeletes(func(ctx context.Context, tx *quire.Tx) error {
 		var keys []string
 		for index, object := range objects {

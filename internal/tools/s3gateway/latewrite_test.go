@@ -1,7 +1,10 @@
 package s3gateway_test
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -178,4 +181,32 @@ func TestPutThatStallsBeforeItsSnapshotUndoesNoDelete(t *testing.T) {
 	f.putNativeObjects("beta/key")
 	f.putObject("last", nil)
 	f.requireNativeKeys("acme/first", "acme/last", "acme/other", "beta/key")
+}
+
+func TestPutWithADelayedBodyUndoesNoNewerWrite(t *testing.T) {
+	f := startFixture(t)
+	f.config.StallThreshold = time.Nanosecond
+	f.putObject("key", []byte("old"))
+	f.startGateway()
+	f.refreshKnownVersion()
+	request := f.signPut(unsignedPayload, http.Header{})
+	request.Header.Set("Expect", "100-continue")
+	request.Body, request.ContentLength = io.NopCloser(strings.NewReader("late")), 4
+	var encoded bytes.Buffer
+	f.requireNoError(request.Write(&encoded))
+	connection, err := net.Dial("tcp", f.address)
+	f.requireNoError(err)
+	defer connection.Close()
+	responses := bufio.NewReader(connection)
+	requireStatus := func(data []byte, expected int) {
+		f.requireNoError(discardResult(connection.Write(data)))
+		response, err := http.ReadResponse(responses, request)
+		f.requireNoError(err)
+		defer response.Body.Close()
+		f.requireEqual("the status", response.StatusCode, expected)
+	}
+	requireStatus(encoded.Next(encoded.Len()-4), http.StatusContinue)
+	f.putObject("key", []byte("new"))
+	requireStatus(encoded.Bytes(), http.StatusServiceUnavailable)
+	f.requireBody(newGetInput("key"), []byte("new"))
 }

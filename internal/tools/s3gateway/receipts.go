@@ -82,3 +82,26 @@ func (p expiryPass) examineReceipts(ctx context.Context, keys []string) error {
 	}
 	return err
 }
+
+// deleteReceipts deletes the receipts of the bucket in batches, and returns the version of the last.
+func (r *request) deleteReceipts() (version quire.Version, err error) {
+	for start := r.getBucketRecordKey(); start != ""; {
+		page, err := r.client.List(r.ctx, r.getBucketRecordKey(), quire.Recursive(), quire.StartingAt(start), quire.WithLimit(maxReceiptBatchCount))
+		if err != nil {
+			return 0, err
+		}
+		result, err := r.client.Transact(r.ctx, func(tx *quire.Tx) error {
+			for _, entry := range page.Entries {
+				if _, _, isReceipt := parseStateKey(entry.Key, receiptsDirectory); isReceipt {
+					tx.Delete(entry.Key)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+		start, version = page.NextStart, max(version, result.Version)
+	}
+	return version, nil
+}

@@ -41,8 +41,10 @@ type request struct {
 	resources   resources
 	// guard is nil for the expiry of uploads, which has no caller.
 	guard *latewrite.Guard
-	// knownVersion was committed while the caller was still waiting.
-	knownVersion quire.Version
+	// writtenKeys are those that the request replaces or deletes for its caller. It is nil for an operation on a bucket.
+	writtenKeys []string
+	// isQueued is set if the request waits for this gateway's earlier writes of its only written key.
+	isQueued bool
 }
 
 func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *request {
@@ -50,9 +52,8 @@ func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *reques
 		ctx: ctx, server: server, exchange: exchange, wire: newWireReader(exchange), startTime: time.Now(),
 		id: strconv.FormatUint(rand.Uint64(), 16), resources: resources{server: server},
 	}
-	r.guard = &latewrite.Guard{Connection: r.wire.connection, StallThreshold: server.stallThreshold}
-	r.guard.BeginStep()
-	r.knownVersion = server.knownVersion.Load()
+	arrivalTime, knownVersion := parseArrival(r.getHeader(arrivalHeader))
+	r.guard = latewrite.NewGuard(r.wire.connection, server.stallThreshold, arrivalTime, knownVersion)
 	// SDKs take the names of metadata from the headers, with their case.
 	exchange.Response().Header.DisableNormalizing()
 	exchange.Response().Header.SetNoDefaultContentType(true)

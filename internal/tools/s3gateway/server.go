@@ -60,6 +60,7 @@ type Server struct {
 	recordedDates     dateCache
 	// knownVersion is a committed version that the gateway has seen recently.
 	knownVersion atomic.Uint64
+	writeLocks   latewrite.KeyLocks
 	queues
 	// unusedRoot is the built-in account that versitygw requires. Nobody knows its keys.
 	unusedRoot middlewares.RootUserConfig
@@ -112,6 +113,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ReadTimeout: idleTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout,
 		ErrorHandler: sendProtocolError,
 	})
+	app.Server().HeaderReceived = s.recordArrival
 	app.Use(func(exchange fiber.Ctx) error {
 		s.serveRequest(requestsCtx, exchange)
 		return nil

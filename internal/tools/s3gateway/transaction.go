@@ -5,17 +5,18 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 )
 
 // transactionTimeout bounds the retries after conflicts.
 const transactionTimeout = 30 * time.Second
-
-const versionSampleInterval = 3 * time.Second
 
 var errStalled = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The write was delayed, and a newer one may have overtaken it. Send it again.")
 
@@ -30,21 +31,45 @@ func (r *request) runTransaction(function transactionFunc) error {
 
 // commitTransaction is runTransaction with the version of the commit.
 func (r *request) commitTransaction(function transactionFunc) (quire.Version, error) {
+	var committedVersion quire.Version
+	if r.isQueued {
+		unlock, err := r.server.writeLocks.LockKey(r.ctx, r.writtenKeys[0], r.guard, transactionTimeout)
+		if err != nil {
+			return 0, newUnavailableError(err)
+		}
+		defer func() { unlock(committedVersion) }()
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, transactionTimeout)
 	defer cancel()
-	result, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
-		if err := function(ctx, tx); err != nil || r.guard == nil {
-			return err
+	for {
+		result, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
+			if err := function(ctx, tx); err != nil || r.guard == nil {
+				return err
+			}
+			return r.checkAttempt(ctx, tx)
+		})
+		if errors.Is(err, errStalled) {
+			result, err = r.commitAtKnownVersion(ctx, function)
 		}
-		return r.checkAttempt(ctx, tx)
-	})
-	if errors.Is(err, errStalled) {
-		result, err = r.commitAtKnownVersion(ctx, function)
+		if errors.Is(err, errStalled) && r.advanceKnownVersion(ctx) {
+			continue
+		}
+		if err == nil {
+			if r.server.knownVersion.Store(result.Version); result.ID != "" {
+				committedVersion = result.Version
+			}
+		}
+		return result.Version, err
 	}
-	if err == nil {
-		r.server.knownVersion.Store(result.Version)
-	}
-	return result.Version, err
+}
+
+// queueWrite makes the transactions of the request wait for this gateway's earlier writes of its object.
+func (r *request) queueWrite() {
+	r.writtenKeys, r.isQueued = []string{r.getObjectKey()}, true
+}
+
+func newUnavailableError(cause error) error {
+	return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "%s", errcode.From(cause).Message)
 }
 
 func (r *request) checkAttempt(ctx context.Context, tx *quire.Tx) error {
@@ -53,18 +78,18 @@ func (r *request) checkAttempt(ctx context.Context, tx *quire.Tx) error {
 		return err
 	}
 	r.server.knownVersion.Store(snapshot)
-	if err := r.guard.CheckAttempt(ctx); err != nil {
-		return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "%s", errcode.From(err).Message)
+	if err := r.guard.CheckAttempt(ctx, snapshot); err != nil {
+		return newUnavailableError(err)
 	}
-	if r.guard.HasStalled() && r.knownVersion < snapshot {
+	if r.guard.GetKnownVersion() < snapshot {
 		return errStalled
 	}
 	return nil
 }
 
-// commitAtKnownVersion makes one attempt, which aborts if its keys were written since the request arrived.
+// commitAtKnownVersion makes one attempt, which aborts if its keys were written since the request stalled.
 func (r *request) commitAtKnownVersion(ctx context.Context, function transactionFunc) (quire.Result, error) {
-	tx := r.client.Begin(quire.AtSnapshot(r.knownVersion))
+	tx := r.client.Begin(quire.AtSnapshot(r.guard.GetKnownVersion()))
 	defer tx.Rollback()
 	if function(ctx, tx) != nil {
 		return quire.Result{}, errStalled
@@ -77,38 +102,49 @@ func (r *request) commitAtKnownVersion(ctx context.Context, function transaction
 	return result, err
 }
 
-// trackedReader reads a body for a write. A wait for source is no stall, and a gap between two reads may be one.
-type trackedReader struct {
-	request *request
-	source  io.Reader
-	// sampledVersion, unless it is 0, was the latest at sampleTime.
-	sampledVersion quire.Version
-	sampleTime     time.Time
-}
-
-func (r *request) trackProgress(source io.Reader) io.Reader {
-	return &trackedReader{request: r, source: source, sampleTime: time.Now()}
-}
-
-// Read keeps the request's knownVersion within the conflict window. It uses a sample only after the transfer
-// has continued for another interval, in which a disconnect before the sample would have shown.
-func (t *trackedReader) Read(buffer []byte) (int, error) {
-	r := t.request
-	if time.Since(t.sampleTime) > versionSampleInterval {
-		r.knownVersion = max(r.knownVersion, t.sampledVersion)
-		if results, err := r.client.Read(r.ctx, quire.Reads{}); err == nil {
-			t.sampledVersion = results.Version
-		}
-		t.sampleTime = time.Now()
+// advanceKnownVersion reports whether the change journal shows no write of r.writtenKeys after the known version,
+// which then advances. That version may have left the conflict window, or another key may have caused a conflict.
+func (r *request) advanceKnownVersion(ctx context.Context) bool {
+	if len(r.writtenKeys) == 0 || r.guard.GetKnownVersion() == 0 {
+		return false
 	}
-	r.guard.EndStep()
-	defer r.guard.BeginStep()
-	return t.source.Read(buffer)
+	latest, err := r.client.Read(ctx, quire.Reads{})
+	if err != nil {
+		return false
+	}
+	keys := slices.Sorted(slices.Values(r.writtenKeys))
+	prefix := keys[0]
+	if !strings.HasPrefix(keys[len(keys)-1], prefix) {
+		prefix = r.getUploadScope()
+	}
+	for event, err := range r.client.Watch(ctx, prefix, quire.AfterVersion(r.guard.GetKnownVersion()), quire.WithProgressEvents()) {
+		if err != nil || slices.ContainsFunc(event.Changes, func(change quire.Change) bool {
+			_, isWritten := slices.BinarySearch(keys, change.Key)
+			return isWritten
+		}) {
+			break
+		}
+		if event.Version >= latest.Version {
+			r.guard.ConfirmVersion(event.Version)
+			return true
+		}
+	}
+	return false
 }
 
-// observeSnapshot advances r.knownVersion to the snapshot of a read that tx has made, unless it came late.
+// trackProgress reports the reads of source, which is the request's body if isFromCaller, to the guard.
+func (r *request) trackProgress(source io.Reader, isFromCaller bool) io.Reader {
+	return &latewrite.Reader{Guard: r.guard, Source: source, IsFromCaller: isFromCaller, GetVersion: func() quire.Version {
+		if results, err := r.client.Read(r.ctx, quire.Reads{}); err == nil {
+			return results.Version
+		}
+		return 0
+	}}
+}
+
+// observeSnapshot reports the snapshot of a read that tx has made to the guard.
 func (r *request) observeSnapshot(tx *quire.Tx) {
-	if snapshot := keyspace.GetEmbeddedSnapshot(tx.ID()); time.Since(r.startTime) < r.server.stallThreshold {
-		r.knownVersion = max(r.knownVersion, snapshot)
+	if r.guard != nil {
+		r.guard.ObserveVersion(keyspace.GetEmbeddedSnapshot(tx.ID()))
 	}
 }

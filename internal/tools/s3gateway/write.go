@@ -24,6 +24,7 @@ func (r *request) findTarget() (writeTarget, error) {
 		// The cluster would refuse only the commit, after the whole upload.
 		return writeTarget{}, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
+	r.writtenKeys = []string{r.getObjectKey()}
 	bucketID, err := r.findBucket()
 	return writeTarget{request: r, key: r.getObjectKey(), conditions: r.parseConditions(""), bucketID: bucketID}, err
 }
@@ -105,6 +106,7 @@ func (r *request) putObject() error {
 			return err
 		}
 	}
+	r.queueWrite()
 	return r.commitPayload(source, target.key, stored, func(ctx context.Context, tx *quire.Tx) error {
 		return target.prepareWrite(ctx, tx, stored.metadata)
 	})
@@ -130,6 +132,7 @@ func (r *request) storeBody(source *payload, key string, stored attributes, prep
 		return digests{}, err
 	}
 	defer body.upload.Release()
+	r.writtenKeys = []string{key}
 	return body.digests, r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
 		if err := prepare(ctx, tx); err != nil {
 			return err
