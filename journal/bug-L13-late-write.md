@@ -29,6 +29,7 @@ Rejected:
 
 A request that is delayed before it reaches the gateway, and whose disconnect stays hidden, still looks like a new one.
 The Go client's `Put` and `Delete`, JSON commits and `txn` stay blind, since their callers have an id to resolve.
+[A second test](bug-L13-stalls-and-false-refusals.md) found gaps in this fix. That entry also says why these two limits remain.
 
 ## Tests
 

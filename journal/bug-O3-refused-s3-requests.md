@@ -16,4 +16,4 @@ Still open, so the reproduction script `s3-refuses-valid-requests` fails. Each r
 - A signature with only an HTTP `Date` header, which the signature library cannot parse. Send `x-amz-date`, as the SDKs do.
 - A put with `Transfer-Encoding: chunked` and no length, since buffers are reserved by size. Send `Content-Length`, or use `aws-chunked`.
 
-`TestKnownIssueChunkedPutWithoutALength` shows the last.
+`TestKnownIssuePresignedURLOfSignatureVersion2`, `TestKnownIssueSignatureWithOnlyADateHeader` and `TestKnownIssueChunkedPutWithoutALength` show them.

@@ -19,4 +19,5 @@ The reproduction script `s3-date-conditions-miss-change` passes in both variants
 
 Cost: one commit for the first read, listing or copy result of a new object at each gateway, and one read for a date condition that passes.
 Dates come from wall clocks, so a native write that is stamped over a second in the past, by a slow clock or a delayed commit, is detected only within the read window.
+`TestKnownIssueNativeWriteWithAnEarlierDate` shows that.
 Backups at first lacked the records: see [that bug](bug-restore-and-hidden-records.md).

@@ -11,3 +11,4 @@ types would have missed the commonest change, from `application/octet-stream` to
 
 Cost: a HEAD, a large or conditional GET and a write with an ETag condition read the start of such a body, and fail if it is
 unavailable. The affected old objects get a new ETag once, as does one whose type a later release detects differently.
+[A later fix](bug-L13-stalls-and-false-refusals.md) reduced both costs.

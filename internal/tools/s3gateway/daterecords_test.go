@@ -1,6 +1,7 @@
 package s3gateway
 
 import (
+	"crypto/sha256"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,4 +108,37 @@ func TestRestoreKeepsTheDateOfAReplacedVersion(t *testing.T) {
 func TestKnownIssueDateOfAVersionThatARestoreDropped(t *testing.T) {
 	knownissue.ExpectFailure(t, "false with error <nil>")
 	synctest.Test(t, func(t *testing.T) { checkSharedDateAfterRestore(t, "first") })
+}
+
+// The stated change time stands for a node whose clock is 5 s slow.
+func TestKnownIssueNativeWriteWithAnEarlierDate(t *testing.T) {
+	knownissue.ExpectFailure(t, "counts as unmodified")
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		server, err := Connect(ctx, Config{Cluster: cluster.GetClientConfig()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer server.Close()
+		r := &request{ctx: ctx, server: server, client: cluster.Connect()}
+		putObject := func(body string, options ...quire.PutOption) quire.ObjectInfo {
+			_, putErr := r.client.Put(ctx, "acme/key", []byte(body), options...)
+			info, err := r.client.Stat(ctx, "acme/key")
+			if putErr != nil || err != nil {
+				t.Fatal(putErr, err)
+			}
+			return info
+		}
+		first := putObject("first")
+		time.Sleep(5 * time.Second)
+		r.startTime = time.Now()
+		r.recordOpenDates("", &first)
+		second := putObject("second", quire.RestoreAttributes(first), quire.WithSHA256(sha256.Sum256([]byte("second"))))
+		time.Sleep(4 * time.Minute)
+		if isModified, err := r.isModifiedSince(&second, getLastModified(&first)); err != nil {
+			t.Fatal(err)
+		} else if !isModified {
+			t.Error("the second version counts as unmodified since the date of the first")
+		}
+	})
 }

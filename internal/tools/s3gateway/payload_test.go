@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/hmac"
+	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -14,6 +15,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -169,4 +171,43 @@ func TestKnownIssueChunkedPutWithoutALength(t *testing.T) {
 	f.requireNoError(err)
 	defer response.Body.Close()
 	f.requireEqual("the status of the chunked put", response.StatusCode, http.StatusOK)
+}
+
+func (f *fixture) requireAcceptedSignature(request *http.Request) {
+	response, err := f.httpClient.Do(request)
+	f.requireNoError(err)
+	defer response.Body.Close()
+	f.requireEqual("the status of the signed request", response.StatusCode, http.StatusOK)
+}
+
+func TestKnownIssuePresignedURLOfSignatureVersion2(t *testing.T) {
+	knownissue.ExpectFailure(t, "the status of the signed request")
+	f := startFixture(t)
+	f.putObject("key", nil)
+	expiry, signature := fmt.Sprint(time.Now().Add(time.Hour).Unix()), hmac.New(sha1.New, []byte(f.token.Secret))
+	signature.Write([]byte("GET\n\n\n" + expiry + "\n/acme/key"))
+	query := url.Values{"AWSAccessKeyId": {f.token.AccessKeyID}, "Expires": {expiry}, "Signature": {base64.StdEncoding.EncodeToString(signature.Sum(nil))}}
+	request, err := http.NewRequest(http.MethodGet, f.url+"/acme/key?"+query.Encode(), nil)
+	f.requireNoError(err)
+	f.requireAcceptedSignature(request)
+}
+
+func TestKnownIssueSignatureWithOnlyADateHeader(t *testing.T) {
+	knownissue.ExpectFailure(t, "the status of the signed request")
+	f := startFixture(t)
+	f.putObject("key", nil)
+	now := time.Now().UTC()
+	date, scope, names := now.Format(http.TimeFormat), now.Format("20060102/")+signingRegion+"/s3/aws4_request", "date;host;x-amz-content-sha256"
+	canonical := fmt.Appendf(nil, "GET\n/acme/key\n\ndate:%s\nhost:%s\nx-amz-content-sha256:%s\n\n%s\n%[3]s", date, f.address, unsignedPayload, names)
+	signature := []byte("AWS4" + f.token.Secret)
+	for _, input := range append(strings.Split(scope, "/"), fmt.Sprintf("AWS4-HMAC-SHA256\n%s\n%s\n%x", now.Format("20060102T150405Z"), scope, sha256.Sum256(canonical))) {
+		digest := hmac.New(sha256.New, signature)
+		digest.Write([]byte(input))
+		signature = digest.Sum(nil)
+	}
+	request, err := http.NewRequest(http.MethodGet, f.url+"/acme/key", nil)
+	f.requireNoError(err)
+	request.Header = http.Header{"Date": {date}, "X-Amz-Content-Sha256": {unsignedPayload}}
+	request.Header.Set("Authorization", fmt.Sprintf("AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature=%x", f.token.AccessKeyID, scope, names, signature))
+	f.requireAcceptedSignature(request)
 }

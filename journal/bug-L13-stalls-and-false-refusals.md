@@ -1,0 +1,46 @@
+# The guard against late writes missed stalls, and refused valid writes
+
+A model-made test of the connectors found five defects in the fixes of [late writes](bug-L13-late-write.md),
+[completions](bug-W7-resent-completion.md) and [ETags](bug-W9-if-match-old-type.md). The last two rows come from reading the code.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Behind a proxy, an abandoned put or completion replaced a newer put | No time inside a read of the body counted as a stall, also if the source was the cluster | `latewrite.Reader` counts every read. A stall freezes the known version, and ends only after 3 s of short waits for the caller | `TestPutWithADelayedBodyUndoesNoNewerWrite` (HTTP and S3), `TestOnlyACallerThatStillSendsEndsAStall` |
+| On a slow link, a put of a new key got 503 | Its known version had left the conflict window | The change journal then shows whether its keys were written | `TestStalledPutOutlastsTheConflictWindow`, `TestStalledWriteOutlastsTheConflictWindow` |
+| Concurrent puts of one key got 503 | A queued write gave way to those ahead of it, and nodes took no turns | It may replace what reached its gateway first. S3 has the same queue. An HTTP write takes a turn after a conflict | `TestQueueOfOneKeyIsNoStall`, `TestNoNodeLosesEveryConflictOnOneKey`, `TestQueuedWriteReplacesOnlyEarlierArrivals` |
+| An empty bucket with 100,000 receipts could not be deleted | One transaction deleted them all | If that is too large, they are deleted in batches first | `TestBucketWithMoreReceiptsThanATransactionHoldsIsDeleted` |
+| The upgrade changed the ETag of some mails and RTF files | A type counted as stated once the detector had changed | The standard library's result counts as detected too, and so does plain text for a mail or RTF | `TestETagIgnoresATypeThatAnEarlierReleaseDetected` |
+| An S3 read waited for the commit of a date record | It had no timeout of its own | After 2 s the response has the second before | `TestDateRecordHasATimeout` |
+| HEAD failed while a chunk was unavailable | The ETag needs the start of the body | After 2 s, a HEAD or a range without an ETag condition omits the ETag | `TestHeadOmitsTheETagOfAnUnavailableBody` |
+
+One guess was wrong: counting the reads did not fix the S3 put. The HTTP server waits for the start of a body before it calls the
+handler, so the guard now starts when the header arrives.
+
+The reproduction scripts `stall-in-body-read-is-not-counted`, `slow-link-put-gets-false-503`, `receipts-block-bucket-deletion` and
+`upgrade-changes-etag` pass. `hot-key-puts-get-503` passes in seven of its eight loads. With 192 HTTP writers on three nodes,
+155 of 1,507 puts still got 503 (422 of 1,666 before).
+
+## What stays open
+
+**A write that has waited for over a second gets 503 if another gateway then writes its key.**
+`TestKnownIssueBurstOfPutsOfOneKeyThroughSeveralNodes` shows it. The other write may be that of the same caller, after a hidden
+disconnect. Telling them apart needs one order of arrival for all gateways. Send the write again, or send a hot key's writes to one gateway. Rejected:
+
+- Exempting the queue, or doing so while a fresh unconditional write is behind. The latter passed the script in one of two runs, but
+  an abandoned write could replace a newer one until that successor commits.
+- Success without effect. An HTTP response names a version, and the stored data does not say whether the newer write had a condition.
+
+**A request that is delayed as a whole before the gateway, with a hidden disconnect, commits.** No gateway can prevent that. Take one
+run in which the caller sent the request, timed out and wrote again, and another in which it wrote first and sent the request afterwards.
+The gateway gets the same bytes at the same times, and must commit in the second. HTTP requests have no date, and that of S3 may be 15 minutes off.
+
+**Blind native writes can commit late.** A gateway cannot tell those two runs apart either, but their callers can: resolving the id
+aborts a transaction that has not committed.
+
+An ETag condition on an object with a detected type still gets 503 while its first chunk is unavailable, since either answer could be
+wrong. A change by release 0.2.0 between two types that are both detected for one body, such as plain text and mail, keeps the ETag.
+
+## Cost
+
+A put whose caller pauses for over a second near the end of its body gets 503 if its key is written meanwhile. A stalled S3 write
+whose known version is too old takes about 2 s more, and one that has outlasted the journal's retention gets 503.
