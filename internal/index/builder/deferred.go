@@ -3,7 +3,9 @@ package builder
 import (
 	"cmp"
 	"context"
+	"hash/crc32"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -18,6 +20,11 @@ const (
 	// While the shared queue has over maxSharedBodyBytes of bodies, it takes none above maxSmallBodyBytes.
 	maxSharedBodyBytes = 32 << 20
 	maxSmallBodyBytes  = 16 << 10
+	// Once a lineage has maxTenantQueueCount queues, further tenants share overflowQueueCount others.
+	// That bounds the goroutines, and puts the documents of many small tenants into one segment.
+	maxTenantQueueCount   = 256
+	overflowQueueCount    = 16
+	maxOverflowQueueBytes = maxQueueBytes / 4 / overflowQueueCount
 )
 
 // isDeferred reports whether indexing the body of descriptor may take longer than a round.
@@ -35,7 +42,7 @@ type deferredDocuments struct {
 	// failed holds the documents for which an attempt has failed, and lastFailure the latest cause.
 	failed      *roaring.Bitmap
 	lastFailure error
-	// queues has an entry for each tenant with a running worker.
+	// queues has an entry for each result of selectQueueName with a running worker.
 	queues map[string]*tokenizerQueue
 	// queuedBytes is the sum of the byteCount of queues.
 	queuedBytes int
@@ -59,10 +66,22 @@ func (d *deferredDocuments) removeDocuments(documents *roaring.Bitmap) {
 	}
 }
 
+// selectQueueName returns tenant, or the name of an overflow queue, which lacks the final delimiter of a tenant.
+func (d *deferredDocuments) selectQueueName(tenant string) string {
+	if len(d.queues) < maxTenantQueueCount || d.queues[tenant] != nil {
+		return tenant
+	}
+	return strconv.Itoa(int(crc32.ChecksumIEEE([]byte(tenant)) % overflowQueueCount))
+}
+
 // hasCapacity gives the tenants equal shares of half of maxQueueBytes. The other half is for those that arrive later.
 func (d *deferredDocuments) hasCapacity(tenant string) bool {
-	queue := d.queues[tenant]
-	return d.queuedBytes < maxQueueBytes && (queue == nil || queue.byteCount < maxQueueBytes/2/len(d.queues))
+	name := d.selectQueueName(tenant)
+	queue, maxBytes := d.queues[name], maxQueueBytes/2/max(1, len(d.queues))
+	if name != tenant {
+		maxBytes = maxOverflowQueueBytes
+	}
+	return d.queuedBytes < maxQueueBytes && (queue == nil || queue.byteCount < maxBytes)
 }
 
 // deferJobLocked queues job for its tenant. It returns false if that queue is full.
@@ -72,7 +91,7 @@ func (l *lineage) deferJobLocked(job tokenizerJob) bool {
 	if !l.deferred.hasCapacity(job.tenant) {
 		return false
 	}
-	tenant := strings.Clone(job.tenant)
+	tenant := strings.Clone(l.deferred.selectQueueName(job.tenant))
 	queue := cmp.Or(l.deferred.queues[tenant], &tokenizerQueue{})
 	l.deferred.queues[tenant] = queue
 	l.deferred.queuedBytes += job.getQueueBytes()

@@ -75,3 +75,14 @@ func TestSlowBodiesDelayOnlySearchesOverTheirKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestDocumentsInOverflowQueuesAreIndexed(t *testing.T) {
+	runClusterTest(t, testcluster.Options{}, func(f *fixture) {
+		const tenantCount = 600
+		f.expectBudgetCount("", f.commit(func(tx *quire.Tx) {
+			for index := range tenantCount {
+				tx.Put(fmt.Sprint("acme", index, "/mail"), fmt.Appendf(nil, "From: %d\nTo: budget\n\n", index))
+			}
+		}), tenantCount)
+	})
+}

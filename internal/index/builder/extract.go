@@ -20,10 +20,15 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document 
 	}
 	descriptor, variant := &body.descriptor, extraction.GetVariant(&body.descriptor)
 	if !isStreamed(descriptor) {
-		if !extraction.IsPlainText(body.content, variant) {
+		switch {
+		case extraction.IsPlainText(body.content, variant):
+			text, textType := extraction.GetBufferedText(body.content, descriptor.ContentType)
+			writer.AddBytes(document, text, textType)
+		case extraction.IsBinary(body.content, variant):
+			writer.AddSkipped(document, string(extraction.NotText))
+		default:
 			return l.addExtractedText(ctx, writer, document, body.content, variant)
 		}
-		writer.AddBytes(document, body.content, extraction.GetBufferedTextType(body.content, descriptor.ContentType))
 		return nil
 	}
 	openBody := func() io.Reader {
@@ -34,11 +39,11 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document 
 	case err != nil:
 		return err
 	case extraction.IsPlainText(head, variant):
-		textType, err := extraction.GetPlainTextType(head, descriptor.ContentType, openBody)
+		text, textType, err := extraction.OpenPlainText(reader, head, descriptor.ContentType, openBody)
 		if err != nil {
 			return err
 		}
-		return l.addLongText(writer, document, reader, textType)
+		return l.addLongText(writer, document, text, textType)
 	case extraction.IsBinary(head, variant):
 		writer.AddSkipped(document, string(extraction.NotText))
 		return nil

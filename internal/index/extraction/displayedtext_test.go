@@ -66,15 +66,24 @@ func TestDocumentWithOmittedTextIsPartial(t *testing.T) {
 }
 
 func TestUTF8LabelOverridesOnlyAnOutdatedDeclaration(t *testing.T) {
-	for _, word := range []string{"Kündigung", "K\xfcndigung"} {
-		expectPhrase(t, "<html><meta charset=windows-1252>"+word, GetVariant(&object.Descriptor{ContentType: contenttype.HTML}), "kundigung")
-		body := []byte(`<?xml version="1.0" encoding="ISO-8859-1"?>` + word)
+	for _, test := range []struct{ charset, word, expected string }{
+		{"windows-1252", "Kündigung", "kundigung"},
+		{"ISO-8859-1", "Kündigung", "kundigung"},
+		{"windows-1252", "K\xfcndigung", "kundigung"},
+		{"ISO-8859-1", "K\xfcndigung", "kundigung"},
+		{"GBK", "学校", "校"},
+		{"GBK", "\xd1\xa7\xd0\xa3", "校"}, // These bytes are valid UTF-8 too.
+		{"GBK", "\xd6\xdc\xd0\xa1\xc6\xbd", "周"},
+	} {
+		expectPhrase(t, "<html><meta charset="+test.charset+">"+test.word, GetVariant(&object.Descriptor{ContentType: contenttype.HTML}), test.expected)
+		body := []byte(`<?xml version="1.0" encoding="` + test.charset + `"?>` + test.word)
 		for _, contentType := range []string{contenttype.XML, "application/xml;Charset=UTF-8"} {
-			if terms := analysis.ListTerms(body, GetBufferedTextType(body, contentType)); !slices.Contains(terms, "kundigung") {
-				t.Errorf("body %q of type %q has the terms %q, expected \"kundigung\"", body, contentType, terms)
+			if terms := analysis.ListTerms(GetBufferedText(body, contentType)); !slices.Contains(terms, test.expected) {
+				t.Errorf("body %q of type %q has the terms %q, expected %q", body, contentType, terms, test.expected)
 			}
 		}
 	}
+	expectTerms(t, []byte("<html><meta charset=UTF8>мир"), Variant{HasUTF8Label: true}, "мир")
 }
 
 // With quadratic work, either workbook exceeds the timeout of the test binary.

@@ -204,7 +204,7 @@ func FuzzExtractBody(f *testing.F) {
 		for _, body := range [][]byte{input, extractiontest.BuildZip("xl/workbook.xml", part, "xl/styles.xml", part, "xl/sharedStrings.xml", part, "xl/worksheets/a.xml", part)} {
 			var texts [2]bytes.Buffer
 			for index := range texts {
-				e := extractor{ctx: t.Context(), output: bufio.NewWriter(&texts[index]), budget: defaultBudget}
+				e := extractor{ctx: t.Context(), output: bufio.NewWriter(&texts[index]), budget: defaultBudget, alternativeTextBytes: defaultBudget.textBytes}
 				e.writeString(string(e.extractBody(body, Variant{})))
 				_ = e.output.Flush()
 			}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
@@ -30,6 +31,9 @@ type extractor struct {
 	ctx    context.Context
 	output *bufio.Writer
 	budget budget
+	// alternativeTextBytes replaces budget.textBytes while isAlternativeReading is set.
+	alternativeTextBytes int
+	isAlternativeReading bool
 	// nestingDepth counts the enclosing parts of mail.
 	nestingDepth int
 	// isPartial is set once the text of a part of the document has been omitted.
@@ -55,7 +59,7 @@ func writeTextWithBudget(ctx context.Context, output io.Writer, body []byte, var
 			err = Damaged
 		}
 	}()
-	e := extractor{ctx: ctx, output: bufio.NewWriter(output), budget: limits}
+	e := extractor{ctx: ctx, output: bufio.NewWriter(output), budget: limits, alternativeTextBytes: limits.textBytes}
 	reason := e.extractBody(body, variant)
 	if e.isPartial {
 		reason = cmp.Or(reason, Partial)
@@ -113,6 +117,25 @@ func (e *extractor) writeString(text string) {
 	if e.chargeBytes(&e.budget.textBytes, len(text)) {
 		_, e.err = io.WriteString(e.getWriter(), text)
 	}
+}
+
+// writeAlternativeReading calls writeReading, which repeats text in another interpretation. Such readings share a
+// budget of their own. Exceeding it makes the document Partial, since its first reading is still valid.
+func (e *extractor) writeAlternativeReading(writeReading func()) {
+	if e.writeBreak(); e.err != nil {
+		return
+	}
+	if e.isAlternativeReading {
+		writeReading()
+		return
+	}
+	textBytes := e.budget.textBytes
+	e.budget.textBytes, e.isAlternativeReading = e.alternativeTextBytes, true
+	writeReading()
+	if e.budget.textBytes < 0 && errors.Is(e.err, TooLarge) {
+		e.err, e.isPartial = nil, true
+	}
+	e.budget.textBytes, e.alternativeTextBytes, e.isAlternativeReading = textBytes, e.budget.textBytes, false
 }
 
 // writeBreak separates two words.

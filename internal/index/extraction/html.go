@@ -23,18 +23,23 @@ func (e *extractor) extractHTML(body []byte, variant Variant) {
 	if charset == "" {
 		charset = cmp.Or(findMetaCharset(body[:min(len(body), maxMetaOffset)]), findXMLEncoding(body))
 		if charset != "" && variant.HasUTF8Label {
-			if isConfirmed, _ := confirmUTF8Label(bytes.NewReader(body)); isConfirmed { // A bytes.Reader does not fail.
-				charset = analysis.DefaultCharset
+			if isAmbiguous, _ := needsUTF8Reading(bytes.NewReader(body), charset); isAmbiguous { // A bytes.Reader does not fail.
+				e.writeHTMLReading(body, variant, analysis.DefaultCharset)
+				e.writeAlternativeReading(func() { e.writeHTMLReading(body, variant, charset) })
+				return
 			}
 		}
 	}
+	e.writeHTMLReading(body, variant, charset)
+}
+
+func (e *extractor) writeHTMLReading(body []byte, variant Variant, charset string) {
 	newTokenizer := func() *html.Tokenizer {
 		return html.NewTokenizer(analysis.NewDecodingReader(bytes.NewReader(body), charset))
 	}
 	isMailPart := e.nestingDepth > 0 && variant.IsHTML
 	if isHidden := e.writeVisibleText(newTokenizer()); isHidden || !isMailPart && startsWithFragment(newTokenizer()) {
-		e.writeBreak()
-		e.writeBytes(decodeText(body, charset))
+		e.writeAlternativeReading(func() { e.writeBytes(decodeText(body, charset)) })
 	}
 }
 

@@ -3,11 +3,11 @@ package extraction
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"io"
 	"mime"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/emersion/go-message"
 	"github.com/emersion/go-message/mail"
@@ -34,23 +34,27 @@ var transportFieldPrefixes = []string{
 	"x-", "arc-", "content-", "dkim-", "list-", "thread-", "received", "return-path", "authentication-results", "mime-version", "references", "in-reply-to",
 }
 
+// mailProgramFields tell a message from a memo or a YAML file, in which no field is a transport field.
+var mailProgramFields = []string{"Message-Id", "Mime-Version", "Content-Type", "Content-Transfer-Encoding", "Return-Path", "Delivered-To", "Dkim-Signature", "X-Mailer"}
+
 // extractMessage applies charset to the header fields, and to the text parts that declare none.
-func (e *extractor) extractMessage(encoded []byte, charset string) SkipReason {
-	// An unknown transfer encoding is an error with a usable entity.
-	if entity, _ := message.Read(bytes.NewReader(normalizeMessage(encoded))); entity != nil {
-		return e.extractEntity(entity, charset)
+// hasEnvelope is set if an mbox separator precedes encoded.
+func (e *extractor) extractMessage(encoded []byte, charset string, hasEnvelope bool) SkipReason {
+	if header, body, isValid := cutHeader(normalizeMessage(encoded)); isValid {
+		e.writeHeader(header, charset, hasEnvelope || slices.ContainsFunc(mailProgramFields, header.Has))
+		return e.extractEntity(header, body, charset)
 	}
 	e.writeUnparsedMail(encoded, charset) // The header is malformed, or the body is plain text that only starts like one.
 	return ""
 }
 
-func (e *extractor) writeHeader(header message.Header, charset string) {
+func (e *extractor) writeHeader(header message.Header, charset string, omitsTransportFields bool) {
 	wordDecoder := mime.WordDecoder{CharsetReader: message.CharsetReader}
 nextField:
 	for fields := header.Fields(); fields.Next(); {
 		name := strings.ToLower(fields.Key())
 		for _, prefix := range transportFieldPrefixes {
-			if strings.HasPrefix(name, prefix) {
+			if omitsTransportFields && strings.HasPrefix(name, prefix) {
 				continue nextField
 			}
 		}
@@ -67,36 +71,35 @@ nextField:
 
 // extractEntity returns Damaged if malformed MIME makes text of the message unreadable. It sets isPartial
 // for an unreadable attachment.
-func (e *extractor) extractEntity(entity *message.Entity, charset string) SkipReason {
+func (e *extractor) extractEntity(header message.Header, body []byte, charset string) SkipReason {
 	e.nestingDepth++
 	defer func() { e.nestingDepth-- }()
 	if e.nestingDepth > maxMailDepth {
 		e.err = TooLarge
 	}
-	if !e.chargeBytes(&e.budget.expandedBytes, partCostBytes) {
+	if !e.chargeBytes(&e.budget.expandedBytes, partCostBytes+len(body)) {
 		return ""
 	}
-	e.writeHeader(entity.Header, charset)
-	content, err := io.ReadAll(&chargingReader{extractor: e, source: entity.Body})
-	mediaType, parameters, _ := entity.Header.ContentType()
-	entity.Body = bytes.NewReader(content)
-	if parts := entity.MultipartReader(); parts != nil {
+	mediaType, parameters, _ := header.ContentType()
+	if strings.HasPrefix(mediaType, "multipart/") {
 		e.isPartial = e.isPartial || mediaType == "multipart/encrypted"
-		reason := e.extractMultipart(parts, charset)
-		e.writeTextOutsideParts(content, parameters["boundary"], charset)
-		return reason
+		return e.extractMultipart(body, parameters["boundary"], charset)
 	}
-	encoding := strings.ToLower(entity.Header.Get("Content-Transfer-Encoding"))
+	content, encoding := body, getTransferEncoding(header)
+	var err error
 	if encoding == "base64" || encoding == "quoted-printable" {
+		content, err = decodeTransferEncoding(body, encoding)
 		charset = "" // It describes the stored bytes, not the decoded ones.
 	}
 	variant := Variant{Charset: charset, IsText: strings.HasPrefix(mediaType, "text/"), IsHTML: mediaType == "text/html"}
-	if variant.IsText && parameters["charset"] != "" {
-		variant.Charset = analysis.DefaultCharset // go-message has decoded the part.
+	if declared := strings.ToLower(parameters["charset"]); variant.IsText && declared != "" {
+		if declared != "us-ascii" && declared != analysis.DefaultCharset && !isTranscoded(content, charset) {
+			content = decodeText(content, declared)
+		}
+		variant.Charset = analysis.DefaultCharset
 	}
 	e.extractPart(content, mediaType, variant)
-	// Without a final boundary the text is complete, unless it ends within a group of base64 digits.
-	isComplete := err == nil || errors.Is(err, io.ErrUnexpectedEOF) && encoding != "base64"
+	isComplete := err == nil
 	e.isPartial = e.isPartial || !isComplete || !slices.Contains(supportedEncodings, encoding)
 	// Invalid base64 is common, since mailing lists append a footer to it.
 	if variant.IsText && !isComplete && encoding != "base64" {
@@ -123,17 +126,34 @@ func (e *extractor) extractPart(content []byte, mediaType string, variant Varian
 	}
 }
 
-func (e *extractor) extractMultipart(parts message.MultipartReader, charset string) (reason SkipReason) {
-	for partCount := 0; e.err == nil; partCount++ {
-		switch part, err := parts.NextPart(); {
-		case part != nil:
-			reason = cmp.Or(e.extractEntity(part, charset), reason)
-		// Without a final boundary, go-message formats io.EOF into its error and does not wrap it.
-		case partCount > 0 && strings.HasSuffix(err.Error(), io.EOF.Error()):
-			return reason
-		default:
+// isTranscoded reports whether content was converted to UTF-8 with the enclosing text, which outdates the charset in its header.
+// ISO-2022-JP has only ASCII bytes, so a conversion leaves its escape sequences.
+func isTranscoded(content []byte, enclosingCharset string) bool {
+	return enclosingCharset == analysis.DefaultCharset && utf8.Valid(content) && !bytes.Contains(content, []byte("\x1b$"))
+}
+
+// extractMultipart also writes the epilogue, and the preamble if that has a damaged boundary.
+// Other preambles are a notice for programs without MIME support.
+func (e *extractor) extractMultipart(body []byte, boundary, charset string) (reason SkipReason) {
+	preamble, rest, delimiter := cutAtDelimiter(body, boundary)
+	if boundary == "" || !delimiter.startsPart {
+		return Damaged
+	}
+	for lineEnd := delimiter.lineEnd; delimiter.startsPart && e.err == nil; {
+		var part []byte
+		part, rest, delimiter = cutAtDelimiter(rest, boundary)
+		header, content, isValid := cutHeader(part)
+		if !isValid {
 			return Damaged
 		}
+		// Without a final delimiter, text counts as complete and base64 as truncated.
+		e.isPartial = e.isPartial || !delimiter.isFound && getTransferEncoding(header) == "base64"
+		e.writeHeader(header, charset, true)
+		reason = cmp.Or(e.extractEntity(header, bytes.TrimSuffix(content, lineEnd), charset), reason)
 	}
+	if preamble = bytes.TrimSpace(preamble); partSyntax.Match(preamble) {
+		e.writeUnparsedMail(preamble, charset)
+	}
+	e.writeUnparsedMail(rest, charset)
 	return reason
 }

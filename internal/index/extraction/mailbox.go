@@ -9,8 +9,9 @@ import (
 
 var (
 	nonBreakingSpace = []byte("\u00a0")
-	// datedSeparator matches a line with a time and a year, and the name of a field in the next line.
-	datedSeparator = regexp.MustCompile(`^[^\r\n]*\d:\d\d[^\r\n]*\d{4}[^\r\n]*(\r*\n|\r)[\w-]+:`)
+	// envelopeLine matches "From", an address and a weekday, and then only the rest of an asctime date, with any time zone.
+	envelopeLine = regexp.MustCompile(`^From\s+\S+\s+(Mon|Tue|Wed|Thu|Fri|Sat|Sun)(\s+[A-Z][a-z]{2}\s+\d+\s+\d+:[\d:]+(\s+([A-Z]{1,5}|[+-]?\d+)){1,3})?\s*$`)
+	fieldStart   = regexp.MustCompile(`^[\w-]+:`)
 )
 
 // extractMailbox extracts one message, or each message of an mbox file.
@@ -18,23 +19,27 @@ func (e *extractor) extractMailbox(body []byte, charset string) SkipReason {
 	body, charset = applyByteOrderMark(body, charset)
 	if !contenttype.HasMailboxSeparator(body) {
 		if e.nestingDepth == 0 {
-			return e.extractMessage(body, charset)
+			return e.extractMessage(body, charset, false)
 		}
-		e.extractEnclosedMessage(body, charset)
+		e.extractEnclosedMessage(body, charset, false)
 		return ""
 	}
 	for len(body) > 0 && e.err == nil {
-		_, body = contenttype.CutLine(body)
-		end := findMessageEnd(body)
-		e.extractEnclosedMessage(body[:end], charset)
-		body = body[end:]
+		line, rest := contenttype.CutLine(body)
+		hasEnvelope := isEnvelopeLine(line)
+		if !hasEnvelope {
+			e.writeUnparsedMail(line, charset)
+		}
+		end := findMessageEnd(rest)
+		e.extractEnclosedMessage(rest[:end], charset, hasEnvelope)
+		body = rest[end:]
 	}
 	return ""
 }
 
 // extractEnclosedMessage writes a damaged message as plain text, since its reason would exclude the rest of the body.
-func (e *extractor) extractEnclosedMessage(encoded []byte, charset string) {
-	if e.extractMessage(encoded, charset) != "" {
+func (e *extractor) extractEnclosedMessage(encoded []byte, charset string, hasEnvelope bool) {
+	if e.extractMessage(encoded, charset, hasEnvelope) != "" {
 		e.isPartial = true
 		e.writeUnparsedMail(encoded, charset)
 	}
@@ -52,8 +57,15 @@ func findMessageEnd(mailbox []byte) int {
 
 // startsMessage requires a header after the separator, since not every program escapes a line of text that starts with "From".
 func startsMessage(text []byte) bool {
-	return contenttype.HasMailboxSeparator(text) &&
-		(contenttype.DetectType(text) == contenttype.Mail || datedSeparator.Match(text[:min(len(text), contenttype.HeadBytes)]))
+	if !contenttype.HasMailboxSeparator(text) {
+		return false
+	}
+	line, rest := contenttype.CutLine(text[:min(len(text), contenttype.HeadBytes)])
+	return contenttype.DetectType(text) == contenttype.Mail || isEnvelopeLine(line) && fieldStart.Match(rest)
+}
+
+func isEnvelopeLine(line []byte) bool {
+	return len(line) <= contenttype.HeadBytes && envelopeLine.Match(bytes.ReplaceAll(line, nonBreakingSpace, []byte(" ")))
 }
 
 // normalizeMessage undoes what editors and clipboards do to the syntax of a message: it ends each line with LF, and
@@ -63,7 +75,7 @@ func normalizeMessage(encoded []byte) []byte {
 	if bytes.IndexByte(encoded, 0) >= 0 {
 		return encoded
 	}
-	normalized := make([]byte, 0, len(encoded)+1)
+	original, normalized := encoded, make([]byte, 0, len(encoded)+1)
 	var line []byte
 	for isField, isContentField := false, false; len(encoded) > 0; {
 		line, encoded = contenttype.CutLine(encoded)
@@ -78,6 +90,9 @@ func normalizeMessage(encoded []byte) []byte {
 			line = bytes.ReplaceAll(line, nonBreakingSpace, []byte(" "))
 		}
 		normalized = append(append(normalized, line...), '\n')
+	}
+	if bytes.HasPrefix(normalized, original) && len(normalized) <= len(original)+1 {
+		return original // It lacks at most the final LF. Enclosed messages then share the memory of the outermost one.
 	}
 	return normalized
 }

@@ -29,26 +29,6 @@ func (e *extractor) writeUnparsedMail(source []byte, charset string) {
 	e.isPartial = e.isPartial || hasEncodedPart(source)
 }
 
-// writeTextOutsideParts writes the epilogue of a multipart body, and its preamble if that has a damaged boundary.
-// Other preambles are a notice for programs without MIME support.
-func (e *extractor) writeTextOutsideParts(body []byte, boundary, charset string) {
-	delimiter, offset, hasPart := []byte("--"+boundary), 0, false
-	for line := range bytes.Lines(body) {
-		suffix, isBoundary := bytes.CutPrefix(line, delimiter)
-		switch suffix = bytes.TrimSpace(suffix); {
-		case isBoundary && string(suffix) == "--":
-			e.writeUnparsedMail(body[offset+len(line):], charset)
-			return
-		case isBoundary && len(suffix) == 0 && !hasPart:
-			hasPart = true
-			if preamble := bytes.TrimSpace(body[:offset]); partSyntax.Match(preamble) {
-				e.writeUnparsedMail(preamble, charset)
-			}
-		}
-		offset += len(line)
-	}
-}
-
 // isMediaOrSignature reports whether a part that is NotText has no text to lose, unlike an archive or an encrypted message.
 func isMediaOrSignature(declaredType string, content []byte) bool {
 	return slices.ContainsFunc([]string{declaredType, contenttype.DetectType(content)}, func(mediaType string) bool {

@@ -18,6 +18,10 @@ const (
 	roleAside
 	// roleUnreadable stands for text in another format, which is not extracted.
 	roleUnreadable
+	// roleFloating positions the content of the element outside the line of its anchor.
+	roleFloating
+	// roleInlineBreak is roleBreak, except within a floating or hidden element.
+	roleInlineBreak
 )
 
 // getOfficeRole covers WordprocessingML and DrawingML, which split words over runs at will.
@@ -30,7 +34,9 @@ func getOfficeRole(localName string) elementRole {
 	case "p", "br", "cr", "tab", "ptab", "noBreakHyphen", "sym", "footnoteReference", "endnoteReference":
 		return roleBreak
 	case "txbxContent":
-		return roleAside
+		return roleAside | roleInlineBreak
+	case "anchor":
+		return roleFloating
 	case "altChunk", "OLEObject", "oleObj":
 		return roleUnreadable
 	case "Fallback", "moveFrom", "rt", "rPh": // Repeated content, and phonetic guides.
@@ -60,7 +66,7 @@ func getOpenDocumentRole(localName string) elementRole {
 // writeParts writes the text of the parts that match patterns, and returns a.reason.
 func (a *archive) writeParts(getRole func(localName string) elementRole, patterns ...string) SkipReason {
 	for _, pattern := range patterns {
-		textDepth, hiddenDepth, hasText := 0, 0, false
+		textDepth, hiddenDepth, floatingDepth, hasText := 0, 0, 0, false
 		applyTag := func(name xml.Name, depthChange int) {
 			role := getRole(name.Local)
 			if role&roleText != 0 {
@@ -68,6 +74,12 @@ func (a *archive) writeParts(getRole func(localName string) elementRole, pattern
 			}
 			if role&roleHidden != 0 {
 				hiddenDepth += depthChange
+			}
+			if role&roleFloating != 0 {
+				floatingDepth += depthChange
+			}
+			if role&roleInlineBreak != 0 && floatingDepth == 0 && hiddenDepth == 0 {
+				role |= roleBreak
 			}
 			if role&roleBreak != 0 && hasText {
 				a.writeBreak()

@@ -47,7 +47,7 @@ func (e *extractor) writePage(page pdfium.Page) {
 	defer e.closeAside()
 	e.writeString(page.Annotations)
 	if strings.Contains(page.Text, lineEndHyphen) {
-		e.writeHyphenatedReadings(page.Text)
+		e.writeAlternativeReading(func() { e.writeHyphenatedReadings(page.Text) })
 	}
 }
 

@@ -56,7 +56,7 @@ func (e *extractor) extractRTF(body []byte, charset string) SkipReason {
 	body, charset = applyByteOrderMark(body, charset)
 	reason, hasUnescapedText := e.parseRTF(body, charset)
 	if reason == "" && hasUnescapedText && charset == "" {
-		reason, _ = e.parseRTF(body, analysis.DefaultCharset)
+		e.writeAlternativeReading(func() { e.parseRTF(body, analysis.DefaultCharset) })
 	}
 	return reason
 }
@@ -185,7 +185,9 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 	case "par", "line", "tab", "cell", "nestcell", "row", "page", "sect", "column", "emspace", "enspace", "bullet", "qmspace":
 		p.addText("\n")
 	case "footnote", "annotation", "shptxt", "header", "headerl", "headerr", "headerf", "footer", "footerl", "footerr", "footerf":
-		p.flushText()
+		if p.flushText(); string(word) != "annotation" { // Only a comment is invisible at its anchor.
+			p.addText("\n")
+		}
 		p.openAside()
 		p.asideCount = len(p.asides.open)
 	case "deleted":

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/text/encoding/unicode"
-
 	"github.com/palisade-docs/quire/internal/index/analysis"
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
 )
@@ -34,10 +32,7 @@ func TestResavedFilesKeepTheirText(t *testing.T) {
 		"non-breaking spaces": strings.NewReplacer(" ", "\u00a0").Replace,
 		"byte order mark":     func(text string) string { return "\ufeff" + text },
 		"leading empty lines": func(text string) string { return "\r\n\n" + text },
-		"UTF-16": func(text string) string {
-			encoded, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
-			return encoded
-		},
+		"UTF-16":              encodeUTF16,
 	} {
 		t.Run(name, func(t *testing.T) {
 			expectTerms(t, []byte(convertText(message)), PlainVariant, messageTerms)

@@ -12,35 +12,44 @@ import (
 	"github.com/palisade-docs/quire/internal/index/analysis"
 )
 
-// GetPlainTextType returns the content type with which to tokenize a body for which IsPlainText holds:
-// contentType, unless the encoding in an XML declaration in head applies. openBody returns a reader of the whole body.
-func GetPlainTextType(head []byte, contentType string, openBody func() io.Reader) (string, error) {
+// OpenPlainText returns the input of the tokenizer and its content type, for a body for which IsPlainText holds.
+// head is the start of body, and reopenBody returns another reader of the whole body.
+func OpenPlainText(body io.Reader, head []byte, contentType string, reopenBody func() io.Reader) (text io.Reader, textType string, err error) {
 	declared := findXMLEncoding(head)
 	if declared == "" {
-		return contentType, nil
+		return body, contentType, nil
 	}
 	switch analysis.FindCharset(contentType) {
 	case "":
 	case analysis.DefaultCharset:
-		if isConfirmed, err := confirmUTF8Label(openBody()); isConfirmed || err != nil {
-			return contentType, err
+		if isAmbiguous, err := needsUTF8Reading(reopenBody(), declared); isAmbiguous || err != nil {
+			return io.MultiReader(body, strings.NewReader("\n"), analysis.NewDecodingReader(reopenBody(), declared)), contentType, err
 		}
 	default:
-		return contentType, nil
+		return body, contentType, nil
 	}
-	return "text/xml; charset=" + declared, nil
+	return body, "text/xml; charset=" + declared, nil
 }
 
-// GetBufferedTextType is GetPlainTextType for a body in memory.
-func GetBufferedTextType(body []byte, contentType string) string {
-	textType, _ := GetPlainTextType(body, contentType, func() io.Reader { return bytes.NewReader(body) }) // A bytes.Reader does not fail.
-	return textType
+// GetBufferedText is OpenPlainText for a body in memory.
+func GetBufferedText(body []byte, contentType string) (text []byte, textType string) {
+	if findXMLEncoding(body) == "" {
+		return body, contentType
+	}
+	openBody := func() io.Reader { return bytes.NewReader(body) }
+	reader, textType, _ := OpenPlainText(openBody(), body, contentType, openBody) // A bytes.Reader does not fail.
+	text, _ = io.ReadAll(reader)
+	return text, textType
 }
 
-// confirmUTF8Label decides between "charset=utf-8" in a content type and another encoding that body declares. The
-// label alone cannot: every detected HTML or XML type has it, and tools declare a detected type when they copy an object.
+// needsUTF8Reading reports whether a body with "charset=utf-8" in its content type is read as UTF-8 in addition to
+// declaredCharset, which body names. The label cannot decide between them, since every detected HTML or XML type has it.
+// Nor can the bytes, since text in a double-byte encoding may be valid UTF-8.
 // It holds if body has non-ASCII characters, and at least half of the first maxSampleCount are valid UTF-8.
-func confirmUTF8Label(body io.Reader) (bool, error) {
+func needsUTF8Reading(body io.Reader, declaredCharset string) (bool, error) {
+	if canonical := analysis.FindCharset("text/plain; charset=" + declaredCharset); canonical == "" || canonical == analysis.DefaultCharset {
+		return false, nil
+	}
 	const maxSampleCount = 1024
 	validCount, invalidCount := 0, 0
 	for reader := bufio.NewReader(body); validCount+invalidCount < maxSampleCount; {

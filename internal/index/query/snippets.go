@@ -107,7 +107,8 @@ func (b *snippetBuilder) buildSnippet(ctx context.Context, flow admission.Flow, 
 	}
 	body, variant := bytes.Join(parts, nil), extraction.GetVariant(descriptor)
 	if extraction.IsPlainText(body, variant) {
-		return query.BuildSnippet(bytes.NewReader(body), extraction.GetBufferedTextType(body, descriptor.ContentType))
+		text, textType := extraction.GetBufferedText(body, descriptor.ContentType)
+		return query.BuildSnippet(bytes.NewReader(text), textType)
 	}
 	return b.buildExtractedSnippet(ctx, query, body, variant)
 }
