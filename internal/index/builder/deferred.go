@@ -43,13 +43,13 @@ type deferredDocuments struct {
 	failed      *roaring.Bitmap
 	lastFailure error
 	// queues has an entry for each result of selectQueueName with a running worker.
-	queues map[string]*tokenizerQueue
+	queues map[string]*tenantQueue
 	// queuedBytes is the sum of the byteCount of queues.
 	queuedBytes int
 }
 
 func newDeferredDocuments() deferredDocuments {
-	return deferredDocuments{documents: roaring.New(), failed: roaring.New(), queues: map[string]*tokenizerQueue{}}
+	return deferredDocuments{documents: roaring.New(), failed: roaring.New(), queues: map[string]*tenantQueue{}}
 }
 
 func (d *deferredDocuments) recordFailure(documents []uint32, cause error) {
@@ -92,7 +92,7 @@ func (l *lineage) deferJobLocked(job tokenizerJob) bool {
 		return false
 	}
 	tenant := strings.Clone(l.deferred.selectQueueName(job.tenant))
-	queue := cmp.Or(l.deferred.queues[tenant], &tokenizerQueue{})
+	queue := cmp.Or(l.deferred.queues[tenant], &tenantQueue{})
 	l.deferred.queues[tenant] = queue
 	l.deferred.queuedBytes += job.getQueueBytes()
 	// The descriptor is part of a whole page of the journal, which the job must not keep in memory.
@@ -100,6 +100,7 @@ func (l *lineage) deferJobLocked(job tokenizerJob) bool {
 	if queue.workerCount < l.host.deferredSlots.getTenantLimit() && l.tasks.Start(func(ctx context.Context) { l.drainDeferredQueue(ctx, tenant, queue) }) {
 		queue.workerCount++
 	}
+	queue.documents.Add(job.document)
 	return queue.pushJob(job)
 }
 
@@ -123,7 +124,7 @@ func (l *lineage) deferTenant(tenant string, remaining []tokenizerJob) {
 }
 
 // drainDeferredQueue waits for a slot before each batch. Slots are granted in order, so tenants alternate.
-func (l *lineage) drainDeferredQueue(ctx context.Context, tenant string, queue *tokenizerQueue) {
+func (l *lineage) drainDeferredQueue(ctx context.Context, tenant string, queue *tenantQueue) {
 	slots := l.host.deferredSlots
 	for hasJobs := true; hasJobs && l.waitForSegmentMemory(ctx) == nil && slots.acquireSlot(ctx, tenant) == nil; slots.releaseSlot(tenant) {
 		batch := l.popDeferredBatch(tenant, queue)
@@ -133,12 +134,13 @@ func (l *lineage) drainDeferredQueue(ctx context.Context, tenant string, queue *
 		remaining := l.tokenizeBatch(ctx, batch, maxBatchDuration)
 		l.mutex.Lock()
 		l.deferred.queuedBytes += queue.restoreJobs(remaining)
+		l.finishDeferredJobsLocked(queue, batch[:len(batch)-len(remaining)])
 		l.mutex.Unlock()
 	}
 }
 
 // popDeferredBatch removes the calling worker from queue if there is no job.
-func (l *lineage) popDeferredBatch(tenant string, queue *tokenizerQueue) []tokenizerJob {
+func (l *lineage) popDeferredBatch(tenant string, queue *tenantQueue) []tokenizerJob {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	previousBytes := queue.byteCount

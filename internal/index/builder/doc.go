@@ -8,6 +8,7 @@
 //	follow.go    reads the change journals and publishes path generations; scan.go replaces a gap
 //	tokenize.go  turns new bodies into segments and publishes text generations
 //	deferred.go  does the same for each tenant's slow and unreadable bodies, in the slots of tenantslots.go
+//	             (tenantcheckpoint.go publishes the versions that one tenant reaches)
 //	backfill.go  finds the bodies that were not tokenized on arrival, through their keys
 //	merge.go     merges the segments in memory; sweep.go forgets unbound content
 //	persist.go   writes segments and manifests, and merges files; scrub.go checks them

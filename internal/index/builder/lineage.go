@@ -187,6 +187,7 @@ func (l *lineage) hasTextThrough(version uint64) bool {
 // finishRoundLocked makes set, which has changeCount more changes, the newest state.
 func (l *lineage) finishRoundLocked(set *bindings.Set, sourceNodes map[uint64]uint64, changeCount int) {
 	l.tracker.FinishRound(set, sourceNodes)
+	l.deferred.assignCheckpoint(l.tracker.GetNewestCheckpoint())
 	l.changeCount += uint64(changeCount)
 	l.publishPathLocked()
 	l.publishTextLocked(false)

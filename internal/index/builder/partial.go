@@ -1,6 +1,8 @@
 package builder
 
 import (
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 	"github.com/palisade-docs/quire/internal/index/generation"
 )
@@ -22,16 +24,21 @@ func (l *lineage) publishPartialTextLocked() {
 		l.publishSummaryLocked()
 	}
 	newest, pending := l.tracker.FindPartialCheckpoint()
-	publishCheckpoint := func(checkpoint coverage.Checkpoint) {
-		if pending != nil && checkpoint.Through > l.published[generation.KindText].through {
-			l.host.config.Catalog.Publish(l.partition.id, generation.KindText, &generation.Generation{
-				Range: l.keyRange, From: checkpoint.From, Through: checkpoint.Through,
-				Bindings: checkpoint.Bindings, Segments: unwrapSegments(l.segments), Pending: pending,
-			})
-		}
-	}
 	if isSettled && settled.Round < newest.Round {
-		publishCheckpoint(settled)
+		l.publishPartialCheckpointLocked(settled, pending)
 	}
-	publishCheckpoint(newest)
+	l.publishPartialCheckpointLocked(newest, pending)
+}
+
+// publishPartialCheckpointLocked returns nil if pending is nil or a complete generation has reached checkpoint.
+func (l *lineage) publishPartialCheckpointLocked(checkpoint coverage.Checkpoint, pending *roaring.Bitmap) *generation.Generation {
+	if pending == nil || checkpoint.Through <= l.published[generation.KindText].through {
+		return nil
+	}
+	partial := &generation.Generation{
+		Range: l.keyRange, From: checkpoint.From, Through: checkpoint.Through,
+		Bindings: checkpoint.Bindings, Segments: unwrapSegments(l.segments), Pending: pending,
+	}
+	l.host.config.Catalog.Publish(l.partition.id, generation.KindText, partial)
+	return partial
 }

@@ -56,7 +56,7 @@ func (e *extractor) extractRTF(body []byte, charset string) SkipReason {
 	body, charset = applyByteOrderMark(body, charset)
 	reason, hasUnescapedText := e.parseRTF(body, charset)
 	if reason == "" && hasUnescapedText && charset == "" {
-		e.writeAlternativeReading(func() { e.parseRTF(body, analysis.DefaultCharset) })
+		e.writeAlternativeReading(func() { _, _ = e.parseRTF(body, analysis.DefaultCharset) })
 	}
 	return reason
 }

@@ -149,6 +149,9 @@ func (t *Tracker) FinishRound(set *bindings.Set, sourceNodes map[uint64]uint64) 
 // GetNewestCheckpoint returns the result of the last round.
 func (t *Tracker) GetNewestCheckpoint() Checkpoint { return t.newest }
 
+// GetFloor returns the lowest version for which the segments can still be complete.
+func (t *Tracker) GetFloor() uint64 { return t.floor }
+
 // MarkMissing records that queued documents were not tokenized.
 func (t *Tracker) MarkMissing(documents ...uint32) {
 	t.missing.AddMany(documents)

@@ -38,8 +38,8 @@ func TestKnownIssueExtractionExceedsTheSmallestNode(t *testing.T) {
 	knownissue.ExpectFailure(t, "expected at most the smallest --memory-mib")
 	const minNodeKiB = 512 << 10
 	part := "\n" + strings.Repeat("some words\n", 5<<20)
-	for depth := range 7 {
-		part = fmt.Sprintf("Content-Type: multipart/mixed; boundary=b%[1]d\n\n--b%[1]d\n%[2]s--b%[1]d--\n", depth, part)
+	for range 7 { // Each level with a transfer encoding needs a decoded copy.
+		part = "Content-Type: message/rfc822\nContent-Transfer-Encoding: quoted-printable\n\n" + part
 	}
 	status := readChildFile(t, "From: a\n"+part, "status")
 	_, peakField, _ := strings.Cut(status, "VmHWM:")

@@ -1,0 +1,68 @@
+package builder
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/palisade-docs/quire/internal/index/builder/coverage"
+	"github.com/palisade-docs/quire/internal/index/generation"
+)
+
+// maxAwaitedCheckpointCount bounds the Sets of bindings that the queues of a lineage retain.
+const maxAwaitedCheckpointCount = 4
+
+// tenantQueue is a queue of deferred documents.
+type tenantQueue struct {
+	tokenizerQueue
+	// documents holds those of jobs and of the running batches.
+	documents roaring.Bitmap
+	// awaited is published once it binds none of documents. Its Round is 0 if there is none.
+	// Without it, a tenant that keeps adding documents would advance only when all tenants do.
+	awaited coverage.Checkpoint
+}
+
+func (q *tenantQueue) hasDocumentOf(checkpoint coverage.Checkpoint) bool {
+	return !q.documents.IsEmpty() && checkpoint.MayBind(q.documents.Minimum())
+}
+
+// assignCheckpoint makes the queues without a checkpoint await newest, within maxAwaitedCheckpointCount.
+func (d *deferredDocuments) assignCheckpoint(newest coverage.Checkpoint) {
+	rounds := []uint32{newest.Round}
+	for _, queue := range d.queues {
+		if round := queue.awaited.Round; round != 0 && !slices.Contains(rounds, round) {
+			rounds = append(rounds, round)
+		}
+	}
+	if len(rounds) > maxAwaitedCheckpointCount {
+		return
+	}
+	for _, queue := range d.queues {
+		if queue.awaited.Round == 0 && queue.hasDocumentOf(newest) {
+			queue.awaited = newest
+		}
+	}
+}
+
+// finishDeferredJobsLocked publishes the checkpoint that queue awaits, if attempted had its last documents.
+func (l *lineage) finishDeferredJobsLocked(queue *tenantQueue, attempted []tokenizerJob) {
+	for _, job := range attempted {
+		queue.documents.Remove(job.document)
+	}
+	checkpoint := queue.awaited
+	if checkpoint.Round == 0 || queue.hasDocumentOf(checkpoint) {
+		return
+	}
+	queue.awaited = coverage.Checkpoint{}
+	if !queue.hasDocumentOf(l.tracker.GetNewestCheckpoint()) {
+		return // publishPartialTextLocked has published a newer checkpoint that suffices.
+	}
+	newest, pending := l.tracker.FindPartialCheckpoint()
+	l.deferred.assignCheckpoint(newest)
+	if checkpoint.From = max(checkpoint.From, l.tracker.GetFloor()); !l.isServing || checkpoint.From > checkpoint.Through {
+		return
+	}
+	if published := l.publishPartialCheckpointLocked(checkpoint, pending); published != nil {
+		l.host.config.Catalog.Lease(generation.Selector{PartitionID: l.partition.id, Kind: generation.KindText}, published, generation.PriorityFirstPage)
+	}
+}

@@ -1,0 +1,46 @@
+package builder_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+// searchBetweenBacklogs searches acorn/ at a version after a pending body of acme/ and before one of its own.
+// searchDelay is the time from the indexing of that version's body to the search.
+func searchBetweenBacklogs(t *testing.T, searchDelay time.Duration) {
+	getReleased := sync.OnceValue(func() chan struct{} { return make(chan struct{}) })
+	removeExtractor := newExtractorRemover(t)
+	options := testcluster.Options{ConfigureNode: func(index int, config *node.Config) {
+		removeExtractor(index, config)
+		config.FS = spillBlockingFS{config.FS, getReleased()}
+	}}
+	runClusterTest(t, options, func(f *fixture) {
+		defer close(getReleased())
+		f.expectBudgetCount("", f.commit(func(tx *quire.Tx) { tx.Put("acme/note", []byte("budget")) }), 1)
+		f.commit(func(tx *quire.Tx) { tx.Put("acme/page", []byte("<html>budget")) })
+		time.Sleep(time.Second)
+		version := f.commit(func(tx *quire.Tx) { tx.Put("acorn/first", longText) })
+		time.Sleep(time.Second)
+		f.commit(func(tx *quire.Tx) { tx.Put("acorn/later", fmt.Appendf(nil, "%s later", longText)) })
+		time.Sleep(time.Second)
+		getReleased() <- struct{}{} // The first body has waited longest.
+		time.Sleep(searchDelay)
+		f.expectBudgetCount("acorn/", version, 1)
+	})
+}
+
+func TestTenantAdvancesBehindAnOlderBacklog(t *testing.T) {
+	searchBetweenBacklogs(t, 30*time.Second)
+}
+
+func TestKnownIssueTenantCheckpointExpiresBehindAnOlderBacklog(t *testing.T) {
+	knownissue.ExpectFailure(t, `scope "acorn/" has 0 hits`)
+	searchBetweenBacklogs(t, 2*time.Minute)
+}
