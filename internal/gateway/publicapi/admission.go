@@ -142,6 +142,12 @@ func admitEachCall[Request, Response any](s *Server, methodName string, handler 
 		if err != nil {
 			return nil, err
 		}
+		if call.endpoint.isUploadPart {
+			// UploadPart waits for its memory in order. Overhead that the waiters held could exclude the first of them.
+			call.Release()
+			call = &admittedCall{Reservation: admission.Reservation{Context: ctx, Queue: s.memory}, endpoint: call.endpoint}
+			call.OpenEmpty(admission.NewClassFlow(getPrincipalName(ctx), methodName))
+		}
 		defer call.Release()
 		return handler(call, request)
 	}
