@@ -93,6 +93,10 @@ func (h *Holder) openChunks(discardIndex bool) error {
 			h.compactionRequested.Send()
 		},
 		onIndexDamage: func(err error) {
+			if h.env.Disk.HasFailedSync() {
+				// err may be that of another file, and the node is stopping.
+				return
+			}
 			h.env.Logger.Error("chunk index is damaged", "error", err.Error())
 			h.indexDamaged.Send()
 		},

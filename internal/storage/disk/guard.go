@@ -109,6 +109,9 @@ func (g *Guard) GetUsage() vfs.DiskUsage {
 // that can use another node's disk should do so.
 func (g *Guard) IsStalled() bool { return g != nil && g.isStalled.Load() }
 
+// HasFailedSync reports whether a sync has failed, after which every write fails too. A nil Guard is allowed.
+func (g *Guard) HasFailedSync() bool { return g != nil && g.syncFailure.Load() != nil }
+
 // beginOperation returns the counter that the caller must decrement.
 func (g *Guard) beginOperation() *atomic.Int64 {
 	counter := &g.runningCounts[g.currentSlot.Load()]
