@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision: the problem, the options with their numbers, what failed, and the choice.
+One file for each design decision and each [bug](#bugs): the problem, the options with their numbers, what failed, and the choice.
 Figures here are history, taken at the commit that added them. The current ones are in
 [docs/performance.md](../docs/performance.md). Start with [research.md](research.md) and [baseline.md](baseline.md).
 
@@ -108,3 +108,109 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Wrong results that were only documented](documented-caveats.md)
 - [Independent check of the promises](promise-check.md)
 - [Reviews of changed tests and rules](test-reviews.md)
+
+## Bugs
+
+A prefix gives the class: CI for an unreliable check, L for a loss, W for a wrong answer, C for a crash, SEC for security, H for a hang, and O for another broken promise.
+
+- CI1: [A turn was granted at an expired version](bug-CI1-turn-at-expired-version.md)
+- CI2: [A test counted a resent feed page as a second delivery](bug-CI2-bundle-counted-twice.md)
+- CI3: [A test demanded no abort on cold connections](bug-CI3-abort-on-cold-connections.md)
+- CI4: [The reference store kept a dead version](bug-CI4-dead-version-in-reference-store.md)
+- CI5: [The race detector crashed on simulated timers](bug-CI5-race-detector-crash.md)
+- CI6: [The fault tests nearly reached the default timeout](bug-CI6-test-timeout.md)
+- L1: [A removal of the leader ended the quorum](bug-L1-removal-ends-quorum.md)
+- L2: [A join retired a running member](bug-L2-join-retires-running-member.md)
+- L3: [A move completed onto a removed node](bug-L3-move-onto-removed-node.md)
+- L4: [A removal or a late drain lowered the fault tolerance](bug-L4-tolerance-falls-silently.md)
+- L5: [Blob groups of a small cluster ignored hosts and zones](bug-L5-groups-ignore-hosts.md)
+- L6: [Repair moved a majority of the votes to one host](bug-L6-votes-move-to-one-host.md)
+- L7: [A commit was acknowledged with every copy on one host](bug-L7-commit-on-one-host.md)
+- L8: [A cluster on too few hosts reported its stated fault tolerance](bug-L8-too-few-hosts.md)
+- L9: [The status was healthy while copies shared a host](bug-L9-healthy-before-spread.md)
+- L10: [`tolerated_failures` counted nodes that could not stand in](bug-L10-tolerated-failures-overstated.md)
+- L11: [A transient read error deleted intact data](bug-L11-read-errors-delete-data.md)
+- L12: [Damage to the last synced record passed for a torn tail](bug-L12-damaged-last-record.md)
+- L13: [A late request undid a newer acknowledged write](bug-L13-late-write.md)
+- L13: [The guard against late writes missed stalls, and refused valid writes](bug-L13-stalls-and-false-refusals.md)
+- L14: [A backup update destroyed versions that it was not told to remove](bug-L14-backup-destroys-versions.md)
+- L15: [Input was accepted and ignored](bug-L15-ignored-input.md)
+- L17: [An interrupted recovery shut out the voter with the newest commit](bug-L17-interrupted-recovery.md)
+- L18: [A recovery stopped the only holders of data that it had retained](bug-L18-recovery-fences-holders.md)
+- L19: [An image of a sole voter led a second cluster](bug-L19-seedless-image-forks.md)
+- L20: [An emptied disk and an old image lost a commit](bug-L20-empty-disk-and-old-image.md)
+- L21: [Three gaps in the voter recovery rule](bug-L21-three-gaps-in-voter-recovery.md)
+- W1: [A restore in place kept the outcomes of commits that it removed](bug-W1-restore-keeps-outcomes.md)
+- W2: [Any token without a prefix could import outcomes into a live store](bug-W2-import-forges-outcomes.md)
+- W3: [A resolution at an old snapshot did not stop a chosen id](bug-W3-resolve-expired-chosen-id.md)
+- W4: [A resend committed again under a new token, or after the restore of an old backup](bug-W4-resend-commits-twice.md)
+- W5: [An identical resend got `id_reused` or `no_space`](bug-W5-resend-refused.md)
+- W6: [Token calls reported no effect after taking effect, and an unknown outcome named no id](bug-W6-unknown-effects.md)
+- W7: [A resent S3 completion got another result](bug-W7-resent-completion.md)
+- W8: [S3 date conditions missed a change within one second](bug-W8-shared-date.md)
+- W9: [If-Match missed a changed type on objects of release 0.2.0](bug-W9-if-match-old-type.md)
+- W9: [A restore changed ETags and `Last-Modified`](bug-W9-restore-changes-etag.md)
+- W10: [The function of Transact saw a stale snapshot](bug-W10-stale-attempt.md)
+- W11: [A cluster that was refilled without a restore accepted its predecessor's versions](bug-W11-refilled-cluster-accepts-old-versions.md)
+- W12: [A bucket vanished, and a listing hid an object](bug-W12-vanishing-bucket.md)
+- W13: [Equal bytes and an equal type gave different hits](bug-W13-equal-bytes-equal-hits.md)
+- W14: [Files were reported as indexed although their words were not found](bug-W14-displayed-text-missed.md)
+- W15: [The console showed stale and unknown values as current](bug-W15-stale-console.md)
+- [C1: one commit of deep keys exhausted every voter](bug-C1-conflict-history-memory.md)
+- [C2: copies within one commit expanded without a reservation](bug-C2-commit-expansion.md)
+- [C3: a backlog of large commits exhausted replicas and voters](bug-C3-backlog-memory.md)
+- [C4: watches and forwarded reads took memory without admission](bug-C4-watch-and-forwarded-read-memory.md)
+- [C5: small reads of large descriptors exhausted a node](bug-C5-descriptor-read-memory.md)
+- C6: [Unread S3 listings were outside the memory limit](bug-C6-unread-listings.md)
+- C7: [Extraction, index recovery and text queries are outside the memory budget](bug-C7-index-memory.md)
+- C7: [Peer frames, chosen ids and a peer's large commits are outside the memory budget](bug-C7-unbounded-memory.md)
+- C8: [Transact panicked without commit gateways](bug-C8-transact-panic.md)
+- SEC1: [Idle connections without a credential ended a node](bug-SEC1-idle-connections.md)
+- SEC2: [A server ignored QUIRE_CLUSTER_KEY](bug-SEC2-ignored-key-variable.md)
+- SEC2: [A token for `acme` read and deleted `acme-2/`](bug-SEC2-token-prefix-covers-other-tenant.md)
+- SEC3: [A revoked token's connections stay open](bug-SEC3-revoked-connections.md)
+- SEC4: [A presigned URL from the future worked at once](bug-SEC4-future-presigned-url.md)
+- SEC5: [A new cluster key silently breaks the listed tokens](bug-SEC5-new-cluster-key.md)
+- SEC5: [A replacement token gained rights that no flag had stated](bug-SEC5-replacement-gains-rights.md)
+- H1: [With one voter dead, a restart or a pause of another stops the cluster](bug-H1-dead-voter-and-restart.md)
+- H2: [A cluster whose data is intact gets no leader](bug-H2-intact-data-without-a-leader.md)
+- H3: [Partial connectivity stops commits or searches](bug-H3-partial-connectivity.md)
+- H4: [The S3 gateway needed its configured node](bug-H4-s3-seed-node.md)
+- H5: [A stalled disk filled the other disks and blocked moves](bug-H5-stalled-member-blocks-peers.md)
+- H6: [Neither new nodes nor deletes always relieve full disks](bug-H6-full-disks.md)
+- H7: [Blob groups without enough complete members are never repaired](bug-H7-blob-repairs.md)
+- H7: [Shard repairs that were slow or did not start](bug-H7-shard-repairs.md)
+- H8: [A recursive move livelocks with a writer in a subfolder](bug-H8-recursive-move-livelock.md)
+- [H9: pins that came too late or were refused](bug-H9-late-and-refused-pins.md)
+- H9: [A pinned folder became unreadable after many rewrites](bug-H9-pinned-read-of-rewritten-folder.md)
+- [H10: transfers timed out while their bytes flowed](bug-H10-slow-transfers-time-out.md)
+- H11: [One S3 folder marker made export write nothing](bug-H11-folder-marker-export.md)
+- [H11: watch events and gRPC replies above the message limits](bug-H11-large-watch-events-and-grpc-replies.md)
+- H12: [One tenant's unindexed bodies stopped text search for a whole partition](bug-H12-one-body-stops-a-partition.md)
+- H13: [Two small workbooks stopped all extraction on a node](bug-H13-workbook-blocks-extraction.md)
+- H14: [One tenant's turns or upload stop another's work](bug-H14-one-tenant-stops-another.md)
+- [H15: calls that did not fail over](bug-H15-failover-gaps.md)
+- H15: [A hot tenant's transactions failed at peak](bug-H15-hot-tenant-failures.md)
+- H15: [A neighbour's terms can time out a prefix query](bug-H15-prefix-terms-of-a-neighbour.md)
+- H15: [A record of 64 ranges delays all commits, and large commits have no deadline](bug-H15-slow-and-unbounded-commits.md)
+- O1: [A removal right after a drain drops the change journal](bug-O1-drain-drops-journal.md)
+- O1: [One failed write erased the change journal](bug-O1-failed-journal-write.md)
+- O2: [Errors come late without a leader](bug-O2-late-errors-without-a-leader.md)
+- O3: [S3 refused valid requests, and uploads did not expire on full disks](bug-O3-refused-s3-requests.md)
+- O4: [The documents contradicted each other](bug-O4-contradictory-documents.md)
+- O5: [The history checker is looser than the manual](bug-O5-loose-history-checker.md)
+- [Backups and restores that met each other, a bad disk or another client](bug-backup-during-restore.md)
+- [An S3 completion dropped a part that had just been replaced](bug-completion-ignores-replaced-part.md)
+- [An object that a small body replaces keeps its space for hours](bug-core-4-truncated-object-keeps-space.md)
+- [Many open snapshots stopped all commits](bug-core-5-open-snapshots-stop-commits.md)
+- [An export to FUSE was not synced](bug-export-unsynced-on-fuse.md)
+- [A failed sync of another file was reported as damage of the chunk index](bug-false-index-damage-after-failed-sync.md)
+- [User requests could name hidden keys](bug-hidden-keys-accepted.md)
+- [A persisted index could list segments that its content table did not know](bug-lead-content-table-older-than-segments.md)
+- [A text search that was paged across an upgrade mixed two rankings](bug-page-token-across-upgrade.md)
+- [A later upload part reported a lease that it did not have](bug-part-reports-false-lease.md)
+- [A restore kept the wrong S3 records, and lost the right ones](bug-restore-and-hidden-records.md)
+- [An interrupted restore could not finish, or misreported its effect](bug-restore-cannot-finish.md)
+- [An earlier release opened an upgraded directory and dropped commits](bug-rollback-discards-commits.md)
+- [A sweep skipped a chunk that a compaction had just relocated](bug-sweep-skips-relocated-chunk.md)
+- [A committed id was refused or reported as aborted after a restore](bug-wrong-outcomes-after-restore.md)
