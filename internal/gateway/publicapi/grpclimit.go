@@ -1,23 +1,9 @@
 package publicapi
 
-import (
-	"github.com/palisade-docs/quire/internal/base/keyspace"
-	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
-)
+import quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 
-const (
-	// maxGRPCResponseBytes is the largest message that gRPC clients accept by default.
-	maxGRPCResponseBytes = 4 << 20
-	// defaultGRPCBodyBytes divides a chunk, so that sequential reads span no two chunks.
-	defaultGRPCBodyBytes = keyspace.MaxChunkBytes / 2
-)
-
-// applyGRPCDefaults replaces the defaults whose responses exceed maxGRPCResponseBytes.
-func applyGRPCDefaults(request any) {
-	if read, isReadBody := request.(*quirev1.ReadBodyRequest); isReadBody && read.Length == 0 {
-		read.Length = defaultGRPCBodyBytes
-	}
-}
+// maxGRPCResponseBytes is the largest message that gRPC clients accept by default.
+const maxGRPCResponseBytes = 4 << 20
 
 // trimGRPCResponse omits optional bodies and ends pages early while a response exceeds maxGRPCResponseBytes.
 func trimGRPCResponse(response any) {

@@ -37,7 +37,7 @@ func TestReadsFitTheDefaultGRPCLimit(t *testing.T) {
 		f.putText("video", body)
 		f.putText("photo", body[:1<<20])
 		for offset := 0; offset < len(body); {
-			piece, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video", Offset: uint64(offset)})
+			piece, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video", Offset: uint64(offset), Length: 2 << 20})
 			f.requireNoError(err)
 			if len(piece.Data) == 0 || !strings.HasPrefix(body[offset:], string(piece.Data)) {
 				f.Fatalf("the piece at offset %d differs from the body", offset)
@@ -123,6 +123,31 @@ func TestKnownIssueUnboundedWatchExceedsTheDefaultGRPCLimit(t *testing.T) {
 		search := quirev1connect.NewSearchServiceClient(f.http, "http://"+f.cluster.GetAddress(0), defaultGRPCOptions)
 		f.putLongKeys(2500)
 		_, err := search.Watch(f.Context(), &quirev1.WatchRequest{Prefix: "long/", After: 1, MaxWaitMs: 1000})
+		f.requireNoError(err)
+	})
+}
+
+func TestGRPCReadBodyLengthDefaultsToFourMiB(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		store := quirev1connect.NewStoreServiceClient(f.http, "http://"+f.cluster.GetAddress(0), connect.WithGRPCWeb())
+		for _, bodyBytes := range []int{3 << 20, 5 << 20} {
+			body := generateBody(bodyBytes)
+			f.putText("video", body)
+			response, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video"})
+			f.requireNoError(err)
+			if expected := body[:min(bodyBytes, 4<<20)]; string(response.Data) != expected {
+				f.Errorf("ReadBody returned %d bytes, expected the first %d of %d", len(response.Data), len(expected), bodyBytes)
+			}
+		}
+	})
+}
+
+func TestKnownIssueDefaultReadBodyExceedsTheDefaultGRPCLimit(t *testing.T) {
+	knownissue.ExpectFailure(t, "resource_exhausted")
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		store := quirev1connect.NewStoreServiceClient(f.http, "http://"+f.cluster.GetAddress(0), defaultGRPCOptions)
+		f.putText("video", generateBody(5<<20))
+		_, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video"})
 		f.requireNoError(err)
 	})
 }

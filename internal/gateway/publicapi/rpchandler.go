@@ -65,9 +65,6 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 		if err := call.decodeMessage(any(request).(proto.Message)); err != nil {
 			return nil, err
 		}
-		if call.body.hasEnvelope {
-			applyGRPCDefaults(request)
-		}
 		response, err := handler(ctx, request)
 		if err != nil {
 			return nil, err
