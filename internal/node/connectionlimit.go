@@ -73,6 +73,9 @@ type countedSocket struct {
 	releaseSlot func()
 }
 
+// GetDirectSocket implements transport.DirectSocketProvider.
+func (s *countedSocket) GetDirectSocket() *net.TCPConn { return s.TCPConn }
+
 func (s *countedSocket) Close() error {
 	defer s.releaseSlot()
 	return s.TCPConn.Close()

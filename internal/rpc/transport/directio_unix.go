@@ -10,9 +10,13 @@ import (
 	"syscall"
 )
 
-// getRawSocket returns nil unless socket is plain TCP.
+// getRawSocket returns nil unless socket is plain TCP or a DirectSocketProvider. Any other wrapper may
+// override Read and Write, even if it embeds a *net.TCPConn and so implements syscall.Conn.
 func getRawSocket(socket net.Conn) syscall.RawConn {
-	if tcpSocket, isTCP := socket.(syscall.Conn); isTCP {
+	if provider, isProvider := socket.(DirectSocketProvider); isProvider {
+		socket = provider.GetDirectSocket()
+	}
+	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
 		if rawSocket, err := tcpSocket.SyscallConn(); err == nil {
 			return rawSocket
 		}
