@@ -183,3 +183,23 @@ func TestCanceledSnapshotAtRemovesItsPin(t *testing.T) {
 		requireEqual(t, "calls", formatMethods(mock.takeCalls()), "Read PinSnapshot UnpinSnapshot")
 	})
 }
+
+func TestSnapshotAtReadsAVersionPinnedUnderANarrowerPrefix(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, cluster *testcluster.Cluster, client *quire.Client) {
+		putText(t, client, "acme/key", "old")
+		putText(t, client, "other/key", "old")
+		holder, err := client.Snapshot(t.Context(), quire.PinOnlyPrefix("acme/"))
+		requireNoError(t, err)
+		defer holder.Close()
+		putText(t, client, "acme/key", "new")
+		putText(t, client, "other/key", "new")
+		time.Sleep(3 * time.Minute)
+		snapshot, err := cluster.Connect().SnapshotAt(t.Context(), holder.Version())
+		requireNoError(t, err)
+		defer snapshot.Close()
+		time.Sleep(time.Minute)
+		requireEqual(t, "pinned body", getText(t, snapshot, "acme/key"), "old")
+		_, err = snapshot.Get(t.Context(), "other/key")
+		requireError(t, err, quire.ErrSnapshotTooOld)
+	})
+}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -40,6 +42,8 @@ func (c *Client) Snapshot(ctx context.Context, options ...SnapshotOption) (*Snap
 // SnapshotAt returns the snapshot at version. It fails with ErrSnapshotTooOld if version has left
 // the read window, and with ErrInvalidArgument if version is 0 or in the future. Unless version is
 // known to be younger than Config.PinDelay, SnapshotAt waits for its pin, for up to Config.Timeout.
+// If only pins of narrower prefixes keep version, the snapshot reads their keys while they last. Pass
+// PinOnlyPrefix with such a prefix to outlast them.
 func (c *Client) SnapshotAt(ctx context.Context, version Version, options ...SnapshotOption) (*Snapshot, error) {
 	if version == 0 {
 		return nil, newZeroVersionError()
@@ -68,7 +72,14 @@ func (c *Client) openSnapshot(ctx context.Context, version Version, options []Sn
 	}
 	// The version may be about to leave the read window, or be readable only through another pin.
 	snapshot.template.pin = snapshot.template.startPin(prefix, time.Nanosecond)
-	if err := snapshot.template.pin.waitForFirstRequest(ctx); err != nil {
+	err := snapshot.template.pin.waitForFirstRequest(ctx)
+	if errors.Is(err, ErrSnapshotTooOld) && strings.HasSuffix(err.Error(), errcode.PartialCoverageSuffix) {
+		// Other pins may cover a part of prefix. Scans and bodies in that part then pin their own ranges.
+		snapshot.template.pin.releaseReference()
+		snapshot.template.pin = nil
+		err = (&session{client: c, version: version}).verifyVersion(ctx)
+	}
+	if err != nil {
 		_ = snapshot.Close()
 		return nil, err
 	}

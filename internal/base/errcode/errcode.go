@@ -63,6 +63,10 @@ type Error struct {
 	IsLasting bool
 }
 
+// PartialCoverageSuffix ends the message of a pin's SnapshotTooOld error if other pins may keep the
+// version readable in a part of its range.
+const PartialCoverageSuffix = "; a narrower prefix may still be pinned"
+
 // New returns an Error with a formatted message.
 func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}

@@ -47,6 +47,9 @@ func (s *state) setPin(command *certifierpb.SetPin) error {
 	case pin.Version < marks.ReadFloor && !s.pins.IsCovered(pin):
 		err := errcode.New(errcode.SnapshotTooOld, "pin version %d is below the read floor %d", pin.Version, marks.ReadFloor)
 		err.OldestVersion = marks.ReadFloor
+		if s.pins.MayCoverSubrange(pin) {
+			err.Message += errcode.PartialCoverageSuffix
+		}
 		return err
 	case !s.pins.HasPin(pin.ID):
 		if err := s.checkPinLimit(pin.Owner); err != nil {

@@ -126,6 +126,23 @@ func (t *Table) IsCovered(pin *Pin) bool {
 	return t.isRangePinned(pin.Range, pin.Version) || t.isRangePinned(keyspace.FullRange, pin.Version)
 }
 
+// maxScannedExtentCount bounds the time of MayCoverSubrange, which runs during certification.
+const maxScannedExtentCount = 256
+
+// MayCoverSubrange returns false only if no extent that starts in pin.Range includes pin.Version.
+func (t *Table) MayCoverSubrange(pin *Pin) bool {
+	scannedCount := 0
+	for extent := range t.ListExtents(Extent{Range: keyspace.Range{Start: pin.Range.Start}}) {
+		if !pin.Range.Contains(extent.Range.Start) {
+			break
+		}
+		if scannedCount++; extent.Version <= pin.Version || scannedCount > maxScannedExtentCount {
+			return true
+		}
+	}
+	return false
+}
+
 // isRangePinned reports whether a pin at or below version has exactly keyRange.
 func (t *Table) isRangePinned(keyRange keyspace.Range, version keyspace.Version) bool {
 	for range t.countByExtent.Ascend(btreemap.GE(Extent{Range: keyRange}), btreemap.LE(Extent{Range: keyRange, Version: version})) {
