@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
-	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const packetBytes = 2 << 10
@@ -52,10 +52,13 @@ func (c limitedConnection) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, err
 }
 
-func connectOverSlowLink(t *testing.T, config quire.Config, bytesPerSecond int) *quire.Client {
+func connectOverSlowLink(t *testing.T, config quire.Config, bytesPerSecond int, unlimitedAddresses ...string) *quire.Client {
 	dial, upstream, downstream := config.Dial, &rateLimiter{bytesPerSecond: bytesPerSecond}, &rateLimiter{bytesPerSecond: bytesPerSecond}
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := dial(ctx, address)
+		if slices.Contains(unlimitedAddresses, address) {
+			return socket, err
+		}
 		return limitedConnection{socket, upstream, downstream}, err
 	}
 	client, err := quire.Connect(t.Context(), config)
@@ -64,7 +67,7 @@ func connectOverSlowLink(t *testing.T, config quire.Config, bytesPerSecond int) 
 	return client
 }
 
-func TestSlowTransfersAreNeitherHedgedNorTimedOut(t *testing.T) {
+func TestSlowTransfersCompleteNearTheLinkRate(t *testing.T) {
 	const pieceCount = 2
 	body := createRandomBody(pieceCount * 4 << 20)
 	for _, bytesPerSecond := range []int{8_000, 1_000_000} {
@@ -73,6 +76,7 @@ func TestSlowTransfersAreNeitherHedgedNorTimedOut(t *testing.T) {
 				mock := startMockCluster(t, 3)
 				mock.setStore(map[string][]byte{"video": body}, 0)
 				client := connectOverSlowLink(t, mock.getConfig(), bytesPerSecond)
+				startTime := time.Now()
 				_, err := client.Get(t.Context(), "video")
 				requireNoError(t, err)
 				_, err = client.PutStream(t.Context(), "copy", bytes.NewReader(body))
@@ -81,9 +85,10 @@ func TestSlowTransfersAreNeitherHedgedNorTimedOut(t *testing.T) {
 					// A handshake alone may outlast the hedge delay.
 					return
 				}
-				calls := mock.takeCalls()
-				requireEqual(t, "ReadBody count", len(selectRequests[quirev1.ReadBodyRequest](calls)), pieceCount)
-				requireEqual(t, "UploadPart count", len(selectRequests[quirev1.UploadPartRequest](calls)), pieceCount)
+				minDuration := time.Duration(2*len(body)) * time.Second / time.Duration(bytesPerSecond)
+				if elapsed := time.Since(startTime); elapsed > minDuration*11/10 {
+					t.Errorf("the transfers took %v of virtual time, expected at most 10%% above %v", elapsed, minDuration)
+				}
 			})
 		})
 	}
@@ -155,4 +160,41 @@ func TestTransactionOutlastingTheConflictWindowInTransitCommits(t *testing.T) {
 		}
 		requireNoError(t, <-result)
 	})
+}
+
+func TestTransfersFailOverFromAGatewayWithASlowLink(t *testing.T) {
+	body := createRandomBody(2 << 20)
+	for name, transferBody := range map[string]func(context.Context, *quire.Client) error{
+		"get": func(ctx context.Context, client *quire.Client) error { _, err := client.Get(ctx, "video"); return err },
+		"put": func(ctx context.Context, client *quire.Client) error {
+			_, err := client.Put(ctx, "video", body)
+			return err
+		},
+	} {
+		for _, workerCount := range []int{1, 8} {
+			t.Run(fmt.Sprint(name, workerCount), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					// One body takes 17 s on the slow link.
+					const bytesPerSecond, maxDuration = 125_000, 3 * time.Second
+					mock := startMockCluster(t, 3)
+					mock.setStore(map[string][]byte{"video": body}, 0)
+					client := connectOverSlowLink(t, mock.getConfig(), bytesPerSecond, mock.addresses[0], mock.addresses[2])
+					var workers sync.WaitGroup
+					for range workerCount {
+						workers.Go(func() {
+							for range 32 / workerCount {
+								time.Sleep(2 * time.Millisecond)
+								startTime := time.Now()
+								if err := transferBody(t.Context(), client); err != nil || time.Since(startTime) > maxDuration {
+									t.Errorf("the transfer returned %v after %v of virtual time, expected nil within %v", err, time.Since(startTime), maxDuration)
+									return
+								}
+							}
+						})
+					}
+					workers.Wait()
+				})
+			})
+		}
+	}
 }

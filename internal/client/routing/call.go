@@ -29,6 +29,8 @@ const (
 	busyHedgeFactor = 5
 	// transferTimeFactor covers the unmeasured gaps between the frames of a saturated connection.
 	transferTimeFactor = 2
+	// maxTransferGap is the longest interval between the packets of a slow transfer that causes no hedge.
+	maxTransferGap = 2 * time.Second
 
 	minRetryBackoff    = 5 * time.Millisecond
 	maxRetryBackoff    = 250 * time.Millisecond
@@ -90,6 +92,9 @@ type call[Request, Response any] struct {
 	inlineRecords [1]attemptRecord
 	deadline      time.Time
 	hedgeTime     time.Time
+	// transferTime is the total by which flowing bytes have postponed hedgeTime.
+	transferTime     time.Duration
+	hasTrialInFlight bool
 	// lastingRefusalTime is when a gateway last began to give lasting refusals, or zero.
 	lastingRefusalTime time.Time
 	lossCount          int
@@ -298,7 +303,7 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	if code == errcode.Overloaded {
 		target.overloadTime.Store(new(time.Now()))
 	}
-	isUnknown := errors.Is(err, transport.ErrNoReply) || code == errcode.OutcomeUnknown || code == errcode.Internal
+	isUnknown := hasUnknownEffect(err)
 	c.options.HasUnknownEffect = c.options.HasUnknownEffect || isUnknown
 	if c.ctx.Err() != nil {
 		return true
@@ -320,6 +325,12 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	c.finalErr = err
 	c.cancel()
 	return true
+}
+
+// hasUnknownEffect reports whether an attempt that failed with err may have taken effect.
+func hasUnknownEffect(err error) bool {
+	code := errcode.From(err).Code
+	return errors.Is(err, transport.ErrNoReply) || code == errcode.OutcomeUnknown || code == errcode.Internal
 }
 
 // avoidGateways takes the gateways that were tried before the one that answered. Only that
@@ -348,7 +359,7 @@ func (c *call[Request, Response]) beginHedge() *Gateway {
 		return nil
 	}
 	now := time.Now()
-	c.discountTransferTime(now)
+	isTransferring := c.discountTransferTime(now)
 	if progress := c.options.Progress; progress != nil && progress.Load() != c.seenProgress {
 		c.seenProgress, c.deadline = progress.Load(), now.Add(c.router.timeout)
 	}
@@ -358,7 +369,14 @@ func (c *call[Request, Response]) beginHedge() *Gateway {
 		return nil
 	}
 	c.timer.Reset(min(checkInterval, remainingTime))
-	if !c.isHedgeDue(now) || c.isGivingUp(now) {
+	isDue := c.isHedgeDue(now)
+	if c.isGivingUp(now) {
+		return nil
+	}
+	if !isDue {
+		if isTransferring {
+			c.startTrialIfDue()
+		}
 		return nil
 	}
 	target := c.beginNextAttempt()
@@ -371,11 +389,14 @@ func (c *call[Request, Response]) beginHedge() *Gateway {
 }
 
 // discountTransferTime stops the timeout and the hedge delay while the call's bytes, or those ahead of them,
-// are flowing. A hedge would only share the same link. It requires c.mutex.
-func (c *call[Request, Response]) discountTransferTime(now time.Time) {
+// are flowing. A hedge may share the same link, so such a call gets only trials. It requires c.mutex.
+func (c *call[Request, Response]) discountTransferTime(now time.Time) (isTransferring bool) {
 	discount := transferTimeFactor * c.meter.TakeTransferTime(c.router.timeout+c.options.ServerWait)
 	c.deadline = c.deadline.Add(min(discount, now.Add(c.router.timeout+c.options.ServerWait).Sub(c.deadline)))
-	c.hedgeTime = c.hedgeTime.Add(min(discount, now.Sub(c.hedgeTime)))
+	discount = min(discount, now.Sub(c.hedgeTime))
+	c.hedgeTime = c.hedgeTime.Add(discount)
+	c.transferTime += discount
+	return discount > 0
 }
 
 // isHedgeDue reports whether the newest attempt has stalled. It requires c.mutex.
@@ -385,7 +406,7 @@ func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	isBusy := successCount != c.seenSuccessCount
 	c.seenSuccessCount = successCount
 	switch elapsed := now.Sub(c.hedgeTime); {
-	case !newest.isInFlight:
+	case !newest.isInFlight || c.hasTrialInFlight || elapsed < min(c.transferTime, maxTransferGap):
 		return false
 	case isBusy:
 		return !c.options.IsForHome && elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.takeRetry(&newest.gateway.budget)

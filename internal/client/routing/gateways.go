@@ -63,6 +63,8 @@ type Gateway struct {
 	budget       retryBudget
 	// overloadTime is the time of the last overloaded reply, or nil.
 	overloadTime atomic.Pointer[time.Time]
+	// lostTrialTime is when a trial at another gateway last overtook a transfer, or nil.
+	lostTrialTime atomic.Pointer[time.Time]
 	// isAdvertised is set if the address is known to be that of one member.
 	isAdvertised atomic.Bool
 }
@@ -206,6 +208,9 @@ func (r *Router) avoidGateway(target *Gateway) {
 		defer target.isAvoided.Store(false)
 		defer target.hasFailedProbe.Store(false)
 		for interval := minProbeInterval; lifetime.Sleep(ctx, lifetime.AddJitter(interval)); interval = min(2*interval, maxProbeInterval) {
+			if lostTime := target.lostTrialTime.Load(); lostTime != nil && time.Since(*lostTime) < slowLinkDuration {
+				continue
+			}
 			if !slices.Contains(r.list.Load().all, target) || probeGateway(ctx, target) {
 				return
 			}

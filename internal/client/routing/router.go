@@ -39,6 +39,7 @@ type Router struct {
 	locations        atomic.Pointer[shardLocations]
 	locationRequests lifetime.Signal
 	budget           retryBudget
+	trials           trialLimiter
 	// otherMemberTime is the time of the last attempt at a member that is no commit gateway.
 	otherMemberTime atomic.Pointer[time.Time]
 	// fallback is the other member that last answered in place of a failed gateway, or nil.

@@ -95,6 +95,9 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 	reply, err := call.waitForReply(ctx)
 	switch {
 	case err != nil:
+		if ctx.Value(retireOnCancelKey{}) != nil {
+			call.connection.retireConnection()
+		}
 		return nil, newNoReplyError(method.name, p.target, err).withContextError(ctx.Err())
 	case reply.kind == kindResponse:
 		return reply.payload, nil

@@ -1,6 +1,17 @@
 package transport
 
-import "time"
+import (
+	"context"
+	"time"
+)
+
+type retireOnCancelKey struct{}
+
+// WithRetireOnCancel returns a context whose calls retire their connection if they are abandoned.
+// Only closing the connection stops the transfer of a frame.
+func WithRetireOnCancel(ctx context.Context) context.Context {
+	return context.WithValue(ctx, retireOnCancelKey{}, true)
+}
 
 // RetireConnections makes later calls dial anew, which lets a load balancer choose another server. Each
 // connection that is older than minAge closes once its outstanding calls have ended.

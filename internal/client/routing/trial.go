@@ -1,0 +1,98 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// A trial is a hedge of a call whose bytes are flowing: one attempt, with a timeout. It wins if the
+// bottleneck is the link of one gateway, and wastes bandwidth if it is the link of the client.
+const (
+	// trialCooldownFactor multiplies the duration of a trial to give the time in which no other starts.
+	trialCooldownFactor = 8
+	// trialTimeoutDivisor divides the transfer time of a call to give the timeout of its trial.
+	trialTimeoutDivisor = 4
+	maxExtraTrialCount  = 63
+	// slowLinkDuration is how long a gateway that lost to a trial is not probed. A probe is too small
+	// to detect a slow link.
+	slowLinkDuration = 15 * time.Second
+)
+
+// trialLimiter bounds the fraction of time in which a client has trials in flight.
+type trialLimiter struct {
+	mutex         sync.Mutex
+	inFlightCount int
+	// extraCount is the number of trials allowed beside the first: one for each consecutive win.
+	extraCount      int
+	cooldownEndTime time.Time
+}
+
+// admitTrial must be followed by endTrial if it returns true.
+func (l *trialLimiter) admitTrial() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.inFlightCount > l.extraCount || time.Now().Before(l.cooldownEndTime) {
+		return false
+	}
+	l.inFlightCount++
+	return true
+}
+
+func (l *trialLimiter) endTrial(duration time.Duration, hasWon bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.inFlightCount--
+	if hasWon {
+		l.extraCount = min(l.extraCount+1, maxExtraTrialCount)
+	} else {
+		l.extraCount = 0
+	}
+	if endTime := time.Now().Add(trialCooldownFactor * duration); endTime.After(l.cooldownEndTime) {
+		l.cooldownEndTime = endTime
+	}
+}
+
+// startTrialIfDue requires c.mutex.
+func (c *call[Request, Response]) startTrialIfDue() {
+	if c.transferTime < c.options.HedgeDelay || c.hasTrialInFlight {
+		return
+	}
+	target := c.router.pickBest(func(candidate *Gateway) bool {
+		return candidate.isCommitGateway() && candidate.peer.IsHealthy() && !candidate.hasRecentOverload() && c.findRecord(candidate) < 0
+	})
+	if target == nil || !c.router.trials.admitTrial() {
+		return
+	}
+	c.hasTrialInFlight = true
+	c.beginAttempt(target)
+	timeout := min(max(c.options.HedgeDelay, c.transferTime/trialTimeoutDivisor), c.router.timeout/2)
+	c.hedges.Go(func() { c.runTrial(target, timeout) })
+}
+
+// runTrial removes the record of a failed trial, so that target remains available for a failover.
+func (c *call[Request, Response]) runTrial(target *Gateway, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(transport.WithRetireOnCancel(c.ctx), timeout)
+	defer cancel()
+	startTime := time.Now()
+	response, err := c.send(ctx, target.peer, c.request)
+	c.router.trials.endTrial(time.Since(startTime), err == nil)
+	if err == nil {
+		c.endAttempt(target, response, nil)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasTrialInFlight, c.hedgeTime = false, time.Now()
+	index := c.findRecord(target)
+	if err != nil {
+		c.options.HasUnknownEffect = c.options.HasUnknownEffect || hasUnknownEffect(err)
+		c.records = slices.Delete(c.records, index, index+1)
+		return
+	}
+	for _, record := range c.records[:index] {
+		record.gateway.lostTrialTime.Store(new(time.Now()))
+	}
+}
