@@ -81,10 +81,6 @@ func TestSlowTransfersCompleteNearTheLinkRate(t *testing.T) {
 				requireNoError(t, err)
 				_, err = client.PutStream(t.Context(), "copy", bytes.NewReader(body))
 				requireNoError(t, err)
-				if bytesPerSecond < 1_000_000 {
-					// A handshake alone may outlast the hedge delay.
-					return
-				}
 				minDuration := time.Duration(2*len(body)) * time.Second / time.Duration(bytesPerSecond)
 				if elapsed := time.Since(startTime); elapsed > minDuration*11/10 {
 					t.Errorf("the transfers took %v of virtual time, expected at most 10%% above %v", elapsed, minDuration)

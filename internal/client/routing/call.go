@@ -395,8 +395,19 @@ func (c *call[Request, Response]) discountTransferTime(now time.Time) (isTransfe
 	c.deadline = c.deadline.Add(min(discount, now.Add(c.router.timeout+c.options.ServerWait).Sub(c.deadline)))
 	discount = min(discount, now.Sub(c.hedgeTime))
 	c.hedgeTime = c.hedgeTime.Add(discount)
-	c.transferTime += discount
+	if c.transferTime += discount; discount > 0 && c.transferTime >= c.router.timeout {
+		c.router.slowTransferTime.Store(new(now))
+	}
 	return discount > 0
+}
+
+// getAllowedGap returns how long the call may lack progress because of a slow link. A bulk call beside or
+// just after a slow transfer may wait that long for its first packets. It requires c.mutex.
+func (c *call[Request, Response]) getAllowedGap(now time.Time) time.Duration {
+	if slowTime := c.router.slowTransferTime.Load(); slowTime != nil && now.Sub(*slowTime) < 2*maxTransferGap && c.options.HedgeDelay >= TransferHedgeDelay {
+		return maxTransferGap
+	}
+	return min(c.transferTime, maxTransferGap)
 }
 
 // isHedgeDue reports whether the newest attempt has stalled. It requires c.mutex.
@@ -406,7 +417,7 @@ func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	isBusy := successCount != c.seenSuccessCount
 	c.seenSuccessCount = successCount
 	switch elapsed := now.Sub(c.hedgeTime); {
-	case !newest.isInFlight || c.hasTrialInFlight || elapsed < min(c.transferTime, maxTransferGap):
+	case !newest.isInFlight || c.hasTrialInFlight || elapsed < c.getAllowedGap(now):
 		return false
 	case isBusy:
 		return !c.options.IsForHome && elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.takeRetry(&newest.gateway.budget)

@@ -40,6 +40,8 @@ type Router struct {
 	locationRequests lifetime.Signal
 	budget           retryBudget
 	trials           trialLimiter
+	// slowTransferTime is when a transfer that has outlasted the timeout last made progress, or nil.
+	slowTransferTime atomic.Pointer[time.Time]
 	// otherMemberTime is the time of the last attempt at a member that is no commit gateway.
 	otherMemberTime atomic.Pointer[time.Time]
 	// fallback is the other member that last answered in place of a failed gateway, or nil.
