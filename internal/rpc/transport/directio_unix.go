@@ -10,13 +10,9 @@ import (
 	"syscall"
 )
 
-// getRawSocket returns nil unless socket is plain TCP or a DirectSocketProvider. Any other wrapper may
-// override Read and Write, even if it embeds a *net.TCPConn and so implements syscall.Conn.
+// getRawSocket returns nil unless socket is plain TCP.
 func getRawSocket(socket net.Conn) syscall.RawConn {
-	if provider, isProvider := socket.(DirectSocketProvider); isProvider {
-		socket = provider.GetDirectSocket()
-	}
-	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
+	if tcpSocket := getPlainSocket(socket); tcpSocket != nil {
 		if rawSocket, err := tcpSocket.SyscallConn(); err == nil {
 			return rawSocket
 		}

@@ -17,7 +17,7 @@ func (q *sendQueue) writeVector(socket net.Conn, vector *net.Buffers) error {
 		if err := q.extendWriteDeadline(); err != nil {
 			return err
 		}
-		count, err := vector.WriteTo(socket)
+		count, err := vector.WriteTo(getVectorWriter(socket))
 		// A tls.Conn repeats a timeout without waiting for the new deadline.
 		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Now().Before(q.writeDeadline) {
 			return err
