@@ -113,6 +113,7 @@ func (t *Tx) sendRequest(ctx context.Context) error {
 	}
 	requestTime := time.Now()
 	response, err := sendRequest(ctx, t.session.client, &options, method.Call, t.request)
+	t.transferTime = options.TransferTime
 	if err != nil {
 		t.hasUnknownEffect = t.hasUnknownEffect || options.HasUnknownEffect
 		return err

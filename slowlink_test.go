@@ -194,3 +194,28 @@ func TestTransfersFailOverFromAGatewayWithASlowLink(t *testing.T) {
 		}
 	}
 }
+
+// Bodies this small stay in the commit request, which takes longer than the conflict window.
+func TestTransactionThatAlwaysExpiresInTransitFails(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, cluster *testcluster.Cluster, other *quire.Client) {
+		client, body := connectOverSlowLink(t, cluster.GetClientConfig(), 20_000), createRandomBody(200)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		result, attemptCount := make(chan error, 1), 0
+		go func() {
+			_, err := client.Transact(ctx, func(tx *quire.Tx) error {
+				attemptCount++
+				for index := range 5000 {
+					tx.Put(fmt.Sprint("note", index), body)
+				}
+				return nil
+			})
+			result <- err
+		}()
+		for ; len(result) == 0; time.Sleep(5 * time.Second) {
+			putText(t, other, "other", "text")
+		}
+		requireError(t, <-result, quire.ErrSnapshotTooOld)
+		requireEqual(t, "attempt count", attemptCount, 3)
+	})
+}

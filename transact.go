@@ -24,12 +24,16 @@ const (
 	maxConflictBackoff   = 128 * time.Millisecond
 	// slowCommitDuration is the shortest conflict window.
 	slowCommitDuration = time.Second
+	// maxTransitExpiryCount allows one attempt with embedded bodies, one that uploads them, and one
+	// with only their handles. No later request would be smaller.
+	maxTransitExpiryCount = 3
 )
 
 // Transact runs function in a transaction and commits it. After a conflict, or when the snapshot has
 // become too old, it runs function again with a new Tx, until ctx ends; function should therefore
 // have no effect outside the Tx. Any other error, including one of function, ends the call. The
-// errors of the commit are those of Tx.Commit.
+// errors of the commit are those of Tx.Commit. It returns ErrSnapshotTooOld once three commit requests have
+// expired on a slow link.
 //
 // Every attempt reads a snapshot that includes all commits acknowledged before the call.
 //
@@ -67,6 +71,8 @@ type transaction struct {
 	hasLostReadTurn bool
 	// uploadsAllBodies is set once a snapshot has expired during a slow commit, as it would again.
 	uploadsAllBodies bool
+	// transitExpiryCount counts the attempts whose snapshot expired with their request on a slow link.
+	transitExpiryCount int
 }
 
 func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
@@ -75,6 +81,11 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 		result, isRetryable, err := t.runAttempt(ctx)
 		if !isRetryable {
 			return result, err
+		}
+		if t.transitExpiryCount == maxTransitExpiryCount {
+			failure := convertError(err)
+			failure.Message = fmt.Sprintf("%s (%d commit requests arrived too late over a slow link; use smaller transactions)", failure.Message, t.transitExpiryCount)
+			return Result{}, failure
 		}
 		if t.hasLostReadTurn {
 			// Only a read that chooses its snapshot takes a turn.
@@ -108,6 +119,9 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		commitTime := time.Now()
 		result, err = tx.Commit(ctx)
 		t.uploadsAllBodies = t.uploadsAllBodies || errors.Is(err, ErrSnapshotTooOld) && time.Since(commitTime) >= slowCommitDuration
+		if errors.Is(err, ErrSnapshotTooOld) && tx.transferTime >= slowCommitDuration {
+			t.transitExpiryCount++
+		}
 	}
 	tx.isSealed = true
 	if tx.session.turn.ticket != 0 && tx.request == nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -36,6 +37,8 @@ type Tx struct {
 	bodies *uploadedBodies
 	// uploadsAllBodies keeps the commit request small.
 	uploadsAllBodies bool
+	// transferTime is how long the bandwidth of a link delayed the commit request.
+	transferTime time.Duration
 	// request is built once, so that every resend is identical.
 	request *quirev1.CommitRequest
 	// hasUnknownEffect is set once request may have reached the log without a reply.

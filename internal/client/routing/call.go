@@ -60,6 +60,8 @@ type Options struct {
 	IsForHome bool
 	// HasUnknownEffect is set by Call if a failed attempt may have taken effect.
 	HasUnknownEffect bool
+	// TransferTime is set by Call to the time for which the bandwidth of a link delayed it.
+	TransferTime time.Duration
 }
 
 // SendFunc sends one attempt. The Call method of a transport.Method has this type.
@@ -139,7 +141,7 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 	c.mutex.Unlock()
 	c.hedges.Wait()
 
-	options.HasUnknownEffect = c.options.HasUnknownEffect
+	options.HasUnknownEffect, options.TransferTime = c.options.HasUnknownEffect, c.transferTime
 	if c.response == nil {
 		return nil, c.buildError(ctx)
 	}
