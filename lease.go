@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 	"weak"
 
@@ -14,7 +15,8 @@ const (
 	leaseRetryDelay = time.Second
 	minRenewalDelay = 10 * time.Millisecond
 	// renewalSlotCount bounds the renewals in flight, since leases that began together are due together.
-	renewalSlotCount = 256
+	// It must renew 125,000 pins within their lease of 60 s, which holds up to a round trip of 0.98 s.
+	renewalSlotCount = 2048
 )
 
 // renewFunc extends a lease on the server and returns its new duration. It must not reference the
@@ -32,6 +34,8 @@ type leaseRenewer struct {
 	client *Client
 	owner  weak.Pointer[lease]
 	renew  renewFunc
+	// isAwaited exempts the next renewal from renewalSlotCount.
+	isAwaited atomic.Bool
 
 	mutex     sync.Mutex
 	timer     *time.Timer
@@ -43,8 +47,10 @@ type leaseRenewer struct {
 }
 
 // startLease calls renew after delay, and again whenever a third of the lease has passed.
+// With a delay of 0 the caller awaits the first call, which therefore needs no renewal slot.
 func (c *Client) startLease(delay time.Duration, renew renewFunc) *lease {
 	renewer := &leaseRenewer{client: c, renew: renew}
+	renewer.isAwaited.Store(delay == 0)
 	owner := &lease{renewer: renewer}
 	renewer.owner = weak.Make(owner)
 	renewer.mutex.Lock()
@@ -77,11 +83,13 @@ func (l *lease) stopRenewal(timeout time.Duration) (wasRenewed bool) {
 }
 
 func (r *leaseRenewer) runRenewal(ctx context.Context) {
-	select {
-	case r.client.renewalSlots <- struct{}{}:
-		defer func() { <-r.client.renewalSlots }()
-	case <-ctx.Done():
-		return
+	if !r.isAwaited.Swap(false) {
+		select {
+		case r.client.renewalSlots <- struct{}{}:
+			defer func() { <-r.client.renewalSlots }()
+		case <-ctx.Done():
+			return
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

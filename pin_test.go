@@ -146,7 +146,7 @@ func TestSnapshotAtOutlivesThePinThatKeptItsVersion(t *testing.T) {
 
 func TestClientBoundsItsRenewalsInFlight(t *testing.T) {
 	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
-		const snapshotCount = 1000
+		const snapshotCount = 3000
 		for range snapshotCount {
 			snapshot, err := client.Snapshot(t.Context())
 			requireNoError(t, err)
@@ -164,7 +164,7 @@ func TestClientBoundsItsRenewalsInFlight(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		inFlightCount := takePinCount()
 		close(released)
-		requireEqual(t, "count of pin requests in flight", inFlightCount, 256)
+		requireEqual(t, "count of pin requests in flight", inFlightCount, 2048)
 		requireEqual(t, "count of all pin requests", inFlightCount+takePinCount(), snapshotCount)
 	})
 }
@@ -201,5 +201,35 @@ func TestSnapshotAtReadsAVersionPinnedUnderANarrowerPrefix(t *testing.T) {
 		requireEqual(t, "pinned body", getText(t, snapshot, "acme/key"), "old")
 		_, err = snapshot.Get(t.Context(), "other/key")
 		requireError(t, err, quire.ErrSnapshotTooOld)
+	})
+}
+
+func TestRenewalRateSustainsThePinLimitOverALongRoundTrip(t *testing.T) {
+	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+		// 125,000 pins with a lease of 60 s need 6,250 renewals in 3 s.
+		const snapshotCount, roundTripTime = 6250, 500 * time.Millisecond
+		for range snapshotCount {
+			snapshot, err := client.Snapshot(t.Context())
+			requireNoError(t, err)
+			defer snapshot.Close()
+		}
+		mock.setInterceptor(func(_ context.Context, call mockCall, serve func() (any, error)) (any, error) {
+			if call.method == "PinSnapshot" {
+				time.Sleep(roundTripTime)
+			}
+			return serve()
+		})
+		time.Sleep(20*time.Second + time.Millisecond)
+		startTime := time.Now()
+		old, err := client.SnapshotAt(t.Context(), mockSnapshot-1)
+		requireNoError(t, err)
+		defer old.Close()
+		requireEqual(t, "virtual duration of SnapshotAt", time.Since(startTime), roundTripTime)
+		time.Sleep(3*time.Second - roundTripTime)
+		pinIDs := map[string]bool{}
+		for _, request := range selectRequests[quirev1.PinSnapshotRequest](mock.takeCalls()) {
+			pinIDs[request.PinId] = true
+		}
+		requireEqual(t, "count of requested pins", len(pinIDs), snapshotCount+1)
 	})
 }

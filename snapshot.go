@@ -71,7 +71,7 @@ func (c *Client) openSnapshot(ctx context.Context, version Version, options []Sn
 		return snapshot, nil
 	}
 	// The version may be about to leave the read window, or be readable only through another pin.
-	snapshot.template.pin = snapshot.template.startPin(prefix, time.Nanosecond)
+	snapshot.template.pin = snapshot.template.startPin(prefix, 0)
 	err := snapshot.template.pin.waitForFirstRequest(ctx)
 	if errors.Is(err, ErrSnapshotTooOld) && strings.HasSuffix(err.Error(), errcode.PartialCoverageSuffix) {
 		// Other pins may cover a part of prefix. Scans and bodies in that part then pin their own ranges.
