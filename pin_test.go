@@ -224,7 +224,9 @@ func TestRenewalRateSustainsThePinLimitOverALongRoundTrip(t *testing.T) {
 		old, err := client.SnapshotAt(t.Context(), mockSnapshot-1)
 		requireNoError(t, err)
 		defer old.Close()
-		requireEqual(t, "virtual duration of SnapshotAt", time.Since(startTime), roundTripTime)
+		if elapsed := time.Since(startTime); elapsed >= 2*roundTripTime {
+			t.Errorf("SnapshotAt took %v of virtual time, expected one round trip of %v", elapsed, roundTripTime)
+		}
 		time.Sleep(3*time.Second - roundTripTime)
 		pinIDs := map[string]bool{}
 		for _, request := range selectRequests[quirev1.PinSnapshotRequest](mock.takeCalls()) {

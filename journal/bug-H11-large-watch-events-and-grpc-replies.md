@@ -5,7 +5,7 @@ so no watch passed it. gRPC clients with the default limit of 4 MiB refused the 
 
 `Watch` now takes `max_response_bytes`, and returns a larger transaction in parts, by key. `through` stays below the transaction until
 its last part, so no stored position skips changes. The Go client joins the parts, and yields whole events as before. Over gRPC,
-`ReadBody` defaults to 2 MiB, and `Read` omits bodies and ends pages early to fit 4 MiB.
+`Read` omits bodies and ends pages early to fit 4 MiB.
 
 The tests are in `publicapi/grpclimit_test.go`. The reproduction script `watch-stuck-at-maximal-transaction` passes.
 
@@ -16,6 +16,10 @@ A gRPC watch that does not set `max_response_bytes` gets whole transactions, whi
 an existing caller would take a part for the whole transaction, and receive it for ever, where today it gets the event or a clear error.
 `TestKnownIssueUnboundedWatchExceedsTheDefaultGRPCLimit` shows the case. Search responses, and the metadata of up to 1,000 gets, are not trimmed.
 
+A `ReadBody` without `length` returns up to 4 MiB of data, which with the other fields exceeds the limit. A default of 2 MiB
+[truncated the bodies of existing callers](bug-transfers-4-grpc-read-body-is-short.md), and was undone.
+`TestKnownIssueDefaultReadBodyExceedsTheDefaultGRPCLimit` shows the case.
+
 ## Costs
 
-Each part reads the rest of its transaction from the journal. A gRPC caller that assumed pieces of 4 MiB must set `length`.
+Each part reads the rest of its transaction from the journal.

@@ -7,7 +7,7 @@ Each pin is a Raft proposal, and nothing bounded those in flight. The burst made
 each leader change resent them all.
 
 A gateway now admits pins, their removals and upload renewals through a fair queue of 128 slots. A canceled call keeps its slot until
-its proposal ends. A client has at most 256 renewals in flight, and jitters its retries. Batching the commands would raise
+its proposal ends. A client has at most 256 renewals in flight ([later 2,048](bug-transfers-6-renewal-slots-lose-pins.md)), and jitters its retries. Batching the commands would raise
 the capacity, but needs a new log format, and the steady rate was never the problem.
 
 `TestPinBurstWaitsAtTheGatewayInsteadOfTheLog` and `TestClientBoundsItsRenewalsInFlight` show the two bounds. The reproduction script
