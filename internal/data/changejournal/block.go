@@ -2,7 +2,9 @@ package changejournal
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"math"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -82,9 +84,19 @@ func decodeHeader(record []byte) (block Block, body []byte, err error) {
 
 // decodeBody returns commits that do not alias body.
 func decodeBody(body []byte) ([]object.Commit, error) {
-	plain, err := decompressBody(body)
+	return decodeBodyWithLimit(body, math.MaxInt)
+}
+
+var errDecodeLimit = errors.New("the decoded journal block would exceed maxBytes")
+
+// decodeBodyWithLimit is decodeBody, but returns errDecodeLimit instead of allocating more than maxBytes.
+func decodeBodyWithLimit(body []byte, maxBytes int) ([]object.Commit, error) {
+	plain, err := decompressBody(body, maxBytes)
 	if err != nil {
 		return nil, err
+	}
+	if sumDecodedBytes(plain) > maxBytes {
+		return nil, errDecodeLimit
 	}
 	return DecodeCommits(plain)
 }

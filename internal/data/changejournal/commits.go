@@ -75,6 +75,18 @@ func appendCommits(buffer []byte, commits []object.Commit, bundles [][]byte) []b
 	return buffer
 }
 
+// sumDecodedBytes returns the memory of the result of DecodeCommits, without decoding or validating the bundles.
+func sumDecodedBytes(encoded []byte) (byteCount int) {
+	reader := codec.NewReader(encoded)
+	commitCount := reader.ReadCount()
+	reader.ReadCount()
+	for range commitCount {
+		reader.ReadUvarint()
+		byteCount += object.GetDecodedBundleBytes(reader.ReadFixed(int(reader.ReadUint32())))
+	}
+	return byteCount
+}
+
 // DecodeCommits parses a value written by AppendCommits. The descriptors alias encoded.
 func DecodeCommits(encoded []byte) ([]object.Commit, error) {
 	reader := codec.NewReader(encoded)

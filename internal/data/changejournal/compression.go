@@ -2,6 +2,7 @@ package changejournal
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -45,8 +46,9 @@ func (c *compressor) compressBody(header, plain []byte) (extendedHeader, rest []
 	return append(header, compressionS2), c.s2Block
 }
 
-// decompressBody returns the content of body in a new buffer.
-func decompressBody(body []byte) (plain []byte, err error) {
+// decompressBody returns the content of body in a new buffer, or errDecodeLimit if it would expand
+// to more than maxBytes.
+func decompressBody(body []byte, maxBytes int) (plain []byte, err error) {
 	if len(body) == 0 {
 		return nil, fmt.Errorf("journal block has no body: %w", codec.ErrMalformed)
 	}
@@ -54,23 +56,25 @@ func decompressBody(body []byte) (plain []byte, err error) {
 	case compressionNone:
 		plain = slices.Clone(rest)
 	case compressionS2:
-		plain, err = decodeS2(rest)
+		plain, err = decodeS2(rest, maxBytes)
 	case compressionS2Huffman:
 		if rest, err = decodeHuffman(rest); err == nil {
-			plain, err = decodeS2(rest)
+			plain, err = decodeS2(rest, maxBytes)
 		}
 	default:
 		err = fmt.Errorf("unknown compression %d", compression)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errDecodeLimit) {
 		return nil, fmt.Errorf("journal block: %w: %w", codec.ErrMalformed, err)
 	}
-	return plain, nil
+	return plain, err
 }
 
-func decodeS2(block []byte) ([]byte, error) {
+func decodeS2(block []byte, maxBytes int) ([]byte, error) {
 	if length, err := s2.DecodedLen(block); err == nil && length > wal.MaxRecordBytes {
 		return nil, fmt.Errorf("decompressed length %d exceeds %d", length, wal.MaxRecordBytes)
+	} else if length > maxBytes {
+		return nil, errDecodeLimit
 	}
 	return s2.Decode(nil, block)
 }

@@ -2,6 +2,7 @@ package changejournal
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -22,7 +23,7 @@ func TestEachCompressionRoundTrips(t *testing.T) {
 	}{{1, compressionNone}, {1 << 10, compressionS2}, {64 << 10, compressionS2Huffman}, {1 << 20, compressionS2}, {32 << 10, compressionS2Huffman}} {
 		plain := generateText(test.byteCount)
 		header, rest := subject.compressBody(nil, plain)
-		if decoded, err := decompressBody(append(header, rest...)); err != nil || !bytes.Equal(decoded, plain) || header[0] != test.expected {
+		if decoded, err := decompressBody(append(header, rest...), math.MaxInt); err != nil || !bytes.Equal(decoded, plain) || header[0] != test.expected {
 			t.Errorf("%d bytes got compression %d, expected %d, and decoded to %d bytes; error: %v", len(plain), header[0], test.expected, len(decoded), err)
 		}
 	}
@@ -33,5 +34,5 @@ func FuzzDecompress(f *testing.F) {
 		header, rest := new(compressor).compressBody(nil, generateText(byteCount))
 		f.Add(append(header, rest...))
 	}
-	f.Fuzz(func(_ *testing.T, body []byte) { _, _ = decompressBody(body) })
+	f.Fuzz(func(_ *testing.T, body []byte) { _, _ = decompressBody(body, math.MaxInt) })
 }

@@ -1,6 +1,7 @@
 package changejournal
 
 import (
+	"errors"
 	"slices"
 	"sync"
 )
@@ -9,6 +10,9 @@ import (
 const (
 	maxReplayQueueLength = 128
 	maxReplayQueueBytes  = 8 << 20
+	// maxDecodeAheadBytes is the decoded size above which a block stays encoded until it is replayed.
+	// Compression makes the stored size no bound on it.
+	maxDecodeAheadBytes = 3 * blockBytes
 )
 
 // replayQueue decodes blocks concurrently, and passes them to replay in order on the caller's goroutine.
@@ -20,17 +24,16 @@ type replayQueue struct {
 }
 
 type replayItem struct {
-	block     Block
-	err       error
-	byteCount int
-	decoder   sync.WaitGroup
+	block   Block
+	body    []byte
+	err     error
+	decoder sync.WaitGroup
 }
 
 // addBlock starts to decode a copy of body, the commits of block.
 func (q *replayQueue) addBlock(block Block, body []byte) error {
-	item := &replayItem{block: block, byteCount: len(body)}
-	body = slices.Clone(body)
-	item.decoder.Go(func() { item.block.Commits, item.err = decodeBody(body) })
+	item := &replayItem{block: block, body: slices.Clone(body)}
+	item.decoder.Go(func() { item.block.Commits, item.err = decodeBodyWithLimit(item.body, maxDecodeAheadBytes) })
 	q.items, q.byteCount = append(q.items, item), q.byteCount+len(body)
 	for len(q.items) > maxReplayQueueLength || q.byteCount > maxReplayQueueBytes {
 		if err := q.replayOldest(); err != nil {
@@ -42,8 +45,11 @@ func (q *replayQueue) addBlock(block Block, body []byte) error {
 
 func (q *replayQueue) replayOldest() error {
 	item := q.items[0]
-	q.items, q.byteCount = slices.Delete(q.items, 0, 1), q.byteCount-item.byteCount
-	if item.decoder.Wait(); item.err != nil {
+	q.items, q.byteCount = slices.Delete(q.items, 0, 1), q.byteCount-len(item.body)
+	if item.decoder.Wait(); errors.Is(item.err, errDecodeLimit) {
+		item.block.Commits, item.err = decodeBody(item.body)
+	}
+	if item.err != nil {
 		return item.err
 	}
 	return q.replay(item.block)
