@@ -88,7 +88,8 @@ func (g *Gateway) readChanges(ctx context.Context, memory *memoryMeter, keyRange
 		if !isExcess {
 			// SizeLimit applies to each shard, and the page may have several.
 			if pageBytes := changejournal.SumCommitBytes(changes.Commits); pageBytes > options.SizeLimit {
-				err = memory.chargeAllocatedBytes(estimateChangeBytes(ctx, pageBytes) - chargedBytes)
+				addedBytes := estimateChangeBytes(ctx, pageBytes) - chargedBytes
+				chargedBytes, err = chargedBytes+addedBytes, memory.chargeAllocatedBytes(addedBytes)
 			}
 			// The estimate assumes many small changes. Where it has larger ones, it also covers their metadata.
 			memory.freeBytes(chargedBytes / 2)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -72,5 +73,22 @@ func TestLongPollFollowsAMovedShard(t *testing.T) {
 		c.waitUntilConverged()
 		c.put("a/key", "descriptor")
 		time.Sleep(time.Second)
+	})
+}
+
+func TestSizeLimitAppliesToLocalAndRemoteReplicas(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		c.put("a", "descriptor")
+		for id, router := range c.routers {
+			_, err := router.ReadChanges(t.Context(), keyspace.FullRange, 1, ChangeOptions{MaxWait: time.Second, SizeLimit: 1})
+			excess, isExcess := errors.AsType[*PageSizeError](err)
+			if !isExcess {
+				t.Fatalf("node %d returned error %v, expected a PageSizeError", id, err)
+			}
+			changes, err := router.ReadChanges(t.Context(), keyspace.FullRange, 1, ChangeOptions{SizeLimit: excess.ByteCount})
+			if err != nil || len(changes.Commits) != 1 {
+				t.Errorf("node %d returned %d commits and error %v for SizeLimit %d, expected one commit", id, len(changes.Commits), err, excess.ByteCount)
+			}
+		}
 	})
 }

@@ -196,7 +196,7 @@ func callReadChanges(ctx context.Context, peer *transport.Peer, keyRange keyspac
 	defer cancel()
 	response, err := changesMethod.Call(ctx, peer, &shardpb.ChangesRequest{
 		Range: topology.EncodeRange(keyRange), After: after, AwaitedVersion: options.AwaitedVersion,
-		MaxWaitUs: uint64(options.MaxWait.Microseconds()), MaxBytes: uint64(options.MaxBytes),
+		MaxWaitUs: uint64(options.MaxWait.Microseconds()), MaxBytes: uint64(options.MaxBytes), SizeLimit: uint64(options.SizeLimit),
 	})
 	if err != nil {
 		return changejournal.Page{}, err
