@@ -7,6 +7,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 ## Overview
 
 - [Research: consensus-ordered optimistic certification](research.md)
+- [Limits that no fix removes](inherent-limits.md)
 - [Baseline](baseline.md)
 - [Roofline of the folder transaction](roofline.md)
 - [300 nodes and 60 million objects](fleet.md)

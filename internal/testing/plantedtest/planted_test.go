@@ -110,7 +110,7 @@ var defects = []defect{
 	},
 	{
 		"trust_configuration_of_old_image",
-		"node/voter.go", " DescribeMapWait: n.discovery.DescribeWait,", "",
+		"node/voter.go", "DescribeMapWait: n.discovery.DescribeWait,", "",
 		"testing/healtest", "TestImageFromBeforeGrowthRejoins/^partitioned$", `served the stale version`,
 	},
 	{
