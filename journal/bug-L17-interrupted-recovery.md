@@ -17,6 +17,10 @@ with the commit.
 Finishing the recovery after Ctrl-C was rejected: it drops the commit, and a crash of the coordinator has the same effect as before. So was letting each
 node forget a recovery by itself: a voter that was forced could then be elected without the fence.
 
+A model-made test of the fix found two hangs. A voter of the recovery that had lost its disk could never revoke it; it is now exempt
+(`TestUnfinishedRecoveryIsRevokedWithoutALostVoter`). And a node that a completed recovery had fenced revoked every later one; it now stops at the first
+that it cannot revoke (`TestFencedVoterRevokesNoLaterRecovery`).
+
 ## Evidence
 
 `TestReturningVoterRevokesUnfinishedRecovery`. The reproduction script `interrupted-recover-drops-returned-commit` passes.

@@ -18,6 +18,15 @@ unreadable, because their log entries may be reclaimed.
 A node that ran for longer than the read window after the first dropped commit has reclaimed the values that this commit overwrote. No rewind can restore
 them, so it stops as before, with its data unchanged.
 
+A model-made test of the fix found two more cases:
+
+- The rewind went to the version that a reachable voter had applied, and so discarded the last commits of the retained log, whose bundles the dropped history had reclaimed.
+  No replica could advance. A node now keeps them if all that it has seen was committed no later than the retained log's last term
+  (`TestRewindKeepsUnappliedCommitsOfTheRetainedLog`). **Open:** after an election in the dropped history that proof fails, so the case remains there, and the status
+  does not report the stuck replicas. A comparison of bundle hashes with the new log could decide it, and was not attempted.
+- **Open:** if the dropped history moved data to nodes that had joined in it, those nodes are no members and stop with the only copies
+  (`TestKnownIssueDroppedJoinStrandsRetainedData`). They would have to join under new ids with their data, which was not attempted.
+
 ## Evidence
 
 `TestRetainedDataOfFencedNodesStaysReadable` and `TestVoterWithoutDroppedCommitRejoins`. `TestRandomForcedRecoveries` has no early end any more, requires that every

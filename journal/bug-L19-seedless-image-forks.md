@@ -12,7 +12,11 @@ That image, its command line and its silent network are exactly those of a one-n
 `ValidateChange` refuses a join, a cancelled drain or a configuration that gives a sole voter further voters, unless one of its seeds is another member. On an
 old image it then waits for that seed. Admitting the nodes without votes was rejected, because three nodes would silently tolerate no failure.
 
-Two cases remain, by the same argument. The operator may remove the seed again. And all three or more voters of an earlier configuration may return on images of it,
+A model-made test of the fix forked a cluster through a seed that was draining, and through a member that answered from an emptied disk. Neither counts now
+(`TestDrainingSeedAllowsNoGrowth`, `TestEmptiedSeedDoesNotAdmitOldImage`). An emptied seed that the image does not know as a member still counts, since it
+looks like a node that is about to join.
+
+Two more cases remain, by the same argument. The operator may remove the seed again. And all three or more voters of an earlier configuration may return on images of it,
 without a newer seed. Closing that would demand a restart of the voters before each change of the voters, also before a repair.
 
 ## Evidence

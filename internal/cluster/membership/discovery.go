@@ -78,7 +78,7 @@ func (d *Discovery) DescribeWait(recoveryStart time.Time) string {
 		return fmt.Sprintf("waiting %v for nodes with a newer cluster map", listenDuration)
 	}
 	if seeds := d.listPendingSeeds(clusterMap); len(seeds) > 0 {
-		return fmt.Sprintf("seeds %v have not answered, and may have become voters. If they are not nodes of this cluster, restart without them in --join", seeds)
+		return fmt.Sprintf("seeds %v have not answered, and may have become voters. If they are not nodes of this cluster or have lost their disks, restart without them in --join", seeds)
 	}
 	return ""
 }
@@ -141,7 +141,9 @@ func (d *Discovery) probeAddress(ctx context.Context, address string) {
 	defer d.mutex.Unlock()
 	probe := probeState{completedAt: startTime, answeredAt: d.probes[address].answeredAt}
 	// The map of a node with other forced recoveries counts only once the Fence has reconciled them.
-	if err == nil && (response.ClusterId != own.Map.ClusterId || areComparable(own, response.Lineage)) {
+	// A member that has lost its disk cannot say whether it had become a voter.
+	isMember := findMemberAt(d.env.View.GetState().Map.ClusterMap, address) != nil
+	if err == nil && (response.ClusterId != own.Map.ClusterId && !isMember || areComparable(own, response.Lineage)) {
 		probe.answeredAt = startTime
 	}
 	d.probes[address] = probe

@@ -199,7 +199,7 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 		err = f.checkRetained(ctx, disputed)
 	}
 	if offer.IsConfirmed && errors.Is(err, errNotRetained) {
-		f.requestRewind(offer, disputed, err)
+		f.requestRewind(ctx, offer, disputed, err)
 	}
 	if err != nil {
 		return err

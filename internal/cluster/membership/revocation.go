@@ -12,7 +12,8 @@ import (
 
 // A stored recovery separates the nodes that have adopted it from those that have seen what it would drop. Until
 // it has forced a voter it has dropped nothing, so such a node revokes it. Each of its voters durably decides once
-// between being forced and revoking, and the recovery is discarded only if all of them have revoked it.
+// between being forced and revoking, and the recovery is discarded only if all that still have their disks have revoked it.
+// No voter is forced before all have decided for that, so one revocation is proof unless that voter runs on an old image.
 
 var decideMethod = transport.NewMethod[membershippb.DecideRequest, membershippb.Empty]("membership.DecideRecovery", transport.LaneRead)
 
@@ -60,16 +61,25 @@ func hasTakenEffect(identity *membershippb.Identity, recoveryID uint64) bool {
 	return slices.Contains(identity.ForcedRecoveryIds, recoveryID) || topology.HasVersionGap(identity.Map, recoveryID)
 }
 
-// revokeRecoveries discards each of recoveries that all of its voters revoke. The node's polls spread that.
+// revokeRecoveries discards recoveries, oldest first, while their voters revoke them. The node's polls spread that.
 func (f *Fence) revokeRecoveries(ctx context.Context, recoveries []*membershippb.Recovery) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	revoked := &membershippb.Recoveries{ClusterId: f.getRecoveries().ClusterId}
 	for _, recovery := range recoveries {
-		isRefusedBy := func(id topology.NodeID) bool { return f.requestDecision(ctx, id, recovery, true) != nil }
-		if len(recovery.VoterIds) > 0 && !slices.ContainsFunc(recovery.VoterIds, isRefusedBy) {
-			revoked.DiscardedIds = append(revoked.DiscardedIds, recovery.Id)
+		revokedCount := 0
+		isRefusedBy := func(id topology.NodeID) bool {
+			if f.requestDecision(ctx, id, recovery, true) != nil {
+				return !f.IsDiskLost(ctx, id)
+			}
+			revokedCount++
+			return false
 		}
+		if slices.ContainsFunc(recovery.VoterIds, isRefusedBy) || revokedCount == 0 {
+			// This one keeps the node fenced, and a later one may be what gives the others a leader.
+			break
+		}
+		revoked.DiscardedIds = append(revoked.DiscardedIds, recovery.Id)
 	}
 	_ = f.discardRecoveries(revoked) // A failure stops the node.
 }
@@ -77,15 +87,17 @@ func (f *Fence) revokeRecoveries(ctx context.Context, recoveries []*membershippb
 // discardRecoveries removes offer.DiscardedIds from the node's set for good. They have forced no voter, so both
 // sets describe one history.
 func (f *Fence) discardRecoveries(offer *membershippb.Recoveries) error {
-	if own := f.getRecoveries(); offer.ClusterId != own.ClusterId || len(mergeIDs(own.DiscardedIds, offer.DiscardedIds...)) == len(own.DiscardedIds) {
+	// A version gap proves that the revoking voters ran on old images.
+	ids := slices.DeleteFunc(slices.Clone(offer.DiscardedIds), func(id uint64) bool { return topology.HasVersionGap(f.member.getIdentity().Map, id) })
+	if own := f.getRecoveries(); offer.ClusterId != own.ClusterId || len(mergeIDs(own.DiscardedIds, ids...)) == len(own.DiscardedIds) {
 		return nil
 	}
 	f.adoptionSlot <- struct{}{}
 	defer func() { <-f.adoptionSlot }()
 	err := f.member.updateIdentity(func(next *membershippb.Identity) {
-		next.DiscardedRecoveryIds = mergeIDs(next.DiscardedRecoveryIds, offer.DiscardedIds...)
+		next.DiscardedRecoveryIds = mergeIDs(next.DiscardedRecoveryIds, ids...)
 		next.Recoveries = slices.DeleteFunc(slices.Clone(next.Recoveries), func(recovery *membershippb.Recovery) bool {
-			return slices.Contains(offer.DiscardedIds, recovery.Id)
+			return slices.Contains(ids, recovery.Id)
 		})
 	})
 	if err != nil {

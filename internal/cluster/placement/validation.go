@@ -41,13 +41,13 @@ func ValidateChange(input Input, next *topologypb.ClusterMap, forcedID topology.
 // of its present disk it would otherwise wait for nobody, and lead a second cluster.
 func validateSeeds(input Input, next *topologypb.ClusterMap) error {
 	isSeed := func(node *topologypb.Node) bool {
-		return node.Id != input.LeaderID && slices.Contains(input.LeaderSeeds, node.Address)
+		return node.Id != input.LeaderID && !node.IsDraining && slices.Contains(input.LeaderSeeds, node.Address)
 	}
 	if len(input.RaftVoters) > 1 || GetTargetTolerance(input.Map) > 0 || GetTargetTolerance(next) == 0 || slices.ContainsFunc(next.Nodes, isSeed) {
 		return nil
 	}
 	other := next.Nodes[slices.IndexFunc(next.Nodes, func(node *topologypb.Node) bool { return node.Id != input.LeaderID && !node.IsDraining })]
-	return errcode.New(errcode.InvalidArgument, "the cluster cannot get further voters, because node %d, its only one, has no other member in --join, and would "+
+	return errcode.New(errcode.InvalidArgument, "the cluster cannot get further voters, because node %d, its only one, has no other member in --join that is not draining, and would "+
 		"lead a second cluster if it ever started on a copy of its present disk; restart it with --join %s, and keep that flag", input.LeaderID, other.Address)
 }
 

@@ -87,6 +87,10 @@ func (s *scheduler) drawMembershipFault(ctx context.Context, kind FaultKind, tol
 			for range addedCount {
 				s.memberIndexes = append(s.memberIndexes, cluster.AddNode())
 			}
+			if memberCount < 3 && memberCount+addedCount >= 3 {
+				// A sole voter needs a member among its seeds, and a start takes all nodes as seeds.
+				return applyToNodes(s.memberIndexes[:memberCount], s.cluster.Restart)()
+			}
 			return nil
 		}
 	case kind == FaultReplacement:

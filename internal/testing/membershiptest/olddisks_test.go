@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -173,6 +174,109 @@ func TestVoterWithoutDroppedCommitRejoins(t *testing.T) {
 		f.Restart(laggingIndex)
 		f.forceRecovery(laggingIndex)
 		f.Restart(holderIndex)
+		f.waitUntilSettled(3)
+		f.requireObjects()
+	})
+}
+
+func TestUnfinishedRecoveryIsRevokedWithoutALostVoter(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		f.leaveCommitOnOneVoter()
+		time.Sleep(5 * time.Second)
+		admin := f.Connect(laggingIndex)
+		plan, err := admin.PlanRecovery(t.Context())
+		f.requireNoError(err)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if admin.ForceRecovery(ctx, plan) == nil {
+			t.Fatal("the recovery ended before its interruption")
+		}
+		f.WipeDisk(revertedIndex)
+		f.Restart(revertedIndex)
+		f.Restart(holderIndex)
+		// Each node polls random members.
+		time.Sleep(time.Minute)
+		f.forceRecovery(laggingIndex)
+		f.waitUntilSettled(3)
+		f.requireObjects()
+	})
+}
+
+func TestDrainingSeedAllowsNoGrowth(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 2}, func(t *testing.T, f *fixture) {
+		f.requireNoError(f.Connect().DrainNode(t.Context(), 2))
+		f.AddNode()
+		f.AddNode()
+		time.Sleep(20 * time.Second)
+		if status := f.getStatus(); len(status.Nodes) != 3 {
+			t.Errorf("the cluster has %d members, expected that the fourth is refused", len(status.Nodes))
+		}
+	})
+}
+
+func TestEmptiedSeedDoesNotAdmitOldImage(t *testing.T) {
+	configureNode := func(index int, config *node.Config) {
+		if index == 0 {
+			config.Seeds = config.Seeds[:1]
+		}
+	}
+	runCluster(t, testcluster.Options{NodeCount: 2, ConfigureNode: configureNode}, func(t *testing.T, f *fixture) {
+		image := f.CopyDisk(0)
+		f.AddNode()
+		f.waitUntilSettled(3)
+		f.CutPower(0, 1, 2)
+		f.ReplaceDisk(0, image)
+		f.WipeDisk(1)
+		f.Restart(1)
+		f.Restart(0)
+		time.Sleep(20 * time.Second)
+		if _, err := f.Connect(0).Stat(t.Context(), "absent"); !errors.Is(err, quire.ErrUnavailable) {
+			t.Errorf("a read returned %v, expected unavailable", err)
+		}
+	})
+}
+
+func TestKnownIssueDroppedJoinStrandsRetainedData(t *testing.T) {
+	knownissue.ExpectFailure(t, "has a wrong body, or error")
+	roles := append(slices.Repeat([]string{"voter"}, 3), slices.Repeat([]string{"storage"}, 6)...)
+	options := testcluster.Options{NodeCount: 6, Init: quire.InitOptions{FaultTolerance: new(1)}, ConfigureNode: assignRoles(roles...)}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		f.CutPower(laggingIndex)
+		image, admin := f.CopyDisk(revertedIndex), f.Connect(holderIndex)
+		for range 3 {
+			f.AddNode()
+		}
+		time.Sleep(10 * time.Second)
+		for id := uint64(4); id <= 6; id++ {
+			f.requireNoError(admin.DrainNode(t.Context(), id))
+		}
+		time.Sleep(30 * time.Second)
+		f.CutPower(holderIndex, 3, 4, 5, 6, 7, 8)
+		f.ReplaceDisk(revertedIndex, image)
+		f.Restart(revertedIndex)
+		f.Restart(laggingIndex)
+		f.forceRecovery(laggingIndex)
+		for _, index := range []int{holderIndex, 3, 4, 5, 6, 7, 8} {
+			f.Restart(index)
+		}
+		time.Sleep(30 * time.Second)
+		f.requireObjects()
+	})
+}
+
+func TestFencedVoterRevokesNoLaterRecovery(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+		retained := maps.Clone(f.bodies)
+		f.leaveCommitOnOneVoter()
+		f.bodies = retained
+		f.forceRecovery(laggingIndex)
+		f.putObjects(1)
+		f.CutPower(revertedIndex, laggingIndex)
+		for index := range 3 {
+			f.Restart(index)
+		}
+		f.forceRecovery(laggingIndex)
 		f.waitUntilSettled(3)
 		f.requireObjects()
 	})
