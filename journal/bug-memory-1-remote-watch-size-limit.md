@@ -17,7 +17,7 @@ The router sends the limit. The charge after the read, which a page from several
 
 `TestSizeLimitAppliesToLocalAndRemoteReplicas` fails without the fix. The charge for several shards has no test of its own. The
 reproduction scripts `memory-1-remote-watches-kill-replicas` and `memory-2-remote-watch-stuck-at-metadata` pass. In the first, the
-replicas peaked at 198 MiB, and only 92 of the 10,000 watches got a successful response within 25 s.
+replicas peaked at 198 MiB, and only 92 of the 10,000 watches got a successful response within 25 s (74 at a node with a replica).
 
 ## Cost
 

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	weighted "golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
@@ -70,6 +71,10 @@ type dataFile struct {
 // fileSet appends to numbered files and reuses those that have become garbage. The callers of write
 // and detachFiles hold the store's ioLock.
 type fileSet struct {
+	// largeBlockBudget has largeBlockBudgetBytes.
+	largeBlockBudget *weighted.Weighted
+	lastLargeBlock   blockCache
+
 	fs        vfs.FS
 	disk      *disk.Guard
 	directory string

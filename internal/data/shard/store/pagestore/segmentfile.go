@@ -1,9 +1,12 @@
 package pagestore
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
+	"weak"
 
 	"github.com/klauspost/compress/s2"
 
@@ -14,6 +17,13 @@ import (
 // A stored segment is S2 blocks of whole records, and then a table that has for each block its
 // decompressed length, its stored length and its checksum, as uint32s.
 const blockBytes = 16 << 10
+
+// A record has no size limit, since the deletes of absent keys add to it. Concurrent reads hold at most
+// largeBlockBudgetBytes for blocks above maxSmallBlockBytes, or else one such block.
+const (
+	maxSmallBlockBytes    = 2 * blockBytes
+	largeBlockBudgetBytes = 32 << 20
+)
 
 var errMalformedSegment = fmt.Errorf("%w: history segment is malformed", store.ErrCorrupt)
 
@@ -31,7 +41,12 @@ func (s *Store) writeSegment(target stream, records []byte) (storedSegment, erro
 	for len(records) > 0 {
 		length := 0
 		for length < min(blockBytes, len(records)) {
-			length += len(getRecord(records[length:]))
+			recordBytes := len(getRecord(records[length:]))
+			if length > 0 && length+recordBytes > maxSmallBlockBytes {
+				// A read of the preceding records must not need a large block.
+				break
+			}
+			length += recordBytes
 		}
 		output = slices.Grow(output, s2.MaxEncodedLen(length))
 		block := s2.Encode(output[len(output):cap(output)], records[:length])
@@ -54,10 +69,50 @@ type blockReader struct {
 	// blockOffset is the offset of block among the records of source.
 	blockOffset   int
 	isAbandonable bool
+	// reservedBytes is the part of fileSet.largeBlockBudget that block holds. Only abandonable readers
+	// reserve: the others hold writeLock or ioLock, which bounds their number.
+	reservedBytes int64
+	shared        *sharedBlock
+}
+
+// sharedBlock is an immutable decoded block.
+type sharedBlock struct {
+	source  location
+	records []byte
+}
+
+// blockCache lets the reads that wait for one large block decode it once. It retains no memory.
+type blockCache struct {
+	mutex sync.Mutex
+	last  weak.Pointer[sharedBlock]
+}
+
+func (c *blockCache) storeBlock(block *sharedBlock) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.last = weak.Make(block)
+}
+
+// findBlock returns nil unless the cached block has the position and the checksum of source.
+func (c *blockCache) findBlock(source location) *sharedBlock {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if block := c.last.Value(); block != nil && block.source == source {
+		return block
+	}
+	return nil
+}
+
+// releaseLargeBlock drops the last block if it holds a reservation.
+func (r *blockReader) releaseLargeBlock(files *fileSet) {
+	if r.reservedBytes > 0 {
+		files.largeBlockBudget.Release(r.reservedBytes)
+		r.compressed, r.block, r.shared, r.reservedBytes = nil, nil, nil, 0
+	}
 }
 
 // readFrom returns the records of source from offset to the end of their block, or nil if offset
-// is the end of the segment.
+// is the end of the segment. An abandonable reader calls releaseLargeBlock after each call.
 func (r *blockReader) readFrom(files *fileSet, source storedSegment, offset int) (records []byte, err error) {
 	if source != r.source {
 		r.source, r.block = storedSegment{}, r.block[:0]
@@ -78,6 +133,16 @@ func (r *blockReader) readFrom(files *fileSet, source storedSegment, offset int)
 			r.blockOffset += length
 			continue
 		}
+		if r.isAbandonable && length > maxSmallBlockBytes {
+			byteCount := min(int64(length)+int64(next.length), largeBlockBudgetBytes)
+			if err := files.largeBlockBudget.Acquire(context.Background(), byteCount); err != nil {
+				return nil, err
+			}
+			r.reservedBytes = byteCount
+			if r.shared = files.lastLargeBlock.findBlock(next); r.shared != nil {
+				return r.shared.records[offset-r.blockOffset:], nil
+			}
+		}
 		if r.compressed, err = files.readUnlessStalled(next, r.compressed, r.isAbandonable); err != nil {
 			return nil, err
 		}
@@ -85,7 +150,10 @@ func (r *blockReader) readFrom(files *fileSet, source storedSegment, offset int)
 		if err != nil || len(block) != length {
 			return nil, errMalformedSegment
 		}
-		r.block = block
+		if r.block = block; r.reservedBytes > 0 {
+			r.shared = &sharedBlock{source: next, records: block}
+			files.lastLargeBlock.storeBlock(r.shared)
+		}
 		return block[offset-r.blockOffset:], nil
 	}
 	return nil, nil
@@ -137,8 +205,10 @@ func (r *chainReader) visitRecord(s *Store, current link, visit func(oldValue)) 
 		}
 		var records []byte
 		if records, err = r.blocks.readFrom(&s.files, stored, offset); err == nil {
+			defer r.blocks.releaseLargeBlock(&s.files)
 			return r.visitValues(records, visit)
 		}
+		r.blocks.releaseLargeBlock(&s.files)
 		failed = stored
 	}
 }
@@ -148,5 +218,8 @@ func (r *chainReader) visitValues(records []byte, visit func(oldValue)) (link, e
 	for value, isFound := r.records.readValue(); isFound; value, isFound = r.records.readValue() {
 		visit(value)
 	}
-	return r.records.previous, r.records.getError()
+	err := r.records.getError()
+	// The reader must not retain this block while it waits for the reservation of the next.
+	r.records.reader = codec.Reader{}
+	return r.records.previous, err
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	weighted "golang.org/x/sync/semaphore"
+
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
@@ -79,7 +81,7 @@ func (o Options) Open(config store.Config) (store.Store, error) {
 	o = o.applyDefaults()
 	s := &Store{
 		config: config, options: o, writeLock: make(semaphore, 1), ioLock: make(semaphore, 1),
-		files:       fileSet{fs: config.FS, disk: config.Disk, directory: config.Directory, fileBytes: o.FileBytes},
+		files:       fileSet{fs: config.FS, disk: config.Disk, directory: config.Directory, fileBytes: o.FileBytes, largeBlockBudget: weighted.NewWeighted(largeBlockBudgetBytes)},
 		directory:   directory{groupPageCount: o.GroupPageCount},
 		history:     history{buffers: newSegmentPool(o.SegmentBytes)},
 		buffers:     bufferPool{bufferBytes: o.PageBytes},

@@ -1,0 +1,28 @@
+# memory-3: concurrent reads of large history records exhausted replicas
+
+A model-made test of memory limits found it. After 30 commits that each deleted 3,900 absent keys of 1 KB, 2,000 concurrent gets of one
+empty object at an earlier snapshot killed two of three nodes.
+
+## Cause
+
+The delete of an absent key adds to its page's history record, so the page size does not bound a record. Each read of evicted history
+allocated the stored and the decoded block, here 8 MB, without a reservation.
+
+## Fix
+
+Reads of blocks above 32 KiB share a budget of 32 MiB, and drop the block after each record. Readers that wait for the same block share
+its decoding through a weak pointer. A large record is now written as its own block, so reads of its neighbors do not wait.
+Splitting records was rejected: it would not cover stored history.
+
+A first version still ran out of memory, because the record decoder retained the previous block while its reader waited for the next.
+
+## Tests
+
+`TestConcurrentReadsOfLargeHistoryRecordsAreBounded` fails with the budget disabled. The reproduction script
+`memory-3-old-snapshot-reads-kill-replicas` passes, with a peak of 608 MiB against 598 MiB before the reads.
+
+## Cost
+
+Such reads remain slow, since each visits 117 MB of records: in the script, 344 of 6,000 succeeded within 8 s. Other tenants' reads of
+large history blocks wait in the same queue, and a canceled request does not leave it. In history from earlier releases, a large block
+may be decoded again for each small record in it. The format is unchanged.
