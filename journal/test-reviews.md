@@ -215,3 +215,28 @@ e9c82e8. No check was weakened. Nobody else has checked the cases that it added.
 | `TestNoDecisionUsesTheWallClock` exempts `numberformat.go` (8afbdee) | Right. It formats a cell's date in UTC, and reads no clock |
 
 The chaos load has no documents, and the checker does not compare `unindexed`, so neither is checked under faults.
+
+## The fixes after 0.3.0
+
+This review is model-made. The model had written none of the changes, and read every test, fixture, checker, planted defect and CI step
+that lost a line since 9ae7499. No limit, timeout or seed of a fault test was loosened. Nobody else has checked the three restorations.
+
+| Change | Verdict |
+|---|---|
+| The placement invariant "some group is writable" also needs enough hosts up | **Restored.** It took that number from the planner under test. The exemption now applies only if nodes share a host |
+| `TestEveryReleaseOpens` tolerates the warning about missing outcomes | **Restored.** It also did for 0.3.0, which has outcomes. The warning is now required for 0.1.0 and 0.2.0, and forbidden later |
+| S3's `requireNativeKeys` ignores bucket records, date records and receipts | **Restored** for receipts: five tests count them, so a refused or aborted completion may leave none |
+| `TestReplicasGetBundlesWithTheFeed` needs exactly 3 deliveries for only 3 of 10 bundles | Weaker, with need: 34 of 500 bundles arrived a fourth time, and 4 of 10 in one run. All ten must reach exactly three replicas |
+| `TestWritersFromOtherGatewaysAbortNoTransaction` opens its connections first; the warm-up may retry | The old test was wrong, since turns are advisory. Without the writers' wait it fails 5 of 5 runs |
+| `TestNoMajorityForgetsACommit` forces a recovery after emptied disks | A deliberate loss of availability. It also requires the refusal before, and the checker still excuses no lost commit |
+| The lost-disk fence's test and model variant are deleted | They went with the fence. The model now allows a lost disk and old images together, and shows the old rule unsafe |
+| Drains state a lower fault tolerance; a sole voter gets a seed before it grows | Both follow new refusals. Old images still start without seeds. Growth from one node now restarts that node |
+| Five planted defects of stale snapshots became three | The client's confirmation is deleted. `ConfirmSnapshot`, which 0.3.0 clients call, keeps two direct tests but no longer runs under faults |
+| `TestCloseDuringThePinRequestLeavesNoPin` uses fresh snapshots; the backup test blocks a link | `SnapshotAt` now waits for its pin, and the read window bounds `PinDelay`. Without the wait in `Close` the first fails 5 of 5 runs |
+| S3 tests set `StallThreshold` to 1 h, hide `WriteTo`, and half-close only a short body | Needed on a real clock. A half-close now counts as a disconnect. The late-write tests set their own threshold |
+| Forced recoveries expect rejoins; first attempts must be fresh; backups compare more fields; old data opens without logged errors | Stricter |
+| The certifier model, token, key variable, backup retention, `DELETE` body, hyphen and mail footer cases | They follow deliberate changes. The cases of `TestSetTextFlags` moved to the extraction package |
+| Six more files may use the wall clock | They report, record or digest times, or evaluate a date that a request states |
+| CI runs steps concurrently, and race tests with a runtime overlay | Every step remains and still fails the run. The timeout of a package's tests rose from 10 to 30 minutes |
+
+By default `knownissue.ExpectFailure` skips whatever the result, so only CI's report shows a known-issue test that passes or fails for another reason.

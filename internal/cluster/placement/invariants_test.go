@@ -110,7 +110,9 @@ func (m *model) checkGroups(before *topology.Map) {
 	upCount := countIf(storageNodes, func(node *topologypb.Node) bool { return m.input.Health[node.Id].IsUp })
 	p := newPlanner(m.input, next)
 	upHostCount := countHosts(filterItems(p.members, func(m *member) bool { return m.IsStorage && m.IsUp }))
-	if !hasWritableGroup && upHostCount >= p.requiredHostCount && upCount >= GetWriteQuorum(next.FaultTolerance, len(storageNodes)) {
+	// The planner's own requiredHostCount exempts only a layout in which nodes share a host.
+	hasEnoughHosts := countHosts(p.members) == len(p.members) || upHostCount >= p.requiredHostCount
+	if !hasWritableGroup && hasEnoughHosts && upCount >= GetWriteQuorum(next.FaultTolerance, len(storageNodes)) {
 		m.t.Fatalf("no group is writable although %d storage nodes are up: %v", upCount, next.BlobGroups)
 	}
 }

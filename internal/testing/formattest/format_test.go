@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -188,13 +189,17 @@ func TestEveryReleaseOpens(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				client := testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
 				options := newBackupOptions(t, extractDirectory(t, archive, backupDirectory, "/backup"))
+				hasWarning, isWarningExpected := false, slices.Contains([]string{"0.1.0.zip", "0.2.0.zip"}, filepath.Base(archivePath))
 				options.Warn = func(message string) {
-					if !strings.HasPrefix(message, "the backup has no transaction outcomes") {
+					if hasWarning = true; !strings.HasPrefix(message, "the backup has no transaction outcomes") {
 						t.Error(message)
 					}
 				}
 				_, err := backup.Restore(t.Context(), client, options)
 				requireNoError(t, err)
+				if hasWarning != isWarningExpected {
+					t.Errorf("the restore warned about missing outcomes: %t, expected %t", hasWarning, isWarningExpected)
+				}
 				checkObjects(t, client)
 			})
 		})

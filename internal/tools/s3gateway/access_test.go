@@ -105,6 +105,7 @@ func TestPrefixTokenStaysInsideItsPrefix(t *testing.T) {
 	f.requireNoError(err)
 	f.requireEqual("error of the batch", *deleted.Errors[0].Code, "AccessDenied")
 	f.requireNativeKeys("acme/private", "acme/team/large", "fresh/", "other/key")
+	f.requireReceiptCount(1)
 }
 
 // responseHead is a response without its body.

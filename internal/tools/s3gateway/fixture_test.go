@@ -254,6 +254,13 @@ func (f *fixture) requireNativeKeys(expected ...string) {
 	f.requireEqual("the set of native keys", append(f.listNativeKeys(""), hiddenKeys...), expected)
 }
 
+// requireReceiptCount checks the number of completion receipts, which requireNativeKeys ignores.
+func (f *fixture) requireReceiptCount(expected int) {
+	f.Helper()
+	receiptKeys := slices.DeleteFunc(f.listNativeKeys(keyspace.HiddenPrefix), func(key string) bool { return !strings.Contains(key, ".quire-s3/done/") })
+	f.requireEqual("the receipt count", len(receiptKeys), expected)
+}
+
 func createRandomBody(size int) []byte {
 	body := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(body)

@@ -74,6 +74,7 @@ func TestUploadSurvivesAGatewayRestart(t *testing.T) {
 	f.requireNoError(err)
 	f.requireEqual("SHA-256", info.SHA256, sha256.Sum256(slices.Concat(first, last)))
 	f.requireNativeKeys("acme/video")
+	f.requireReceiptCount(1)
 }
 
 func TestSlowPartCopiesAndCompletions(t *testing.T) {
@@ -122,10 +123,12 @@ func TestRefusedCompletionsKeepTheUpload(t *testing.T) {
 		f.requireCode(err, test.code)
 	}
 	f.requireBody(newGetInput("key"), []byte("old"))
+	f.requireReceiptCount(0)
 	completion.IfNoneMatch = nil
 	f.completeUpload(completion)
 	f.requireBody(newGetInput("key"), []byte("second"))
 	f.requireNativeKeys("acme/key")
+	f.requireReceiptCount(1)
 }
 
 func TestUploadsAreListedAndAborted(t *testing.T) {
@@ -158,6 +161,7 @@ func TestUploadsAreListedAndAborted(t *testing.T) {
 		f.requireCode(err, "NoSuchUpload")
 	}
 	f.requireNativeKeys("acme/")
+	f.requireReceiptCount(0)
 }
 
 func TestObjectsAreVisibleNativelyAndUploadsAreNot(t *testing.T) {
@@ -218,6 +222,7 @@ func TestUploadOfRelease010IsListedAndCompleted(t *testing.T) {
 	f.completeUpload(completion)
 	f.requireBody(newGetInput("key"), []byte("part"))
 	f.requireNativeKeys("acme/key")
+	f.requireReceiptCount(1)
 }
 
 func TestResentCompletionGetsItsResultAfterTheObjectHasMoved(t *testing.T) {
