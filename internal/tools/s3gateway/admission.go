@@ -25,8 +25,8 @@ const (
 	documentTagBytes = 256
 	// maxDocumentTagCount allows a completion of 10,000 parts with several checksums each.
 	maxDocumentTagCount = 200_000
-	// bufferTimeout bounds the wait for buffer memory, after which the answer is SlowDown.
-	bufferTimeout = 30 * time.Second
+
+	defaultBufferTimeout = 30 * time.Second
 
 	// The gateway accepts a connection for each bufferBytesPerConnection, and at least minConnectionCount.
 	bufferBytesPerConnection = 128 << 10
@@ -46,7 +46,7 @@ type queues struct {
 	maxConnectionCount int
 }
 
-func newQueues(bufferBytes int64) queues {
+func newQueues(bufferBytes int64, bufferTimeout time.Duration) queues {
 	connectionCount := max(minConnectionCount, bufferBytes/bufferBytesPerConnection)
 	return queues{
 		buffers:  &admission.Queue{Capacity: bufferBytes, MaxDelay: bufferTimeout},

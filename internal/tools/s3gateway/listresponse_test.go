@@ -9,7 +9,7 @@ import (
 )
 
 func TestLargeListingKeepsItsReservationUntilItIsSent(t *testing.T) {
-	app, server := fiber.New(), &Server{queues: newQueues(MinBufferBytes), callers: &callerCache{}}
+	app, server := fiber.New(), &Server{queues: newQueues(MinBufferBytes, defaultBufferTimeout), callers: &callerCache{}}
 	app.Use(func(exchange fiber.Ctx) error {
 		r := newRequest(t.Context(), server, exchange)
 		r.resources.caller = &caller{}

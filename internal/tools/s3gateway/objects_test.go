@@ -237,7 +237,10 @@ func TestBatchDeleteIsOneTransaction(t *testing.T) {
 }
 
 func TestTransfersShareTheMinimumBuffers(t *testing.T) {
-	f := startFixture(t, func(f *fixture) { f.config.BufferBytes = s3gateway.MinBufferBytes })
+	// The timeout must end only a wait for leaked buffers, however slow the machine is.
+	f := startFixture(t, func(f *fixture) {
+		f.config.BufferBytes, f.config.BufferTimeout = s3gateway.MinBufferBytes, 3*time.Minute
+	})
 	body := createRandomBody(11 << 20)
 	var transfers errgroup.Group
 	for index := range 5 {

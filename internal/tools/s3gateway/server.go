@@ -44,6 +44,8 @@ type Config struct {
 	HeartbeatInterval time.Duration
 	// UploadExpiry is the log time without a new part after which a multipart upload is aborted.
 	UploadExpiry time.Duration
+	// BufferTimeout bounds the wait for buffer memory, after which the answer is SlowDown. The default is 30 s.
+	BufferTimeout time.Duration
 	// StallThreshold is the delay after which a write gives way to a concurrent one. The default is 1 s.
 	StallThreshold time.Duration
 	// Logger receives internal errors. The default discards them.
@@ -90,7 +92,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		uploadExpiry:      cmp.Or(config.UploadExpiry, DefaultUploadExpiry),
 		stallThreshold:    cmp.Or(config.StallThreshold, latewrite.DefaultStallThreshold),
 		callers:           callers,
-		queues:            newQueues(bufferBytes),
+		queues:            newQueues(bufferBytes, cmp.Or(config.BufferTimeout, defaultBufferTimeout)),
 		unusedRoot:        middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()},
 	}, nil
 }
