@@ -219,7 +219,7 @@ The chaos load has no documents, and the checker does not compare `unindexed`, s
 ## The fixes after 0.3.0
 
 This review is model-made. The model had written none of the changes, and read every test, fixture, checker, planted defect and CI step
-that lost a line since 9ae7499. No limit, timeout or seed of a fault test was loosened. Nobody else has checked the three restorations.
+that lost a line since 9ae7499. No limit, timeout or seed of a fault test was loosened. Nobody else has checked the four restorations.
 
 | Change | Verdict |
 |---|---|
@@ -238,5 +238,9 @@ that lost a line since 9ae7499. No limit, timeout or seed of a fault test was lo
 | The certifier model, token, key variable, backup retention, `DELETE` body, hyphen and mail footer cases | They follow deliberate changes. The cases of `TestSetTextFlags` moved to the extraction package |
 | Six more files may use the wall clock | They report, record or digest times, or evaluate a date that a request states |
 | CI runs steps concurrently, and race tests with a runtime overlay | Every step remains and still fails the run. The timeout of a package's tests rose from 10 to 30 minutes |
+| The planted defect `trust_cached_segment_header` was adapted, but went undetected in 5 of 5 runs | **Restored.** Its test relied on `Open` refusing an active segment with a successor, which `Open` now recovers. The test checks the headers itself |
+| `TestSlowTransfersCompleteNearTheLinkRate` bounds the duration instead of forbidding hedges | Trial hedges are deliberate. One duplicated piece costs 25%, the bound is 10%, and it now covers the slower link too |
+| `TestReadsFitTheDefaultGRPCLimit` states a length; 2,048 renewals may be in flight | The first is weaker because a fix was undone, and its old case is a known-issue test. The second is still exact |
+| `TestTransfersShareTheMinimumBuffers` waits for buffers for 3 minutes, not 30 s | It injects no fault, and runs on a real clock. A leak or deadlock outlasts any timeout |
 
 By default `knownissue.ExpectFailure` skips whatever the result, so only CI's report shows a known-issue test that passes or fails for another reason.

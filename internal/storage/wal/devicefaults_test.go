@@ -64,9 +64,30 @@ func TestRestartAfterFailedSyncMakesCachedRecordsDurable(t *testing.T) {
 
 			options.FS = memory.CrashClone(vfs.CrashCloneCfg{})
 			requireNoError(t, device.EvictFailedPages(options.FS))
+			requireFinalLengths(t, options)
 			if _, replayed, err := openLog(options); err != nil || !slices.Equal(replayed, expected) {
 				t.Fatalf("sync %d: the reboot replayed %d records with error %v, expected %d", syncNumber, len(replayed), err, len(expected))
 			}
+		}
+	}
+}
+
+// requireFinalLengths checks that no segment but the last is active. Open accepts such a segment, but cannot
+// distinguish damage to its last records from a torn write.
+func requireFinalLengths(t *testing.T, options Options) {
+	t.Helper()
+	options.Directory = testDirectory
+	log := &Log{options: options}
+	numbers, err := log.listFiles()
+	requireNoError(t, err)
+	for _, number := range numbers[:len(numbers)-1] {
+		file, err := options.FS.Open(log.getPath(number, segmentSuffix))
+		requireNoError(t, err)
+		header, err := readSegmentHeader(file, number)
+		requireNoError(t, err)
+		requireNoError(t, file.Close())
+		if header.state == stateActive {
+			t.Fatalf("segment %d has a successor but no final length", number)
 		}
 	}
 }
