@@ -61,8 +61,9 @@ func invokeChange[Request, Response any](ctx context.Context, c *Client, send ro
 const maxCommandAttempts = 32
 
 // invokeCommand is invokeChange for a request that is conditional on the map epoch at the start of the
-// call. A copy that is delayed in the network or in a gateway then cannot undo a later command.
-func invokeCommand[Request, Response any](ctx context.Context, c *Client, send routing.SendFunc[Request, Response], buildRequest func(mapEpoch uint64) *Request) (*Response, error) {
+// call. A copy that is delayed in the network or in a gateway then cannot undo a later command. After an
+// attempt with an unknown effect, only a command that isIrreversible is sent with a newer epoch.
+func invokeCommand[Request, Response any](ctx context.Context, c *Client, send routing.SendFunc[Request, Response], isIrreversible bool, buildRequest func(mapEpoch uint64) *Request) (*Response, error) {
 	hasUnknownEffect := false
 	var err error
 	for range maxCommandAttempts {
@@ -76,7 +77,8 @@ func invokeCommand[Request, Response any](ctx context.Context, c *Client, send r
 		if response, err = sendRequest(ctx, c, options, send, buildRequest(current.MapEpoch)); err == nil {
 			return response, nil
 		}
-		if hasUnknownEffect = hasUnknownEffect || options.HasUnknownEffect; string(convertError(err).Code) != string(errcode.PreconditionFailed) {
+		hasUnknownEffect = hasUnknownEffect || options.HasUnknownEffect
+		if string(convertError(err).Code) != string(errcode.PreconditionFailed) || hasUnknownEffect && !isIrreversible {
 			break
 		}
 		err = newError(CodeOverloaded, "another cluster command came first in each of %d attempts", maxCommandAttempts)
@@ -97,7 +99,7 @@ func (c *Client) ConfigureCluster(ctx context.Context, options ConfigureOptions)
 	if err != nil {
 		return ConfigureResult{}, err
 	}
-	response, err := invokeCommand(ctx, c, api.ConfigureCluster.Call, func(mapEpoch uint64) *quirev1.ConfigureClusterRequest {
+	response, err := invokeCommand(ctx, c, api.ConfigureCluster.Call, false, func(mapEpoch uint64) *quirev1.ConfigureClusterRequest {
 		return &quirev1.ConfigureClusterRequest{
 			FaultTolerance: changes.FaultTolerance, Settings: changes.Settings, UseDefaultFaultTolerance: options.UseDefaultFaultTolerance, MapEpoch: mapEpoch,
 		}
@@ -118,7 +120,7 @@ func (c *Client) CancelDrain(ctx context.Context, id uint64) error {
 }
 
 func (c *Client) setDraining(ctx context.Context, id uint64, isDraining bool) error {
-	_, err := invokeCommand(ctx, c, api.DrainNode.Call, func(mapEpoch uint64) *quirev1.DrainNodeRequest {
+	_, err := invokeCommand(ctx, c, api.DrainNode.Call, false, func(mapEpoch uint64) *quirev1.DrainNodeRequest {
 		return &quirev1.DrainNodeRequest{NodeId: id, Cancel: !isDraining, MapEpoch: mapEpoch}
 	})
 	return err
@@ -133,7 +135,7 @@ type RemoveOptions struct {
 // RemoveNode ends a node's membership for good. Its process stops if it is running, after a voter has
 // handed over its vote.
 func (c *Client) RemoveNode(ctx context.Context, id uint64, options RemoveOptions) error {
-	_, err := invokeCommand(ctx, c, api.RemoveNode.Call, func(mapEpoch uint64) *quirev1.RemoveNodeRequest {
+	_, err := invokeCommand(ctx, c, api.RemoveNode.Call, true, func(mapEpoch uint64) *quirev1.RemoveNodeRequest {
 		return &quirev1.RemoveNodeRequest{NodeId: id, Force: options.Force, MapEpoch: mapEpoch}
 	})
 	return err

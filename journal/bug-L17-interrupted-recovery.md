@@ -19,7 +19,8 @@ node forget a recovery by itself: a voter that was forced could then be elected 
 
 A model-made test of the fix found two hangs. A voter of the recovery that had lost its disk could never revoke it; it is now exempt
 (`TestUnfinishedRecoveryIsRevokedWithoutALostVoter`). And a node that a completed recovery had fenced revoked every later one; it now stops at the first
-that it cannot revoke (`TestFencedVoterRevokesNoLaterRecovery`).
+that it cannot revoke (`TestFencedVoterRevokesNoLaterRecovery`). A further test found that a node which had discarded a recovery never rejoined if a
+repeated command overtook that news. A confirmed set now overrides the discard (`TestVoterRejoinsAfterItsRevocationWasOvertaken`).
 
 ## Evidence
 

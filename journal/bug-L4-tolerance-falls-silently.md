@@ -18,6 +18,7 @@ recorded too, because a cancellation may overtake its drain. Request ids were re
 arrived cannot be known as outdated. A condition on the map epoch itself would fail at every move of the planner.
 
 The Go client reports `outcome_unknown` for any failure after an attempt without a reply. It did so only for `unavailable`.
+Only a removal is then sent again with a newer epoch: a model-made test showed that a drain could otherwise undo a cancellation (`TestDrainWithLostReplyUndoesNoCancellation`).
 
 ## Evidence
 

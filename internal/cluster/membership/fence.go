@@ -177,7 +177,8 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	if offer.ClusterId != own.ClusterId || offer.IsConfirmed && (request == nil || sumRecoveryIDs(request) != sumRecoveryIDs(own)) {
 		return nil
 	}
-	if slices.ContainsFunc(own.DiscardedIds, func(id uint64) bool { return hasRecovery(offer, id) }) {
+	// A later recovery may have put a discarded one into effect before its voters learned of that. Only a confirmed offer has a map.
+	if slices.ContainsFunc(own.DiscardedIds, func(id uint64) bool { return hasRecovery(offer, id) && !topology.HasVersionGap(offer.Map, id) }) {
 		// The peer learns of that from this exchange.
 		return nil
 	}
@@ -204,7 +205,7 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	if err != nil {
 		return err
 	}
-	if err := f.member.updateIdentity(func(identity *membershippb.Identity) { identity.Recoveries = next.Recoveries }); err != nil {
+	if err := f.member.updateIdentity(func(identity *membershippb.Identity) { setRecoveries(identity, next) }); err != nil {
 		f.env.OnFatal(err)
 		return err
 	}

@@ -109,6 +109,12 @@ func (f *Fence) discardRecoveries(offer *membershippb.Recoveries) error {
 	return nil
 }
 
+// setRecoveries gives identity the recoveries of set, none of which counts as discarded afterward.
+func setRecoveries(identity *membershippb.Identity, set *membershippb.Recoveries) {
+	identity.Recoveries = set.Recoveries
+	identity.DiscardedRecoveryIds = slices.DeleteFunc(slices.Clone(identity.DiscardedRecoveryIds), func(id uint64) bool { return hasRecovery(set, id) })
+}
+
 // mergeIDs returns a new sorted slice without duplicates.
 func mergeIDs(ids []uint64, added ...uint64) []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(ids, added))))

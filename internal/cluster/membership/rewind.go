@@ -59,7 +59,8 @@ func findSharedVersion(seen SeenState, recovery *membershippb.Recovery, clusterM
 func (m *Member) FinishRewind() (*membershippb.Identity, error) {
 	err := m.updateIdentity(func(next *membershippb.Identity) {
 		answer := next.Rewind.Answer
-		next.Recoveries, next.Map, next.MapPosition, next.Rewind = answer.Recoveries, answer.Map, answer.MapPosition, nil
+		setRecoveries(next, answer)
+		next.Map, next.MapPosition, next.Rewind = answer.Map, answer.MapPosition, nil
 	})
 	return m.getIdentity(), err
 }

@@ -228,6 +228,33 @@ func TestCommandSucceedsAfterUnansweredAndOutdatedAttempt(t *testing.T) {
 	})
 }
 
+func TestDrainWithLostReplyUndoesNoCancellation(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 4}, func(t *testing.T, f *fixture) {
+		const delay = 20 * time.Millisecond
+		leader := f.FindLeader()
+		config := f.GetClientConfig(leader)
+		config.Dial = f.Network.NewDialer("drainer")
+		drainer, err := quire.Connect(t.Context(), config)
+		f.requireNoError(err)
+		defer drainer.Close()
+		_, err = drainer.ConfigureCluster(t.Context(), quire.ConfigureOptions{})
+		f.requireNoError(err)
+		f.Network.SetDelay(delay, 0)
+		var drain errgroup.Group
+		drain.Go(func() error { return drainer.DrainNode(t.Context(), 4) })
+		// The drain has been sent, and its reply has not.
+		time.Sleep(6 * delay)
+		f.Network.SetBlocked(f.GetAddress(leader), "drainer", true)
+		f.WaitForStatus(settleTimeout, func(status *quire.ClusterStatus) bool { return status.Nodes[3].State != "up" })
+		f.requireNoError(f.Connect(leader).CancelDrain(t.Context(), 4))
+		f.Network.ResetConnections("drainer")
+		f.Network.SetBlocked(f.GetAddress(leader), "drainer", false)
+		if err, state := drain.Wait(), f.getStatus().Nodes[3].State; !errors.Is(err, quire.ErrOutcomeUnknown) || state != "up" {
+			t.Errorf("the drain returned %v and node 4 is %s, expected outcome_unknown and up", err, state)
+		}
+	})
+}
+
 var commandSeedCount = flag.Uint64("command-seeds", 8, "number of seeds of TestRandomCommandsKeepQuorumAndData")
 
 // No command waits for the effects of the previous one.

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -277,6 +280,53 @@ func TestFencedVoterRevokesNoLaterRecovery(t *testing.T) {
 			f.Restart(index)
 		}
 		f.forceRecovery(laggingIndex)
+		f.waitUntilSettled(3)
+		f.requireObjects()
+	})
+}
+
+// logWatcher calls onMatch for each log line that contains text.
+type logWatcher struct {
+	text    string
+	onMatch func()
+}
+
+func (w *logWatcher) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), w.text) {
+		w.onMatch()
+	}
+	return len(line), nil
+}
+
+// The voter is cut off as it discards the first recovery, so the second puts both into effect.
+func TestVoterRejoinsAfterItsRevocationWasOvertaken(t *testing.T) {
+	watcher := &logWatcher{text: "discarded an unfinished forced recovery"}
+	configureNode := func(index int, config *node.Config) {
+		if index == holderIndex {
+			config.Logger = slog.New(slog.NewTextHandler(watcher, nil))
+		}
+	}
+	runCluster(t, testcluster.Options{NodeCount: 3, ConfigureNode: configureNode}, func(t *testing.T, f *fixture) {
+		watcher.onMatch = sync.OnceFunc(func() { f.Partition([]int{holderIndex}, []int{revertedIndex, laggingIndex}) })
+		retained := maps.Clone(f.bodies)
+		f.leaveCommitOnOneVoter()
+		f.bodies = retained
+		time.Sleep(5 * time.Second)
+		admin := f.Connect(laggingIndex)
+		plan, err := admin.PlanRecovery(t.Context())
+		f.requireNoError(err)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if admin.ForceRecovery(ctx, plan) == nil {
+			t.Fatal("the recovery ended before its interruption")
+		}
+		f.Restart(holderIndex)
+		time.Sleep(time.Minute)
+		f.CutPower(holderIndex)
+		f.forceRecovery(laggingIndex)
+		time.Sleep(5 * time.Second)
+		f.Heal()
+		f.Restart(holderIndex)
 		f.waitUntilSettled(3)
 		f.requireObjects()
 	})
