@@ -22,7 +22,8 @@ Deriving the numbers of voters and copies from the hosts was rejected: three nod
 failed the first version of this fix: a group that had to shrink could not also change a host, a group wholly on one of two hosts counted
 as well spread, and see bug-L6-votes-move-to-one-host.md. All pass now. `TestNoWriteQuorumIsInOneZone` covers zones. A model-made test of the fix then lost data with a zone at f = 1:
 with storage in two zones no quorum of two is certain to span both, so a group wholly in one counted as well spread (`TestDataSpansBothStorageZones`).
-With only two zones, a write could also be wholly in the smaller (`TestNoWriteQuorumIsInTheSmallerOfTwoZones`). The reproduction
+With only two zones, a write could also be wholly in the smaller (`TestNoWriteQuorumIsInTheSmallerOfTwoZones`). While only one zone has storage nodes
+up, writes are still acknowledged there, on f+1 hosts. The reproduction
 script `blob-groups-ignore-hosts` passes.
 
 ## Cost
