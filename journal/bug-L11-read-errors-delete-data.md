@@ -43,6 +43,27 @@ A model-made attempt to break it found five, and one that is open. Each test fai
 | A pending handoff and a damaged pack waited for each other | The handoff counts the holders with unreadable data | `TestUnindexedPackDelaysAHandoffOnlyWithoutOtherCopies` |
 | Different flipped bits on two holders never healed | A record's two checksums prove its id intact, so only that item is marked | `TestDifferentDamagedChunksOnTwoMembersAreRepaired` |
 
+## Defects of the second fix
+
+A second model-made attempt combined read errors with drains, and found three losses and a hang. The counting proof assumed that
+each item is on a write quorum of the current members, which is false after a move that could not copy it. The last three rows come
+from reading the code and the tester's other scenarios. Each test fails on that version.
+
+| Defect | Correction | Test |
+|---|---|---|
+| Growth from one node and its drain deleted its unreadable pack | A leaving member with unreadable data gets a pending handoff, which uses the quorum from before the damage. The joining node enforces that too, since reports lag | `TestDrainAfterGrowthKeepsUnreadableSoleCopies` |
+| A node with unreadable sole copies was drained and removed under a healthy status | It is not empty, and its removal needs `--force` | `TestNodeWithUnreadableDataIsNeitherDrainedNorRemoved` |
+| With EIO on both copies, a drain of one holder deleted both | Verification also counts former members with a pending handoff | `TestUnreadablePackIsKeptAfterTheOtherHolderLeaves` |
+| A member with a damaged header never began its pending handoff | The handoff no longer depends on the comparison's result | `TestUnindexedPackWithOtherCopiesIsReleased` |
+| After any rise of the quorum, a damaged pack was never released | The holders are counted against the earlier quorum | The same |
+| The forced removal of the other holder released a pack with EIO after the repair | Removed holders lower the stored quorum | `TestUnreadablePackIsKeptAfterTheOtherHolderLeaves` |
+| A pack that was readable after a restart kept one copy until the next periodic comparison | Its holder sends the items before it is verified | `TestPackThatIsReadableAfterARestartIsSentBeforeVerification` |
+
+At first only the goroutine that follows the map lowered the quorum. The test then failed once in 50 runs, when that goroutine skipped
+the map with the removed node. The RPC that ends each copy now lowers it too.
+
+Rejected: ending no move while a source has unreadable data, since one bad chunk would then block growth and repair for good.
+
 ## Tests
 
 `TestTransientReadErrorOnEveryCopyLosesNothing`, `TestFormerMemberKeepsAnUnreadableSoleCopy`,
@@ -60,5 +81,9 @@ and `transient-read-error-destroys-page` pass with one and three nodes.
 - Open, not attempted: if EIO on the journal outlasts those 2 s after a crash and no peer has the entries, watches cannot resume
   from before that start. Objects are not affected. `TestKnownIssueJournalReadErrorAfterACrashTruncatesItsHistory` shows it.
 - A damaged replica still empties its store once an undamaged peer reports a durable copy, and not after the transfer.
+- The drain of a node with unreadable sole copies does not end until they are readable, deleted or moved away. A file with permanent EIO
+  also needs the operator if another holder was removed meanwhile.
+- By reading: if such a node is down, and the leader changes before its repair ends, it may get no pending handoff. It keeps its files and
+  reports them when it returns, but until then its removal needs no `--force`.
 - If damage hides item ids on as many holders as the write quorum, nothing proves that their files lack a common item. The status
   stays unhealthy until an operator moves them away.

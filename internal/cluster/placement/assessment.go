@@ -105,7 +105,7 @@ func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 	assignments := make(map[topology.NodeID]*Assignment, len(p.members))
 	for _, m := range p.members {
 		assignment := &counts[m.index]
-		assignment.IsEmpty = *assignment == Assignment{} && !m.IsVoter
+		assignment.IsEmpty = *assignment == Assignment{} && !m.IsVoter && !m.hasUnreadableData()
 		assignments[m.Id] = assignment
 	}
 	return assignments
@@ -124,7 +124,7 @@ func (p *planner) assessNodes(a *Assessment) {
 		switch isEmpty := a.Assignments[m.Id].IsEmpty; {
 		case isEmpty && (m.isFailed || m.IsDraining):
 			notices = append(notices, fmt.Sprintf("%s is down or drained, and holds nothing; `quire cluster remove %d` ends its membership", name, m.Id))
-		case m.IsUp && m.Report.UnreadableItemCount+m.Report.UnindexedSegmentCount > 0:
+		case m.IsUp && m.hasUnreadableData():
 			problems = append(problems, fmt.Sprintf("%s has %d chunks or bundles and %d blob files that are damaged or unreadable, and finds no other copy; "+
 				"check its disk and its log, and start the nodes that are down", name, m.Report.UnreadableItemCount, m.Report.UnindexedSegmentCount))
 		case handoffCounts[m] > 0 && m.IsUp:

@@ -12,12 +12,17 @@ func (set *replicaSet) isVerifiedOn(m *member) bool {
 	return m.IsUp && !slices.Contains(m.Report.UnverifiedGroups, set.id)
 }
 
+// hasUnreadableData reports whether the last report of m has blob data that no move can copy, and that has no known replacement.
+func (m *member) hasUnreadableData() bool {
+	return m.Report.GetUnreadableItemCount()+m.Report.GetUnindexedSegmentCount() > 0
+}
+
 // addPendingHandoffs precedes the successful end of the move of a group.
 func (set *replicaSet) addPendingHandoffs() {
 	hasVerifiedCopy := func(m *member) bool { return set.hasCopy(m) && set.isVerifiedOn(m) }
 	remaining := filterItems(subtractItems(set.members, set.leaving...), set.isVerifiedOn)
 	isComplete := slices.ContainsFunc(set.getFinalMembers(), hasVerifiedCopy) || set.getMargin(remaining) >= 0
-	if !isComplete || !isEvery(set.joining, hasVerifiedCopy) {
+	if !isComplete || !isEvery(set.joining, hasVerifiedCopy) || slices.ContainsFunc(set.leaving, (*member).hasUnreadableData) {
 		ids := slices.Concat(set.group.PendingHandoffs, set.group.Leaving)
 		set.group.PendingHandoffs = slices.Compact(slices.Sorted(slices.Values(ids)))
 	}

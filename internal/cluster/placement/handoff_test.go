@@ -73,3 +73,33 @@ func TestGroupWithAPendingHandoffIsNotRetired(t *testing.T) {
 	m.settle()
 	m.checkSettled()
 }
+
+func TestNodeWithUnreadableDataIsNeitherDrainedNorRemoved(t *testing.T) {
+	for name, addUnreadableData := range map[string]func(*topologypb.NodeReport){
+		"item":    func(report *topologypb.NodeReport) { report.UnreadableItemCount = 1 },
+		"segment": func(report *topologypb.NodeReport) { report.UnindexedSegmentCount = 1 },
+	} {
+		m := newModel(t, 1, 7, 1, new(uint32(1)))
+		m.settle()
+		m.setMap(SetDraining(m.input.Map, 7, true))
+		m.settle()
+		for _, isUnreadable := range []bool{false, true} {
+			if isUnreadable {
+				addUnreadableData(m.input.Health[7].Report)
+			}
+			assessment := AssessRedundancy(m.input)
+			if isEmpty := assessment.Assignments[7].IsEmpty; isEmpty == isUnreadable || len(assessment.Problems) > 0 != isUnreadable {
+				t.Errorf("%s, isUnreadable %v: IsEmpty is %v with problems %q", name, isUnreadable, isEmpty, assessment.Problems)
+			}
+			if err := validateRetirement(m.input, 7); err != nil != isUnreadable {
+				t.Errorf("%s, isUnreadable %v: validateRetirement returned %v", name, isUnreadable, err)
+			}
+			group := m.input.Map.BlobGroups[0].CloneVT()
+			group.Members, group.Leaving = append(group.Members, 7), []uint64{7}
+			newObserver(m.input).newGroupSet(group).addPendingHandoffs()
+			if len(group.PendingHandoffs) > 0 != isUnreadable {
+				t.Errorf("%s, isUnreadable %v: PendingHandoffs is %v", name, isUnreadable, group.PendingHandoffs)
+			}
+		}
+	}
+}

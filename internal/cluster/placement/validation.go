@@ -88,6 +88,10 @@ func validateRetirement(input Input, id topology.NodeID) error {
 		return errcode.New(errcode.InvalidArgument, "data would be lost, because the other nodes that are up may lack data of %d shards and %d blob groups; "+
 			"start the nodes that are down and drain this one, or pass --force if its disk is gone", shardCount, groupCount)
 	}
+	if retired.hasUnreadableData() {
+		return errcode.New(errcode.InvalidArgument, "data would be lost, because node %d has %d chunks or bundles and %d blob files that are unreadable and have no known "+
+			"other copy; make its disk readable and drain it, or pass --force to give that data up", id, retired.Report.UnreadableItemCount, retired.Report.UnindexedSegmentCount)
+	}
 	others := maps.Clone(input.Health)
 	if delete(others, id); input.Health.HasMajority() && !others.HasMajority() {
 		return errcode.New(errcode.InvalidArgument, "no majority of the other %d nodes is up, so commits would stop; start or remove the nodes that are down first", len(others))

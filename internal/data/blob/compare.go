@@ -47,6 +47,8 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 
 	// A stalled member counts as unreachable, but only a retry can tell when it has returned.
 	var errs, stallErrs []error
+	// An unverified joining node gives the leaving members a pending handoff, even if their own reports predate the damage.
+	needsHandoff := false
 	for _, index := range rand.Perm(len(group.Members)) {
 		member := group.Members[index]
 		if member == h.env.NodeID {
@@ -63,6 +65,7 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 		switch isVerified, hasUnreadableData, err := h.copyFromMember(ctx, group, member, state); {
 		case err == nil:
 			sources.addMember(isVerified, hasUnreadableData)
+			needsHandoff = needsHandoff || hasUnreadableData && slices.Contains(group.Leaving, member) && slices.Contains(group.Joining, h.env.NodeID)
 		case errors.Is(err, disk.ErrStalled):
 			stallErrs = append(stallErrs, fmt.Errorf("copy from node %d: %w", member, err))
 		case h.env.Peers.IsHealthy(member):
@@ -70,6 +73,9 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 		default:
 			unreachable = append(unreachable, member)
 		}
+	}
+	if sources.unreadableCount > 0 {
+		sources.unreadableFormerCount = h.countUnreadableHolders(ctx, group.Id, listFormerHolders(group))
 	}
 	unreadable, err := h.countUnreadable(group.Id)
 	if err != nil {
@@ -81,7 +87,7 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	state.unreadableItemCount = unreadable.itemCount
 	if sources.isSufficient(group) && len(errs) == 0 {
 		state.isCompared, state.comparedEpoch, state.isCopying, state.repairedCount = true, group.Epoch, false, damageCount
-		state.setVerified(sources.isProof(group) && state.damageCount == damageCount && unreadable.itemCount == 0 && sendErr == nil)
+		state.setVerified(sources.isProof(group) && !needsHandoff && state.damageCount == damageCount && unreadable.itemCount == 0 && sendErr == nil)
 	}
 	if state.mayHaveUnsentItems || state.verificationID == 0 && sources.unreadableCount+unreadable.itemCount > 0 {
 		errs = append(errs, fmt.Errorf("%d members have unreadable data, and this node has %d unreadable items", sources.unreadableCount, unreadable.itemCount))

@@ -44,7 +44,8 @@ type groupState struct {
 	isCopying bool
 	// A damaged copy raises damageCount; a successful comparison raises repairedCount to match.
 	damageCount, repairedCount uint64
-	// unreadableItemCount is the number of damaged items that the last comparison did not replace.
+	// unreadableItemCount is the number of damaged items that the last comparison did not replace, or that a
+	// former member still has.
 	unreadableItemCount int
 	// mayHaveUnsentItems is set from unreadable data, which other members cannot copy, to the next sendRereadItems
 	// that succeeds. It belongs to the group's goroutine.
@@ -109,6 +110,7 @@ func (h *Holder) followView(ctx context.Context) {
 		state := h.env.View.GetState()
 		if state.Map != lastMap {
 			h.startGroups(state.Map)
+			h.updateUnindexedQuorumOrStop(ctx)
 		}
 		if floor := state.Watermarks.BundleFloor; floor != lastFloor || lastMap == nil {
 			if err := h.batches.reclaimBelow(floor); err != nil {
@@ -154,6 +156,7 @@ func (h *Holder) startGroups(clusterMap *topology.Map) {
 	for _, groupID := range groupIDs {
 		if h.groups[groupID] == nil {
 			state := &groupState{wake: lifetime.NewSignal(), epoch: clusterMap.FindBlobGroup(groupID).GetEpoch(), cancelComparison: func() {}}
+			state.mayHaveUnsentItems = h.hadUnindexedSegments && slices.Contains(clusterMap.FindBlobGroup(groupID).GetMembers(), h.env.NodeID)
 			h.groups[groupID] = state
 			h.tasks.Start(func(ctx context.Context) { h.maintainGroup(ctx, groupID, state) })
 		}
@@ -181,8 +184,9 @@ func (h *Holder) maintainGroup(ctx context.Context, groupID uint64, state *group
 			if unreachable, err = h.compareGroup(ctx, group, state); err == nil && group.IsSealed {
 				err = h.checkSealedGroup(group, state)
 			}
-			if err == nil && slices.Contains(group.PendingHandoffs, h.env.NodeID) {
-				err = h.handOffGroup(ctx, group, state)
+			// The comparison returns an error while a segment is unindexed, and that lasts until the handoff.
+			if slices.Contains(group.PendingHandoffs, h.env.NodeID) {
+				err = errors.Join(err, h.handOffGroup(ctx, group, state))
 			}
 		} else if group != nil || groupID < clusterMap.NextBlobGroupId { // A higher id is newer than the map.
 			if err = h.releaseGroup(ctx, groupID, group, state); err == nil && h.forgetGroup(groupID) {
@@ -251,6 +255,7 @@ func (h *Holder) waitForNextComparison(ctx context.Context, state *groupState, d
 // releaseGroup deletes the local items of a group once its members have them. group is nil if it has left
 // the map, which it does only without any live item.
 func (h *Holder) releaseGroup(ctx context.Context, groupID uint64, group *topologypb.BlobGroup, state *groupState) error {
+	defer h.updateUnreadableItemCount(groupID, state)
 	if group != nil {
 		if err := h.handOffGroup(ctx, group, state); err != nil {
 			return err
@@ -262,6 +267,14 @@ func (h *Holder) releaseGroup(ctx context.Context, groupID uint64, group *topolo
 		errs = append(errs, h.useInventory(kind, func(store inventory) error { return store.dropGroup(groupID) }))
 	}
 	return errors.Join(errs...)
+}
+
+func (h *Holder) updateUnreadableItemCount(groupID uint64, state *groupState) {
+	if unreadable, err := h.countUnreadable(groupID); err == nil {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		state.unreadableItemCount = unreadable.itemCount
+	}
 }
 
 // forgetGroup removes the group's state, unless the node has been assigned to the group again.

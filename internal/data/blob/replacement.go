@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -16,7 +18,8 @@ import (
 
 // The items of an unindexed segment are unknown, so only counting proves that they have other copies: each
 // is on write_quorum holders, and fewer holders have unreadable data. The quorum that counts is the one from
-// before the damage, since no later move has copied those items.
+// before the damage, since no later move has copied those items. For the same reason, the holders include
+// the former members with a pending handoff.
 
 const (
 	// unindexedQuorumFileName holds Holder.unindexedQuorum while that is not 0.
@@ -29,44 +32,73 @@ func (h *Holder) loadUnindexedQuorum() error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		// An unreadable file gives the lowest quorum.
 		quorum, _ := binary.Uvarint(encoded)
-		h.unindexedQuorum = uint32(max(quorum, 1))
+		h.unindexedQuorum.Store(uint32(max(quorum, 1)))
+		h.hadUnindexedSegments = true
 	}
 	return h.updateUnindexedQuorum()
 }
 
 // updateUnindexedQuorum stores the current write quorum if the node has its first unindexed segment, and
-// removes it with the last one.
+// removes it with the last one. While a segment may become readable again, the copies on removed holders are subtracted,
+// because the map forgets those holders after the repair.
 func (h *Holder) updateUnindexedQuorum() error {
+	h.unindexedQuorumMutex.Lock()
+	defer h.unindexedQuorumMutex.Unlock()
 	h.mutex.Lock()
-	hasSegments, isRebuilding := h.countUnindexedSegments() > 0, h.chunks == nil
+	hasSegments, chunks := h.countUnindexedSegments() > 0, h.chunks
 	h.mutex.Unlock()
-	if isRebuilding || hasSegments == (h.unindexedQuorum > 0) {
+	storedQuorum := h.unindexedQuorum.Load()
+	if isRebuilding := chunks == nil; isRebuilding || !hasSegments && storedQuorum == 0 {
 		return nil
 	}
 	path := h.env.FS.PathJoin(h.directory, unindexedQuorumFileName)
 	if !hasSegments {
-		h.unindexedQuorum = 0
+		h.unindexedQuorum.Store(0)
 		return h.env.FS.RemoveAll(path)
 	}
-	h.unindexedQuorum = math.MaxUint32
-	for _, group := range h.env.View.GetState().Map.BlobGroups {
-		h.unindexedQuorum = min(h.unindexedQuorum, group.WriteQuorum)
+	quorum, hasReadErrors := cmp.Or(storedQuorum, math.MaxUint32), chunks.unindexed.hasReadErrors() || h.batches.unindexed.hasReadErrors()
+	clusterMap := h.env.View.GetState().Map
+	for _, group := range clusterMap.BlobGroups {
+		if storedQuorum == 0 {
+			quorum = min(quorum, group.WriteQuorum)
+		}
+		if holders := listHolders(group); hasReadErrors && slices.Contains(holders, h.env.NodeID) {
+			removedIDs := slices.DeleteFunc(holders, func(id topology.NodeID) bool { return clusterMap.FindNode(id) != nil })
+			quorum = min(quorum, uint32(max(int(group.WriteQuorum)-len(removedIDs), 1)))
+		}
 	}
-	return durable.WriteFile(h.env.FS, path, unindexedQuorumFormatVersion, binary.AppendUvarint(nil, uint64(h.unindexedQuorum)))
+	if quorum == storedQuorum {
+		return nil
+	}
+	h.unindexedQuorum.Store(quorum)
+	return durable.WriteFile(h.env.FS, path, unindexedQuorumFormatVersion, binary.AppendUvarint(nil, uint64(quorum)))
 }
 
-// areUnindexedItemsReplaced reports whether each group of the node is verified or handed off, at a write quorum
-// that has not risen.
-func (h *Holder) areUnindexedItemsReplaced() bool {
+func (h *Holder) updateUnindexedQuorumOrStop(ctx context.Context) {
+	if err := h.updateUnindexedQuorum(); err != nil && ctx.Err() == nil {
+		h.env.OnFatal(err)
+	}
+}
+
+// areUnindexedItemsReplaced reports whether each group of the node is verified or handed off. Verification assumes
+// the current write quorum, so the holders of a group with a higher one than h.unindexedQuorum are counted again.
+func (h *Holder) areUnindexedItemsReplaced(ctx context.Context) bool {
+	groups := h.env.View.GetState().Map.BlobGroups
+	return h.areGroupsVerifiedOrHandedOff(groups) && !slices.ContainsFunc(groups, func(group *topologypb.BlobGroup) bool {
+		return group.WriteQuorum > h.unindexedQuorum.Load() && h.checkUnindexedItemsHaveCopies(ctx, group) != nil
+	})
+}
+
+func (h *Holder) areGroupsVerifiedOrHandedOff(groups []*topologypb.BlobGroup) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return !slices.ContainsFunc(h.env.View.GetState().Map.BlobGroups, func(group *topologypb.BlobGroup) bool {
+	return !slices.ContainsFunc(groups, func(group *topologypb.BlobGroup) bool {
 		state := h.groups[group.Id]
 		if state == nil {
 			return h.isAssigned(group) || h.mayHandOffUnindexedItems(group)
 		}
 		needsHandoff := !h.isAssigned(group) || h.mayHandOffUnindexedItems(group)
-		return group.WriteQuorum > h.unindexedQuorum || h.isAssigned(group) && state.verificationID == 0 || needsHandoff && state.handoffEpoch != group.Epoch
+		return h.isAssigned(group) && state.verificationID == 0 || needsHandoff && state.handoffEpoch != group.Epoch
 	})
 }
 
@@ -85,18 +117,39 @@ func (h *Holder) checkUnindexedItemsHaveCopies(ctx context.Context, group *topol
 	if segmentCount == 0 {
 		return nil
 	}
-	doubtfulCount := uint32(1)
-	for _, id := range slices.Concat(group.Members, group.PendingHandoffs) {
-		if id == h.env.NodeID {
-			continue
-		}
-		response, err := callWithTimeout(ctx, getVerificationMethod.Call, h.env.Peers.GetPeer(id), &blobpb.GetVerificationRequest{GroupId: group.Id})
-		if err != nil || response.HasUnreadableData {
-			doubtfulCount++
-		}
-	}
-	if doubtfulCount >= group.WriteQuorum {
-		return fmt.Errorf("%d holders of blob group %d have unreadable data or do not answer, expected fewer than %d", doubtfulCount, group.Id, group.WriteQuorum)
+	otherHolders := slices.DeleteFunc(listHolders(group), func(id topology.NodeID) bool { return id == h.env.NodeID })
+	unreadableCount := 1 + h.countUnreadableHolders(ctx, group.Id, otherHolders)
+	if quorum := int(min(group.WriteQuorum, h.unindexedQuorum.Load())); unreadableCount >= quorum {
+		return fmt.Errorf("%d holders of blob group %d have unreadable data or do not answer, expected fewer than %d", unreadableCount, group.Id, quorum)
 	}
 	return nil
+}
+
+// countUnreadableHolders returns how many of ids have unreadable data of the group or do not answer.
+func (h *Holder) countUnreadableHolders(ctx context.Context, groupID uint64, ids []topology.NodeID) (holderCount int) {
+	isReadable := func(id topology.NodeID) bool {
+		if id == h.env.NodeID {
+			return !h.hasUnreadableData(groupID)
+		}
+		if !h.env.Peers.IsHealthy(id) {
+			return false
+		}
+		response, err := callWithTimeout(ctx, getVerificationMethod.Call, h.env.Peers.GetPeer(id), &blobpb.GetVerificationRequest{GroupId: groupID})
+		return err == nil && !response.HasUnreadableData
+	}
+	for _, id := range ids {
+		if !isReadable(id) {
+			holderCount++
+		}
+	}
+	return holderCount
+}
+
+func listHolders(group *topologypb.BlobGroup) []topology.NodeID {
+	return slices.Concat(group.Members, listFormerHolders(group))
+}
+
+// listFormerHolders returns the nodes that have a pending handoff of group and are not its members.
+func listFormerHolders(group *topologypb.BlobGroup) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(group.PendingHandoffs), func(id topology.NodeID) bool { return slices.Contains(group.Members, id) })
 }

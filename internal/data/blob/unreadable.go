@@ -54,6 +54,13 @@ func (u *unindexedSegments) listSegments() []uint64 {
 	return slices.Sorted(maps.Keys(u.causes))
 }
 
+// hasReadErrors reports whether a segment returned EIO, and so may become readable again.
+func (u *unindexedSegments) hasReadErrors() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(u.causes)), func(cause error) bool { return errors.Is(cause, syscall.EIO) })
+}
+
 // rescanSegments passes the records of each segment that returned EIO to indexRecord, and removes the
 // segments that are intact now. Calls must not be concurrent with removeSegment.
 func (u *unindexedSegments) rescanSegments(ctx context.Context, log *wal.Log, indexRecord func(wal.Position, []byte) error) {
@@ -115,9 +122,7 @@ func (h *Holder) runRereads(ctx context.Context) {
 				})
 				hasMore = hasMore || err != nil
 			}
-			if err := h.updateUnindexedQuorum(); err != nil && ctx.Err() == nil {
-				h.env.OnFatal(err)
-			}
+			h.updateUnindexedQuorumOrStop(ctx)
 		}
 		h.compactionRequested.Send()
 	}
@@ -126,7 +131,9 @@ func (h *Holder) runRereads(ctx context.Context) {
 // rereadInventory reads the unreadable data of store once more, and reports whether there was any.
 func (h *Holder) rereadInventory(ctx context.Context, store inventory) (isFound bool, err error) {
 	if isFound = len(store.getUnindexedSegments().listSegments()) > 0; isFound {
-		store.resolveUnindexedSegments(ctx, h.areUnindexedItemsReplaced())
+		store.resolveUnindexedSegments(ctx, h.areUnindexedItemsReplaced(ctx))
+		// The newly indexed items may belong to groups that the node has left.
+		h.startGroups(h.env.View.GetState().Map)
 	}
 	for _, groupID := range store.listGroups() {
 		ids, err := store.listDamagedItems(groupID)

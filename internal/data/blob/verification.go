@@ -18,6 +18,9 @@ type comparisonSources struct {
 	removedCount int
 	// unreadableCount is the number of compared members whose inventories omit unreadable data.
 	unreadableCount int
+	// unreadableFormerCount is the number of former members with a pending handoff that have unreadable data or do
+	// not answer. It is set only if unreadableCount is not 0.
+	unreadableFormerCount int
 }
 
 func (s *comparisonSources) addMember(isVerified, hasUnreadableData bool) {
@@ -37,7 +40,7 @@ func (s comparisonSources) isSufficient(group *topologypb.BlobGroup) bool {
 
 // isProof reports whether no other member can have an acknowledged item that the sources lack.
 func (s comparisonSources) isProof(group *topologypb.BlobGroup) bool {
-	hasReadableCopies := s.unreadableCount == 0 || s.unreadableCount+s.removedCount < int(group.WriteQuorum)
+	hasReadableCopies := s.unreadableCount == 0 || s.unreadableCount+s.unreadableFormerCount+s.removedCount < int(group.WriteQuorum)
 	return s.verifiedCount > len(group.Members)-int(group.WriteQuorum) || s.comparedCount+s.removedCount == len(group.Members) && hasReadableCopies
 }
 
@@ -50,7 +53,9 @@ func (s *groupState) setVerified(isVerified bool) {
 	}
 }
 
-func (h *Holder) handleGetVerification(_ context.Context, request *blobpb.GetVerificationRequest) (*blobpb.GetVerificationResponse, error) {
+func (h *Holder) handleGetVerification(ctx context.Context, request *blobpb.GetVerificationRequest) (*blobpb.GetVerificationResponse, error) {
+	// followView may skip a map. Each copy ends with this RPC, so no repair from this node ends before the update.
+	h.updateUnindexedQuorumOrStop(ctx)
 	response := &blobpb.GetVerificationResponse{HasUnreadableData: h.hasUnreadableData(request.GroupId), IsDiskStalled: h.env.Disk.IsStalled()}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
