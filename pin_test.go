@@ -235,3 +235,17 @@ func TestRenewalRateSustainsThePinLimitOverALongRoundTrip(t *testing.T) {
 		requireEqual(t, "count of requested pins", len(pinIDs), snapshotCount+1)
 	})
 }
+
+func TestUnpinIsRetriedAfterCloseReturns(t *testing.T) {
+	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+		snapshot, err := client.SnapshotAt(t.Context(), mockSnapshot)
+		requireNoError(t, err)
+		mock.setInterceptor(refuseWith(errcode.Unavailable))
+		requireNoError(t, snapshot.Close())
+		synctest.Wait()
+		mock.takeCalls()
+		mock.setInterceptor(nil)
+		time.Sleep(10 * time.Second)
+		requireEqual(t, "count of unpin requests", len(selectRequests[quirev1.UnpinSnapshotRequest](mock.takeCalls())), 1)
+	})
+}

@@ -207,6 +207,13 @@ func (p *pin) releaseReference() {
 	}
 	ctx, cancel := context.WithTimeout(p.client.tasks.GetContext(), unpinTimeout)
 	defer cancel()
-	// A pin that is not removed expires.
-	_, _ = sendRequest(ctx, p.client, &routing.Options{}, api.UnpinSnapshot.Call, &quirev1.UnpinSnapshotRequest{PinId: p.id})
+	if errors.Is(p.sendRemoval(ctx), ErrUnavailable) {
+		// A leader election can outlast unpinTimeout. A pin that this retry does not remove expires.
+		p.client.tasks.Start(func(ctx context.Context) { _ = p.sendRemoval(ctx) })
+	}
+}
+
+func (p *pin) sendRemoval(ctx context.Context) error {
+	_, err := sendRequest(ctx, p.client, &routing.Options{}, api.UnpinSnapshot.Call, &quirev1.UnpinSnapshotRequest{PinId: p.id})
+	return err
 }

@@ -35,6 +35,10 @@ func (g *Gateway) applyLeaseCommand(ctx context.Context, class string, command *
 	}
 	defer g.leaseSlots.Release(ticket)
 	// The entry of a canceled call would stay in flight without a slot. The sequencer has its own timeout.
+	if command.GetSetPin() != nil {
+		// A retry after the cancellation could follow the pin's removal, and the pin would then last for pinLeaseMs.
+		return g.config.Sequencer.ApplyCommandUnlessCanceled(ctx, command)
+	}
 	return g.config.Sequencer.ApplyCommand(context.WithoutCancel(ctx), command)
 }
 

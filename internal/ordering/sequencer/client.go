@@ -115,8 +115,22 @@ func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome
 
 // ApplyCommand appends an idempotent command to the log, and returns the certifier's refusal if any.
 func (c *Client) ApplyCommand(ctx context.Context, command *certifierpb.Command) error {
+	return c.proposeCommand(ctx, command, func() error { return nil })
+}
+
+// ApplyCommandUnlessCanceled is like ApplyCommand, but the end of ctx only prevents further attempts. The
+// attempt in flight is awaited.
+func (c *Client) ApplyCommandUnlessCanceled(ctx context.Context, command *certifierpb.Command) error {
+	return c.proposeCommand(context.WithoutCancel(ctx), command, ctx.Err)
+}
+
+// proposeCommand skips each attempt for which checkAttempt returns an error.
+func (c *Client) proposeCommand(ctx context.Context, command *certifierpb.Command, checkAttempt func() error) error {
 	request := &sequencerpb.ProposeRequest{Body: certifier.EncodeCommand(command)}
 	_, err := CallLeader(ctx, c, false, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
+		if err := checkAttempt(); err != nil {
+			return nil, err
+		}
 		return commandMethod.Call(ctx, peer, request)
 	})
 	return err
