@@ -136,6 +136,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L13: [The guard against late writes missed stalls, and refused valid writes](bug-L13-stalls-and-false-refusals.md)
 - L14: [A backup update destroyed versions that it was not told to remove](bug-L14-backup-destroys-versions.md)
 - L15: [Input was accepted and ignored](bug-L15-ignored-input.md)
+- L16: [A random schedule of old images once lost bodies](bug-L16-lost-bodies-in-random-images.md)
 - L17: [An interrupted recovery shut out the voter with the newest commit](bug-L17-interrupted-recovery.md)
 - L18: [A recovery stopped the only holders of data that it had retained](bug-L18-recovery-fences-holders.md)
 - L19: [An image of a sole voter led a second cluster](bug-L19-seedless-image-forks.md)
@@ -201,6 +202,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - O4: [The documents contradicted each other](bug-O4-contradictory-documents.md)
 - O5: [The history checker is looser than the manual](bug-O5-loose-history-checker.md)
 - [Backups and restores that met each other, a bad disk or another client](bug-backup-during-restore.md)
+- [A snapshot that was closed during an election kept its pin](bug-closed-snapshot-keeps-its-pin.md)
 - [An S3 completion dropped a part that had just been replaced](bug-completion-ignores-replaced-part.md)
 - [An object that a small body replaces keeps its space for hours](bug-core-4-truncated-object-keeps-space.md)
 - [Many open snapshots stopped all commits](bug-core-5-open-snapshots-stop-commits.md)
@@ -208,10 +210,26 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A failed sync of another file was reported as damage of the chunk index](bug-false-index-damage-after-failed-sync.md)
 - [User requests could name hidden keys](bug-hidden-keys-accepted.md)
 - [A persisted index could list segments that its content table did not know](bug-lead-content-table-older-than-segments.md)
+- [memory-1 and memory-2: a remote replica never received a watch's size limit](bug-memory-1-remote-watch-size-limit.md)
+- [memory-3: concurrent reads of large history records exhausted replicas](bug-memory-3-history-block-memory.md)
+- [memory-6: the replay of large journal blocks exhausted every node](bug-memory-6-journal-replay-memory.md)
 - [A text search that was paged across an upgrade mixed two rankings](bug-page-token-across-upgrade.md)
 - [A later upload part reported a lease that it did not have](bug-part-reports-false-lease.md)
 - [A restore kept the wrong S3 records, and lost the right ones](bug-restore-and-hidden-records.md)
 - [An interrupted restore could not finish, or misreported its effect](bug-restore-cannot-finish.md)
+- [A restore into an earlier release never finished](bug-restore-into-earlier-release.md)
 - [An earlier release opened an upgraded directory and dropped commits](bug-rollback-discards-commits.md)
+- [A test of the S3 buffers depended on the machine's speed](bug-s3-buffer-test-depends-on-speed.md)
+- [Second readings and anchors removed words from the index](bug-search-1-4-alternative-readings.md)
+- [Mail parsing dropped lines, decoded text twice and copied each level](bug-search-2-3-mail-text.md)
+- [A rebuild with 400,000 top-level prefixes exhausted memory](bug-search-5-queue-for-each-tenant.md)
+- [A tenant with pending documents did not advance behind an older backlog](bug-search-6-tenant-behind-older-backlog.md)
 - [A sweep skipped a chunk that a compaction had just relocated](bug-sweep-skips-relocated-chunk.md)
+- [Transfers stayed on a node with a slow link](bug-transfers-1-no-hedge-at-one-slow-node.md)
+- [SnapshotAt refused a version that a narrower pin kept](bug-transfers-2-snapshot-at-refuses-pinned-version.md)
+- [The client bypassed a connection wrapper of Config.Dial](bug-transfers-3-dial-wrapper-is-bypassed.md)
+- [ReadBody over gRPC returned less than its released default](bug-transfers-4-grpc-read-body-is-short.md)
+- [Transact resent a slow commit without a bound](bug-transfers-5-slow-commit-retries-forever.md)
+- [A distant client could not renew its pins in time](bug-transfers-6-renewal-slots-lose-pins.md)
+- [Waiting parts of HTTP uploads delayed each other](bug-waiting-parts-hold-memory.md)
 - [A committed id was refused or reported as aborted after a restore](bug-wrong-outcomes-after-restore.md)

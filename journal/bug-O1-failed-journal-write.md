@@ -17,3 +17,5 @@ A model-made review suspected that a checkpoint holds a lock that reclamation ne
 the journal: its writes, also those of a checkpoint, shared a lock with the trim. Trims now have their own.
 `TestJournalIsTrimmedWhileAWriteWaits` fails without that. The page store's I/O lock is held likewise, but its reclamation frees
 no file before the next checkpoint, so it is unchanged.
+
+The reproduction script watches after the literal version 10, which a new cluster now refuses as that of another history. A copy that takes the version from a reply passes.
