@@ -37,6 +37,8 @@ The gateway gets the same bytes at the same times, and must commit in the second
 **Blind native writes can commit late.** A gateway cannot tell those two runs apart either, but their callers can: resolving the id
 aborts a transaction that has not committed.
 
+[A third test](bug-L13-slow-body-after-a-stall.md) showed that a stall must never end, and removed the limit of the retention below.
+
 An ETag condition on an object with a detected type still gets 503 while its first chunk is unavailable, since either answer could be
 wrong. A change by release 0.2.0 between two types that are both detected for one body, such as plain text and mail, keeps the ETag.
 

@@ -3,6 +3,7 @@ package publicapi
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -10,6 +11,9 @@ import (
 
 // journalWaitMs is how long one read of the change journal waits for a replica that is behind.
 const journalWaitMs = 20
+
+// periodicCheckTimeout bounds how long a check of the change journal suspends the transfer of a body.
+const periodicCheckTimeout = 2 * time.Second
 
 // chooseSnapshot returns the snapshot for an attempt that has read at freshSnapshot, or Unavailable. A late
 // write first tries its known version, so that a newer write aborts it.

@@ -138,3 +138,65 @@ func TestKnownIssueBurstOfPutsOfOneKeyThroughSeveralNodes(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowPutAfterAStallIsRefusedOnlyForANewerWrite(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1, Init: quire.InitOptions{JournalRetention: 20 * time.Second}}, func(f *fixture) {
+		for expectedStatus, expectedBody := range map[int]string{http.StatusOK: strings.Repeat("x", 150), http.StatusServiceUnavailable: "new"} {
+			body, sender := io.Pipe()
+			go func() {
+				defer sender.Close()
+				for index := range 150 {
+					_, _ = io.WriteString(sender, "x")
+					if index == 0 {
+						if time.Sleep(2 * time.Second); expectedStatus != http.StatusOK {
+							f.putText("acme/a", "new")
+						}
+					}
+					time.Sleep(500 * time.Millisecond)
+					f.putText("acme/b", "unrelated")
+				}
+			}()
+			status := f.sendRequest(f.newRequest(http.MethodPut, objects+"acme/a", body)).status
+			if f.expectStored("acme/a", expectedBody); status != expectedStatus {
+				f.Errorf("the status is %d, expected %d", status, expectedStatus)
+			}
+		}
+	})
+}
+
+func TestKnownIssueStalledPutOfANewKeyAfterARecursiveDelete(t *testing.T) {
+	knownissue.ExpectFailure(t, "the status is 200")
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		f.putText("acme/directory/sibling", "text")
+		if status := f.putWithPause("acme/directory/a", func() {
+			time.Sleep(2 * time.Second)
+			_, err := f.root.DeletePrefix(f.Context(), "acme/directory/")
+			f.requireNoError(err)
+		}); status != http.StatusServiceUnavailable {
+			f.Errorf("the status is %d, expected 503", status)
+		}
+	})
+}
+
+func TestKnownIssueStalledPutImmediatelyAfterAWriteThroughAnotherGateway(t *testing.T) {
+	knownissue.ExpectFailure(t, "the status is 503")
+	runWithCluster(t, testcluster.Options{NodeCount: 5}, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		for index := range 5 {
+			f.root = f.cluster.Connect((index + 1) % 5)
+			f.putText("acme/a", "older")
+			body, sender := io.Pipe()
+			go func() {
+				defer sender.Close()
+				_, _ = io.WriteString(sender, "newer")
+				time.Sleep(2 * time.Second)
+			}()
+			request := f.newRequest(http.MethodPut, objects+"acme/a", body)
+			request.URL.Host = f.cluster.GetAddress(index)
+			if status := f.sendRequest(request).status; status != http.StatusOK {
+				f.Errorf("node %d: the status is %d, expected 200", index, status)
+			}
+		}
+	})
+}

@@ -94,7 +94,12 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 			return err
 		}
 	}
-	body.reader = &latewrite.Reader{Guard: write.guard, Source: body.reader, IsFromCaller: true, GetVersion: o.getKnownVersion}
+	body.reader = &latewrite.Reader{Guard: write.guard, Source: body.reader, GetVersion: o.getKnownVersion, CheckJournal: func() {
+		checkCtx, cancel := context.WithTimeout(ctx, periodicCheckTimeout)
+		defer cancel()
+		// After a failure the known version stays behind, so commitWrite repeats the check.
+		_ = o.checkJournal(checkCtx, write, o.getKnownVersion())
+	}}
 	renewals := lifetime.NewGroup()
 	defer renewals.Stop()
 	digest, err := o.receiveBody(ctx, body, put, renewals)

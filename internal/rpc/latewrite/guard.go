@@ -18,10 +18,9 @@ type Guard struct {
 	stallThreshold time.Duration
 
 	stepStartTime time.Time
-	hasStalled    bool
-	// callerWaitDuration is the total of the waits for the caller since the last stall.
-	callerWaitDuration time.Duration
-	knownVersion       uint64
+	// hasStalled is never reset: a proxy may forward a buffered body at any rate after the caller has timed out.
+	hasStalled   bool
+	knownVersion uint64
 }
 
 // NewGuard returns the guard of a request that began at arrivalTime. connection is that of the caller, or nil if it is unknown,
@@ -30,13 +29,12 @@ func NewGuard(connection net.Conn, stallThreshold time.Duration, arrivalTime tim
 	return &Guard{connection: connection, stallThreshold: stallThreshold, stepStartTime: arrivalTime, knownVersion: knownVersion}
 }
 
-// endStep records whether the current step has stalled, begins the next, and returns the duration.
-func (g *Guard) endStep() time.Duration {
+// endStep records whether the current step has stalled, and begins the next.
+func (g *Guard) endStep() {
 	duration := time.Since(g.stepStartTime)
 	if g.stepStartTime = g.stepStartTime.Add(duration); duration > g.stallThreshold {
-		g.hasStalled, g.callerWaitDuration = true, 0
+		g.hasStalled = true
 	}
-	return duration
 }
 
 // GetKnownVersion returns the version through which the request may replace every write of its keys.

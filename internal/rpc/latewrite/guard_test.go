@@ -17,26 +17,31 @@ func (s *delayedSource) Read(buffer []byte) (int, error) {
 	return len(buffer), nil
 }
 
-func TestOnlyACallerThatStillSendsEndsAStall(t *testing.T) {
+func TestOnlyTheJournalAdvancesTheKnownVersionAfterAStall(t *testing.T) {
 	const long, short = 2 * time.Second, 900 * time.Millisecond
+	const arrivalVersion, journalVersion, sampledVersion, snapshot = 1, 2, 3, 4
 	for name, test := range map[string]struct {
-		delays               []time.Duration
-		isFromCaller, isLate bool
+		delays   []time.Duration
+		expected uint64
 	}{
-		"steady cluster":   {[]time.Duration{short, short, short}, false, false},
-		"stalled cluster":  {[]time.Duration{long, short, short, short, short}, false, true},
-		"late last bytes":  {[]time.Duration{short, long}, true, true},
-		"buffered bytes":   {[]time.Duration{long, 0, 0, 0, 0}, true, true},
-		"resumed transfer": {[]time.Duration{long, short, short, short, short}, true, false},
+		"steady transfer":  {[]time.Duration{short, short, short}, snapshot},
+		"late last bytes":  {[]time.Duration{short, long}, arrivalVersion},
+		"buffered bytes":   {[]time.Duration{long, 0, 0, 0, 0}, arrivalVersion},
+		"resumed transfer": {[]time.Duration{long, short, short, short, short}, arrivalVersion},
+		"long transfer":    {[]time.Duration{long, long, long, long}, journalVersion},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			guard := latewrite.NewGuard(nil, time.Second, time.Now(), 1)
-			reader := &latewrite.Reader{Guard: guard, Source: &delayedSource{test.delays}, IsFromCaller: test.isFromCaller, GetVersion: func() uint64 { return 2 }}
+			guard := latewrite.NewGuard(nil, time.Second, time.Now(), arrivalVersion)
+			reader := &latewrite.Reader{
+				Guard: guard, Source: &delayedSource{test.delays},
+				GetVersion:   func() uint64 { return sampledVersion },
+				CheckJournal: func() { guard.ConfirmVersion(journalVersion) },
+			}
 			for range test.delays {
 				_, _ = reader.Read(make([]byte, 1))
 			}
-			if err := guard.CheckAttempt(t.Context(), 3); err != nil || (guard.GetKnownVersion() == 1) != test.isLate {
-				t.Errorf("%s: the known version is %d with error %v, expected isLate = %v", name, guard.GetKnownVersion(), err, test.isLate)
+			if err := guard.CheckAttempt(t.Context(), snapshot); err != nil || guard.GetKnownVersion() != test.expected {
+				t.Errorf("%s: the known version is %d with error %v, expected %d", name, guard.GetKnownVersion(), err, test.expected)
 			}
 		})
 	}

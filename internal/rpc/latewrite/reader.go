@@ -5,19 +5,19 @@ import (
 	"time"
 )
 
-// recoveryFactor times the stall threshold is the total of short waits for the caller that ends a stall.
-// Buffered bytes take no wait, so such a caller was still sending after the stall.
-const recoveryFactor = 3
+// journalCheckInterval is the minimum time between two calls of Reader.CheckJournal.
+const journalCheckInterval = 5 * time.Second
 
 // Reader reads the body of a write, and reports its progress to Guard. Each read is a step, and so is each
 // gap between two. A long wait for the caller is a stall too: the bytes may have been sent long before.
 type Reader struct {
 	Guard  *Guard
 	Source io.Reader
-	// IsFromCaller is false if Source reads from the cluster.
-	IsFromCaller bool
 	// GetVersion returns a recent committed version, or 0. It is called at most once in DefaultStallThreshold.
 	GetVersion func() uint64
+	// CheckJournal advances the known version of Guard as far as the change journal shows no write of the request's keys.
+	// It is called periodically after a stall, so that the known version stays within the journal's retention.
+	CheckJournal func()
 
 	sampleTime time.Time
 }
@@ -32,11 +32,10 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 		g.ObserveVersion(r.GetVersion())
 		g.endStep()
 		r.sampleTime = time.Now()
+	} else if g.hasStalled && time.Since(r.sampleTime) > journalCheckInterval {
+		r.CheckJournal()
+		r.sampleTime = time.Now()
 	}
-	byteCount, err := r.Source.Read(buffer)
-	if duration := g.endStep(); r.IsFromCaller && duration <= g.stallThreshold {
-		g.callerWaitDuration += duration
-		g.hasStalled = g.hasStalled && g.callerWaitDuration < recoveryFactor*g.stallThreshold
-	}
-	return byteCount, err
+	defer g.endStep()
+	return r.Source.Read(buffer)
 }

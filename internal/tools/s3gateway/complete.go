@@ -114,7 +114,7 @@ func (c *completion) assembleObject() (digests, error) {
 
 	source := &partsReader{ctx: c.ctx, snapshot: snapshot, unopened: parts}
 	defer source.closeBodies()
-	upload, err := c.client.Upload(c.ctx, c.trackProgress(source, false), quire.ExpectSize(size))
+	upload, err := c.client.Upload(c.ctx, c.trackProgress(source), quire.ExpectSize(size))
 	if err != nil {
 		return digests{}, unwrapReadError(err)
 	}

@@ -34,8 +34,6 @@ const (
 type payload struct {
 	source          io.Reader
 	size, readBytes int64
-	// isFromCaller is false if source reads from the cluster.
-	isFromCaller bool
 	// md5Input is md5, or a writer that feeds it.
 	md5       hash.Hash
 	md5Input  io.Writer
@@ -64,7 +62,6 @@ func newPayload(source io.Reader, size int64) *payload {
 // openPayload returns the request's body, without its checksum.
 func (r *request) openPayload() (*payload, error) {
 	body, payloadHash := newPayload(&r.wire, r.wire.remainingBytes), r.getHeader(payloadHashHeader)
-	body.isFromCaller = true
 	switch {
 	case r.decoder != nil:
 		var err error
@@ -178,7 +175,7 @@ func (p *payload) readContent() (*receivedBody, error) {
 
 // receiveBody reads and verifies source. The caller has reserved its buffers, and releases the upload.
 func (r *request) receiveBody(source *payload) (*receivedBody, error) {
-	source.source = r.trackProgress(source.source, source.isFromCaller)
+	source.source = r.trackProgress(source.source)
 	if source.size <= maxSmallBodyBytes {
 		return source.readContent()
 	}
@@ -222,7 +219,7 @@ func (r *request) readDocument(source *payload, document any) error {
 	if err := r.resources.reserveBuffers(r.ctx, getDocumentBytes(source.size)); err != nil {
 		return err
 	}
-	source.source = r.trackProgress(source.source, source.isFromCaller)
+	source.source = r.trackProgress(source.source)
 	body, err := source.readContent()
 	if err == nil && (bytes.Count(body.content, []byte("<")) > maxDocumentTagCount || xml.Unmarshal(body.content, document) != nil) {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)

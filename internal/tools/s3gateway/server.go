@@ -108,6 +108,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	tasks := lifetime.NewGroup()
 	defer tasks.Stop()
 	tasks.Start(s.expireUploadsPeriodically)
+	tasks.Start(s.refreshKnownVersionPeriodically)
 	tasks.Start(s.removeDateRecordsPeriodically)
 	app := fiber.New(fiber.Config{
 		ServerHeader: "Quire", Immutable: true, StreamRequestBody: true, DisablePreParseMultipartForm: true,

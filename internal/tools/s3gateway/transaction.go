@@ -105,19 +105,34 @@ func (r *request) commitAtKnownVersion(ctx context.Context, function transaction
 // advanceKnownVersion reports whether the change journal shows no write of r.writtenKeys after the known version,
 // which then advances. That version may have left the conflict window, or another key may have caused a conflict.
 func (r *request) advanceKnownVersion(ctx context.Context) bool {
-	if len(r.writtenKeys) == 0 || r.guard.GetKnownVersion() == 0 {
-		return false
+	version := r.prepareJournalCheck()(ctx)
+	r.guard.ConfirmVersion(version)
+	return version != 0
+}
+
+// prepareJournalCheck binds findUnchangedVersion to the current state of r. The result may outlive r.
+func (r *request) prepareJournalCheck() func(context.Context) quire.Version {
+	client, keys, knownVersion := r.client, slices.Sorted(slices.Values(r.writtenKeys)), r.guard.GetKnownVersion()
+	if len(keys) == 0 || knownVersion == 0 {
+		return func(context.Context) quire.Version { return 0 }
 	}
-	latest, err := r.client.Read(ctx, quire.Reads{})
-	if err != nil {
-		return false
-	}
-	keys := slices.Sorted(slices.Values(r.writtenKeys))
 	prefix := keys[0]
 	if !strings.HasPrefix(keys[len(keys)-1], prefix) {
 		prefix = r.getUploadScope()
 	}
-	for event, err := range r.client.Watch(ctx, prefix, quire.AfterVersion(r.guard.GetKnownVersion()), quire.WithProgressEvents()) {
+	return func(ctx context.Context) quire.Version {
+		return findUnchangedVersion(ctx, client, prefix, keys, knownVersion)
+	}
+}
+
+// findUnchangedVersion returns a fresh version if none of keys, which are sorted and start with prefix, was written
+// after knownVersion. It returns 0 if one was, or if the change journal cannot be read.
+func findUnchangedVersion(ctx context.Context, client *quire.Client, prefix string, keys []string, knownVersion quire.Version) quire.Version {
+	latest, err := client.Read(ctx, quire.Reads{})
+	if err != nil {
+		return 0
+	}
+	for event, err := range client.Watch(ctx, prefix, quire.AfterVersion(knownVersion), quire.WithProgressEvents()) {
 		if err != nil || slices.ContainsFunc(event.Changes, func(change quire.Change) bool {
 			_, isWritten := slices.BinarySearch(keys, change.Key)
 			return isWritten
@@ -125,16 +140,35 @@ func (r *request) advanceKnownVersion(ctx context.Context) bool {
 			break
 		}
 		if event.Version >= latest.Version {
-			r.guard.ConfirmVersion(event.Version)
-			return true
+			return event.Version
 		}
 	}
-	return false
+	return 0
 }
 
-// trackProgress reports the reads of source, which is the request's body if isFromCaller, to the guard.
-func (r *request) trackProgress(source io.Reader, isFromCaller bool) io.Reader {
-	return &latewrite.Reader{Guard: r.guard, Source: source, IsFromCaller: isFromCaller, GetVersion: func() quire.Version {
+// newBackgroundJournalCheck returns a function that applies the result of the previous check, and starts the next.
+// A watch waits 2 s for changes, which must not suspend the transfer of the body.
+func (r *request) newBackgroundJournalCheck() func() {
+	results := make(chan quire.Version, 1)
+	results <- 0
+	return func() {
+		select {
+		case version := <-results:
+			r.guard.ConfirmVersion(version)
+			checkJournal := r.prepareJournalCheck()
+			ctx, cancel := context.WithTimeout(r.ctx, transactionTimeout)
+			go func() {
+				defer cancel()
+				results <- checkJournal(ctx)
+			}()
+		default:
+		}
+	}
+}
+
+// trackProgress reports the reads of source to the guard.
+func (r *request) trackProgress(source io.Reader) io.Reader {
+	return &latewrite.Reader{Guard: r.guard, Source: source, CheckJournal: r.newBackgroundJournalCheck(), GetVersion: func() quire.Version {
 		if results, err := r.client.Read(r.ctx, quire.Reads{}); err == nil {
 			return results.Version
 		}

@@ -3,6 +3,7 @@ package s3gateway
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,22 +17,15 @@ import (
 func TestStalledWriteOutlastsTheConflictWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, client := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
-		deleteKey := func(key string) quire.Version {
-			result, err := client.Delete(ctx, key)
-			if err != nil {
-				t.Fatal(err)
-			}
-			return result.Version
-		}
 		for _, key := range []string{"acme/key", keyspace.HiddenPrefix + "acme/part"} {
 			for _, expected := range []error{nil, errStalled} {
 				r := &request{ctx: ctx, server: &Server{}, client: client, writtenKeys: []string{key}}
-				if r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), deleteKey(key)); expected != nil {
-					deleteKey(key)
+				if r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), commitKeyDeletion(t, client, key)); expected != nil {
+					commitKeyDeletion(t, client, key)
 				}
 				for range 9 {
 					time.Sleep(5 * time.Second)
-					deleteKey(key + "-unrelated")
+					commitKeyDeletion(t, client, key+"-unrelated")
 				}
 				if err := r.runTransaction(func(_ context.Context, tx *quire.Tx) error {
 					tx.Put(key, nil, quire.WithKeyDependency(), quire.WithContentType(uploadContentType))
@@ -59,4 +53,55 @@ func TestDateRecordHasATimeout(t *testing.T) {
 			t.Errorf("the change time is %v after %v of simulated time, expected one before %v within 3s", info.ChangeTime, time.Since(r.startTime), r.startTime)
 		}
 	})
+}
+
+func TestPacedBodyOutlastsTheJournalRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := testcluster.Options{NodeCount: 1, Init: quire.InitOptions{JournalRetention: 20 * time.Second}}
+		ctx, client := t.Context(), testcluster.Start(t, options).Connect()
+		for _, expected := range []error{nil, errStalled} {
+			r := &request{ctx: ctx, server: &Server{}, client: client, writtenKeys: []string{"acme/key"}}
+			r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), commitKeyDeletion(t, client, "acme/key"))
+			body := r.trackProgress(strings.NewReader(strings.Repeat("x", 40)))
+			for index := range 40 {
+				_, _ = body.Read(make([]byte, 1))
+				time.Sleep(2 * time.Second)
+				if commitKeyDeletion(t, client, "acme/unrelated"); index == 30 && expected != nil {
+					commitKeyDeletion(t, client, "acme/key")
+				}
+			}
+			if err := r.runTransaction(func(_ context.Context, tx *quire.Tx) error {
+				tx.Put("acme/key", nil, quire.WithKeyDependency())
+				return nil
+			}); !errors.Is(err, expected) {
+				t.Errorf("the write returned %v, expected %v", err, expected)
+			}
+		}
+	})
+}
+
+func TestIdleGatewayRefreshesItsKnownVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		server, err := Connect(t.Context(), Config{Cluster: cluster.GetClientConfig()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer server.Close()
+		expected := commitKeyDeletion(t, cluster.Connect(), "acme/key")
+		ctx, cancel := context.WithTimeout(t.Context(), 3*versionRefreshInterval)
+		defer cancel()
+		if server.refreshKnownVersionPeriodically(ctx); server.knownVersion.Load() < expected {
+			t.Errorf("the known version is %d, expected at least %d", server.knownVersion.Load(), expected)
+		}
+	})
+}
+
+func commitKeyDeletion(t *testing.T, client *quire.Client, key string) quire.Version {
+	t.Helper()
+	result, err := client.Delete(t.Context(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result.Version
 }

@@ -127,12 +127,12 @@ func (r *request) commitPayload(source *payload, key string, stored attributes, 
 
 // storeBody puts source at key, in a transaction that starts with prepare.
 func (r *request) storeBody(source *payload, key string, stored attributes, prepare func(context.Context, *quire.Tx) error) (digests, error) {
+	r.writtenKeys = []string{key}
 	body, err := r.receiveBody(source)
 	if err != nil {
 		return digests{}, err
 	}
 	defer body.upload.Release()
-	r.writtenKeys = []string{key}
 	return body.digests, r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
 		if err := prepare(ctx, tx); err != nil {
 			return err
