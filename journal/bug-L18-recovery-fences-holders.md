@@ -23,7 +23,8 @@ A model-made test of the fix found two more cases:
 - The rewind went to the version that a reachable voter had applied, and so discarded the last commits of the retained log, whose bundles the dropped history had reclaimed.
   No replica could advance. A node now keeps them if all that it has seen was committed no later than the retained log's last term
   (`TestRewindKeepsUnappliedCommitsOfTheRetainedLog`). **Open:** after an election in the dropped history that proof fails, so the case remains there, and the status
-  does not report the stuck replicas. A comparison of bundle hashes with the new log could decide it, and was not attempted.
+  does not report the stuck replicas (`TestKnownIssueRewindAfterElectionDiscardsRetainedCommits`, which passes if its election is omitted).
+  In that test, one dropped put and 55 s of dropped history suffice. A comparison of bundle hashes with the new log could decide it, and was not attempted.
 - **Open:** if the dropped history moved data to nodes that had joined in it, those nodes are no members and stop with the only copies
   (`TestKnownIssueDroppedJoinStrandsRetainedData`). They would have to join under new ids with their data, which was not attempted.
 
