@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -52,7 +53,8 @@ func (c limitedConnection) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, err
 }
 
-func connectOverSlowLink(t *testing.T, config quire.Config, bytesPerSecond int, unlimitedAddresses ...string) *quire.Client {
+// limitBandwidth returns config with one link of bytesPerSecond to all addresses except unlimitedAddresses.
+func limitBandwidth(config quire.Config, bytesPerSecond int, unlimitedAddresses ...string) quire.Config {
 	dial, upstream, downstream := config.Dial, &rateLimiter{bytesPerSecond: bytesPerSecond}, &rateLimiter{bytesPerSecond: bytesPerSecond}
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := dial(ctx, address)
@@ -61,7 +63,11 @@ func connectOverSlowLink(t *testing.T, config quire.Config, bytesPerSecond int, 
 		}
 		return limitedConnection{socket, upstream, downstream}, err
 	}
-	client, err := quire.Connect(t.Context(), config)
+	return config
+}
+
+func connectOverSlowLink(t *testing.T, config quire.Config, bytesPerSecond int, unlimitedAddresses ...string) *quire.Client {
+	client, err := quire.Connect(t.Context(), limitBandwidth(config, bytesPerSecond, unlimitedAddresses...))
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client
@@ -217,5 +223,30 @@ func TestTransactionThatAlwaysExpiresInTransitFails(t *testing.T) {
 		}
 		requireError(t, <-result, quire.ErrSnapshotTooOld)
 		requireEqual(t, "attempt count", attemptCount, 3)
+	})
+}
+
+func TestKnownIssueTrialHedgeTimesOutOnAFasterLink(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected a failover within")
+	synctest.Test(t, func(t *testing.T) {
+		// One body takes 38 s on the slow link, and 5.2 s on each of the others.
+		const slowBytesPerSecond, fastBytesPerSecond, maxDuration = 110_000, 800_000, 15 * time.Second
+		mock := startMockCluster(t, 3)
+		mock.setStore(map[string][]byte{"video": createRandomBody(4 << 20)}, 0)
+		config := mock.getConfig()
+		for index, bytesPerSecond := range []int{fastBytesPerSecond, slowBytesPerSecond, fastBytesPerSecond} {
+			config = limitBandwidth(config, bytesPerSecond, slices.Concat(mock.addresses[:index], mock.addresses[index+1:])...)
+		}
+		client, err := quire.Connect(t.Context(), config)
+		requireNoError(t, err)
+		defer client.Close()
+		for range 32 {
+			startTime := time.Now()
+			_, err := client.Get(t.Context(), "video")
+			requireNoError(t, err)
+			if elapsed := time.Since(startTime); elapsed > maxDuration {
+				t.Fatalf("the get took %v of virtual time, expected a failover within %v", elapsed, maxDuration)
+			}
+		}
 	})
 }
