@@ -133,6 +133,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L11: [A transient read error deleted intact data](bug-L11-read-errors-delete-data.md)
 - L12: [Damage to the last synced record passed for a torn tail](bug-L12-damaged-last-record.md)
 - L13: [A late request undid a newer acknowledged write](bug-L13-late-write.md)
+- L13: [A slow body hid a stall, and paced uploads were refused](bug-L13-slow-body-after-a-stall.md)
 - L13: [The guard against late writes missed stalls, and refused valid writes](bug-L13-stalls-and-false-refusals.md)
 - L14: [A backup update destroyed versions that it was not told to remove](bug-L14-backup-destroys-versions.md)
 - L15: [Input was accepted and ignored](bug-L15-ignored-input.md)
@@ -215,6 +216,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [memory-6: the replay of large journal blocks exhausted every node](bug-memory-6-journal-replay-memory.md)
 - [A text search that was paged across an upgrade mixed two rankings](bug-page-token-across-upgrade.md)
 - [A later upload part reported a lease that it did not have](bug-part-reports-false-lease.md)
+- [A trial hedge times out on a faster link](bug-record-4-trial-hedge-times-out.md)
 - [A restore kept the wrong S3 records, and lost the right ones](bug-restore-and-hidden-records.md)
 - [An interrupted restore could not finish, or misreported its effect](bug-restore-cannot-finish.md)
 - [A restore into an earlier release never finished](bug-restore-into-earlier-release.md)

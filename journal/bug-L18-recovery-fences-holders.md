@@ -25,6 +25,7 @@ A model-made test of the fix found two more cases:
   (`TestRewindKeepsUnappliedCommitsOfTheRetainedLog`). **Open:** after an election in the dropped history that proof fails, so the case remains there, and the status
   does not report the stuck replicas (`TestKnownIssueRewindAfterElectionDiscardsRetainedCommits`, which passes if its election is omitted).
   In that test, one dropped put and 55 s of dropped history suffice. A comparison of bundle hashes with the new log could decide it, and was not attempted.
+  Until then such a rewind deletes no shard file: it leaves them in `shard.before-rewind-VERSION` (`TestRewindPreservesAReplicaThatMayHaveRetainedCommits`).
 - **Open:** if the dropped history moved data to nodes that had joined in it, those nodes are no members and stop with the only copies
   (`TestKnownIssueDroppedJoinStrandsRetainedData`). They would have to join under new ids with their data, which was not attempted.
 
@@ -35,4 +36,4 @@ node rejoins, and passed 300 seeds. The reproduction scripts `recover-fences-all
 
 ## Cost
 
-The node copies its shard store once, and its disk then has no trace of the dropped commits. Watches cannot resume before the recovery if all replicas were rewound.
+The node copies its shard store once, and keeps the old one only in that open case. Watches cannot resume before the recovery if all replicas were rewound.

@@ -244,3 +244,5 @@ that lost a line since 9ae7499. No limit, timeout or seed of a fault test was lo
 | `TestTransfersShareTheMinimumBuffers` waits for buffers for 3 minutes, not 30 s | It injects no fault, and runs on a real clock. A leak or deadlock outlasts any timeout |
 
 By default `knownissue.ExpectFailure` skips whatever the result, so only CI's report shows a known-issue test that passes or fails for another reason.
+
+`TestOnlyTheJournalAdvancesTheKnownVersionAfterAStall` was read by a model that did not write it. It keeps the delays of the test that it replaces, no longer lets a resumed transfer end a stall, and checks exact versions. It is stricter.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/shard"
@@ -67,7 +69,11 @@ func (n *Node) rewindStorage(ctx context.Context, identity *membershippb.Identit
 		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: topology.NewView(topology.NewMap(identity.Map)),
 		Logger: n.config.Logger, MemoryBytes: n.config.MemoryBytes, OnFatal: n.recordError,
 	}
-	if err := shard.RewindReplica(ctx, env, n.getPath(shardDirectory), n.getShardOptions(), identity.Rewind.Version); err != nil {
+	// The replica may have the only copy of the retained commits above the version of the rewind.
+	shouldPreserve := slices.ContainsFunc(identity.Rewind.Answer.GetMap().GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
+		return gap.LastAssigned > identity.Rewind.Version
+	})
+	if err := shard.RewindReplica(ctx, env, n.getPath(shardDirectory), n.getShardOptions(), identity.Rewind.Version, shouldPreserve); err != nil {
 		return nil, fmt.Errorf("discard the commits that `quire cluster recover` dropped: %w; if that lasts, empty %s to join as a new member, "+
 			"once `quire cluster status` reports no unavailable data", err, n.config.DataDirectory)
 	}

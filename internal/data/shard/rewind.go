@@ -14,14 +14,21 @@ import (
 
 // Suffixes of a replica's directory during RewindReplica.
 const (
-	rewoundSuffix = ".rewound"
-	droppedSuffix = ".dropped"
+	rewoundSuffix   = ".rewound"
+	droppedSuffix   = ".dropped"
+	preservedSuffix = ".before-rewind-"
 )
 
 // RewindReplica replaces the closed replica in directory by its state at version, without a change journal.
-// It changes nothing if the replica no longer has that state. The caller repeats it after a crash.
-func RewindReplica(ctx context.Context, env environment.Environment, directory string, options Options, version keyspace.Version) error {
+// It changes nothing if the replica no longer has that state. The caller repeats it after a crash. With
+// shouldPreserve, the replaced files stay beside directory.
+func RewindReplica(ctx context.Context, env environment.Environment, directory string, options Options, version keyspace.Version, shouldPreserve bool) error {
 	rewound, dropped := directory+rewoundSuffix, directory+droppedSuffix
+	replaced, preserved := dropped, fmt.Sprint(directory, preservedSuffix, version)
+	// A repetition must not replace the original files by rewound ones.
+	if _, err := env.FS.Stat(preserved); shouldPreserve && err != nil {
+		replaced = preserved
+	}
 	// The directory is missing only between the two renames.
 	if _, err := env.FS.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		if err := errors.Join(env.FS.RemoveAll(rewound), env.FS.RemoveAll(dropped)); err != nil {
@@ -35,7 +42,7 @@ func RewindReplica(ctx context.Context, env environment.Environment, directory s
 		if err := errors.Join(source.copyStore(ctx, rewound, version), source.closeFiles()); err != nil {
 			return err
 		}
-		if err := store.RenameDirectory(env.FS, directory, dropped); err != nil {
+		if err := store.RenameDirectory(env.FS, directory, replaced); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,8 @@
 package membershiptest
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,8 +13,7 @@ import (
 
 // The retained log ends with a commit that its voter has not applied. The dropped history has an election, and
 // reclaims the bundle of that commit. Every storage node misses the recovery.
-func TestKnownIssueRewindAfterElectionDiscardsRetainedCommits(t *testing.T) {
-	knownissue.ExpectFailure(t, "bundles are missing")
+func runRewindAfterElection(t *testing.T, check func(*testing.T, *fixture)) {
 	options := testcluster.Options{
 		NodeCount: 6, Init: quire.InitOptions{FaultTolerance: new(1)}, ConfigureNode: assignRoles("voter", "voter", "voter", "storage", "storage", "storage"),
 	}
@@ -44,6 +45,22 @@ func TestKnownIssueRewindAfterElectionDiscardsRetainedCommits(t *testing.T) {
 			f.Restart(index)
 		}
 		time.Sleep(30 * time.Second)
-		f.requireObjects()
+		check(t, f)
+	})
+}
+
+func TestKnownIssueRewindAfterElectionDiscardsRetainedCommits(t *testing.T) {
+	knownissue.ExpectFailure(t, "bundles are missing")
+	runRewindAfterElection(t, func(_ *testing.T, f *fixture) { f.requireObjects() })
+}
+
+func TestRewindPreservesAReplicaThatMayHaveRetainedCommits(t *testing.T) {
+	runRewindAfterElection(t, func(t *testing.T, f *fixture) {
+		for _, index := range []int{3, 4, 5} {
+			names, err := f.GetFS(index).List(testcluster.DataDirectory)
+			if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "shard.before-rewind-") }) {
+				t.Errorf("node %d has the files %q (error %v), expected its previous replica too", index, names, err)
+			}
+		}
 	})
 }
