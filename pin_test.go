@@ -242,6 +242,7 @@ func TestUnpinIsRetriedAfterCloseReturns(t *testing.T) {
 		requireNoError(t, err)
 		mock.setInterceptor(refuseWith(errcode.Unavailable))
 		requireNoError(t, snapshot.Close())
+		time.Sleep(45 * time.Second)
 		synctest.Wait()
 		mock.takeCalls()
 		mock.setInterceptor(nil)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -20,6 +21,8 @@ const (
 	// a single short read the two log entries of a pin.
 	minPinDelay  = 100 * time.Millisecond
 	unpinTimeout = time.Second
+	// unpinRetryTimeout bounds the background retries of a removal that exceeded unpinTimeout.
+	unpinRetryTimeout = time.Minute
 	// readWindowDivisor leaves most of the read window for the retries of a pin.
 	readWindowDivisor = 6
 )
@@ -208,8 +211,19 @@ func (p *pin) releaseReference() {
 	ctx, cancel := context.WithTimeout(p.client.tasks.GetContext(), unpinTimeout)
 	defer cancel()
 	if errors.Is(p.sendRemoval(ctx), ErrUnavailable) {
-		// A leader election can outlast unpinTimeout. A pin that this retry does not remove expires.
-		p.client.tasks.Start(func(ctx context.Context) { _ = p.sendRemoval(ctx) })
+		p.client.tasks.Start(p.retryRemoval)
+	}
+}
+
+// retryRemoval continues after Config.Timeout, since a pin's lease does not elapse during an outage.
+// A pin that it does not remove expires.
+func (p *pin) retryRemoval(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, unpinRetryTimeout)
+	defer cancel()
+	for errors.Is(p.sendRemoval(ctx), ErrUnavailable) {
+		if !lifetime.Sleep(ctx, lifetime.AddJitter(leaseRetryDelay)) {
+			return
+		}
 	}
 }
 
