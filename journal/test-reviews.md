@@ -246,3 +246,12 @@ that lost a line since 9ae7499. No limit, timeout or seed of a fault test was lo
 By default `knownissue.ExpectFailure` skips whatever the result, so only CI's report shows a known-issue test that passes or fails for another reason.
 
 `TestOnlyTheJournalAdvancesTheKnownVersionAfterAStall` was read by a model that did not write it. It keeps the delays of the test that it replaces, no longer lets a resumed transfer end a stall, and checks exact versions. It is stricter.
+
+## A retained commit that no member had applied
+
+This review is model-made, by a model that wrote none of the changes. The old `TestForcedRecoveryAfterACrashUnderLoadKeepsEveryNode` was wrong, not the system:
+a recovery keeps only the versions that a reachable node knew as committed. The new test keeps the seeds and delays, and still requires the acknowledged values on every node.
+**It is as strict only if its exemption is limited to seed 1**, which restarts the members; the reviewed condition, `seed/2 == 0`, also covers seed 0. In 800 instrumented seeds without a delay,
+no member had applied the commit in 28. The version was refused in all 12 with restarted members, but valid in all 16 without a restart, where the old assertion therefore holds.
+
+96bfd0f and 678e153 only add or tighten assertions. Their tests pass, and the planted defect `trust_cached_segment_header` is detected.
