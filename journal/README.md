@@ -217,6 +217,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A text search that was paged across an upgrade mixed two rankings](bug-page-token-across-upgrade.md)
 - [A later upload part reported a lease that it did not have](bug-part-reports-false-lease.md)
 - [A trial hedge times out on a faster link](bug-record-4-trial-hedge-times-out.md)
+- [A test of forced recovery assumed that a member had applied the last commit](bug-recovery-test-assumes-an-applied-commit.md)
 - [A restore kept the wrong S3 records, and lost the right ones](bug-restore-and-hidden-records.md)
 - [An interrupted restore could not finish, or misreported its effect](bug-restore-cannot-finish.md)
 - [A restore into an earlier release never finished](bug-restore-into-earlier-release.md)
