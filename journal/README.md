@@ -210,6 +210,9 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [An export to FUSE was not synced](bug-export-unsynced-on-fuse.md)
 - [A failed sync of another file was reported as damage of the chunk index](bug-false-index-damage-after-failed-sync.md)
 - [User requests could name hidden keys](bug-hidden-keys-accepted.md)
+- [A node that dies with a damaged pack needs a forced removal](bug-last-1-dead-node-with-damaged-pack-needs-force.md)
+- [Damaged record headers on two nodes leave the cluster unhealthy](bug-last-2-two-damaged-headers-never-heal.md)
+- [A crash after growth deleted a pack that returns EIO](bug-last-3-crash-after-growth-deletes-unreadable-pack.md)
 - [A persisted index could list segments that its content table did not know](bug-lead-content-table-older-than-segments.md)
 - [memory-1 and memory-2: a remote replica never received a watch's size limit](bug-memory-1-remote-watch-size-limit.md)
 - [memory-3: concurrent reads of large history records exhausted replicas](bug-memory-3-history-block-memory.md)

@@ -1,12 +1,14 @@
-# A crash after growth deletes a pack that returns EIO
+# A crash after growth deleted a pack that returns EIO
 
-**Open.** A model-made test of [the fix for read errors](bug-L11-read-errors-delete-data.md) made the pack of a running single node return EIO, and added two
+A model-made test of [the fix for read errors](bug-L11-read-errors-delete-data.md) made the pack of a running single node return EIO, and added two
 nodes. The status reported 13 chunks without another copy. After SIGKILL and a restart, the node deleted the intact pack: 13 of 20 bodies were on no disk,
 and the status was healthy (2 of 2 runs; no loss without EIO). One run with three nodes, in which the other holder's disk was replaced before the crash, lost
 13 too. With 0.3.0 a read fails as well, but the bytes stay on the disk.
 
-By reading, `updateUnindexedQuorum` stores the earlier write quorum only for unindexed segments, and not for damaged items. The replay after the crash turns the
-pack into an unindexed segment. It gets the current quorum of 2, so one holder with unreadable data counts as proof of another copy. An untested fix is to store
-that quorum for as long as the node has any unreadable data.
+**Cause.** `updateUnindexedQuorum` stored the earlier write quorum only for unindexed segments, and not for damaged items. The replay after the crash turned the
+pack into an unindexed segment. It got the current quorum of 2, so one holder with unreadable data counted as proof of another copy.
 
-`TestKnownIssueCrashAfterGrowthDeletesAnUnreadablePack` shows it, and passes without the crash.
+**Fix.** The node stores that quorum for as long as it has any unreadable data. That costs one small file. Both variants of the reproduction script pass. No independent test has tried to break this fix.
+
+**Test.** `TestCrashAfterGrowthKeepsAnUnreadablePack` fails 10 of 10 times without it. Its first form raised the quorum without a move, and still failed: the fix relies on the move's copying to find the
+damage before the quorum rises. The planner changes a quorum only at the end of a move.

@@ -219,7 +219,7 @@ The chaos load has no documents, and the checker does not compare `unindexed`, s
 ## The fixes after 0.3.0
 
 This review is model-made. The model had written none of the changes, and read every test, fixture, checker, planted defect and CI step
-that lost a line since 9ae7499. No limit, timeout or seed of a fault test was loosened. Nobody else has checked the four restorations.
+that lost a line since 9ae7499. No limit, timeout or seed of a fault test was loosened.
 
 | Change | Verdict |
 |---|---|

@@ -36,11 +36,11 @@ type Holder struct {
 	// damagedItemCount limits logging when a whole pack is lost.
 	damagedItemCount atomic.Uint64
 
-	// unindexedQuorum is 0, or the lowest write quorum since the node has had unindexed segments.
+	// unindexedQuorum is 0, or the lowest write quorum since the node has had unreadable data.
 	// unindexedQuorumMutex serializes its updates, and is locked before mutex.
 	unindexedQuorum      atomic.Uint32
 	unindexedQuorumMutex sync.Mutex
-	// hadUnindexedSegments means that the previous process ended with such segments. It is constant after OpenHolder.
+	// hadUnindexedSegments means that the previous process ended with such data. It is constant after OpenHolder.
 	hadUnindexedSegments bool
 
 	mutex sync.Mutex

@@ -38,8 +38,8 @@ func (h *Holder) loadUnindexedQuorum() error {
 	return h.updateUnindexedQuorum()
 }
 
-// updateUnindexedQuorum stores the current write quorum if the node has its first unindexed segment, and
-// removes it with the last one. While a segment may become readable again, the copies on removed holders are subtracted,
+// updateUnindexedQuorum stores the current write quorum while the node has unindexed segments, or damaged items,
+// which a crash can turn into those. While a segment may become readable again, the copies on removed holders are subtracted,
 // because the map forgets those holders after the repair.
 func (h *Holder) updateUnindexedQuorum() error {
 	h.unindexedQuorumMutex.Lock()
@@ -47,16 +47,16 @@ func (h *Holder) updateUnindexedQuorum() error {
 	h.mutex.Lock()
 	hasSegments, chunks := h.countUnindexedSegments() > 0, h.chunks
 	h.mutex.Unlock()
-	storedQuorum := h.unindexedQuorum.Load()
-	if isRebuilding := chunks == nil; isRebuilding || !hasSegments && storedQuorum == 0 {
+	storedQuorum, hasItems := h.unindexedQuorum.Load(), h.hasDamagedItems()
+	if isRebuilding := chunks == nil; isRebuilding || !hasSegments && !hasItems && storedQuorum == 0 {
 		return nil
 	}
 	path := h.env.FS.PathJoin(h.directory, unindexedQuorumFileName)
-	if !hasSegments {
+	if !hasSegments && !hasItems {
 		h.unindexedQuorum.Store(0)
 		return h.env.FS.RemoveAll(path)
 	}
-	quorum, hasReadErrors := cmp.Or(storedQuorum, math.MaxUint32), chunks.unindexed.hasReadErrors() || h.batches.unindexed.hasReadErrors()
+	quorum, hasReadErrors := cmp.Or(storedQuorum, math.MaxUint32), hasItems || chunks.unindexed.hasReadErrors() || h.batches.unindexed.hasReadErrors()
 	clusterMap := h.env.View.GetState().Map
 	for _, group := range clusterMap.BlobGroups {
 		if storedQuorum == 0 {

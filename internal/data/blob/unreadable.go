@@ -100,6 +100,20 @@ func (h *Holder) hasUnreadableData(groupID uint64) bool {
 	return err != nil || counts != unreadableCounts{}
 }
 
+func (h *Holder) hasDamagedItems() (isFound bool) {
+	for _, kind := range itemKinds {
+		// An inventory that is unavailable is being rebuilt or closed.
+		_ = h.useInventory(kind, func(store inventory) error {
+			isFound = isFound || slices.ContainsFunc(store.listGroups(), func(groupID uint64) bool {
+				ids, err := store.listDamagedItems(groupID)
+				return len(ids) > 0 || err != nil
+			})
+			return nil
+		})
+	}
+	return isFound
+}
+
 // countUnindexedSegments does no I/O. The caller holds h.mutex.
 func (h *Holder) countUnindexedSegments() int {
 	segmentCount := len(h.batches.unindexed.listSegments())
