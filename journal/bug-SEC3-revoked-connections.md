@@ -1,12 +1,20 @@
-# A revoked token's connections stay open
+# A revoked token's connections stayed open
 
-**Found by** a model-made test of the clients. **Open.**
+**Found by** a model-made test of the clients.
 
-| How it shows | Cause | Test |
-|---|---|---|
-| 45 connections of a revoked token each send the header of a large commit. Puts of the token that replaces it then fail with `overloaded` | `admitCall` reserves the request's memory in the principal's share, and the revocation is checked only once the payload has arrived | `TestKnownIssueConnectionsOfARevokedTokenBlockItsReplacement` |
-| An HTTP download delivers 12 MiB more, 5 s after the revocation | Chunks that were read ahead are written without another check | `TestKnownIssueDownloadContinuesAfterARevocation` |
+| How it showed | Cause |
+|---|---|
+| 45 connections of a revoked token each sent the header of a large commit. Puts of the token that replaced it then failed with `overloaded` | `admitCall` reserved the request's memory in the principal's share, and the revocation was checked only once the payload had arrived |
+| An HTTP download delivered 12 MiB more, 5 s after the revocation | Chunks that were read ahead were written without another check |
 
-The reproduction script `revoked-token-blocks-replacement` still fails.
+**Fix.** A principal carries its token's validity, and every check of rights tests it, so nothing is reserved after a revocation. Every request of a token
+passes through `serveUntilRevoked`, which fails further reads and large writes, interrupts blocked ones, and closes a framed connection after 0.5 s.
+That delay lets waiting calls report `unauthenticated`.
 
-**The fix to try.** Track each token's connections and responses, and close them when the registry learns of its revocation.
+Closing HTTP connections was rejected, because a proxy may carry several tokens on one. So was setting a read deadline outside a read: it ends net/http's
+background read, and with it the context of every later request on that connection.
+
+**Tests.** `TestRevocationClosesFramedConnections`, `TestRevocationEndsStalledRequestBodies` and `TestRevocationEndsADownload`.
+The reproduction script `revoked-token-blocks-replacement` passes.
+
+**Cost.** One registration for each HTTP request of a token, and a mutex for each read and write. Not measured.

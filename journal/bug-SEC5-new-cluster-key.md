@@ -1,11 +1,16 @@
 # A new cluster key silently breaks the listed tokens
 
-**Found by** a model-made check of the known limits. **Open.**
+**Found by** a model-made check of the known limits.
 
-A node starts on its old data directory with a new cluster key, and the new root token works. Every earlier token is still listed, and gets `unauthenticated`.
-Token secrets are derived from the key, and nothing records which key a cluster had.
+A node started on its old data directory with a new cluster key, and the new root token worked. Every earlier token was still listed, and got `unauthenticated`.
+Token secrets are derived from the key, and nothing recorded which key a cluster had.
 
-**The fix to try.** Store a fingerprint of the key with each token, and list a token of another key as revoked. That would also let an operator replace the root token without a new cluster.
-Refusing the start is simpler, and would break a cluster that has changed its key in this way.
+**Fix.** Each token stores a fingerprint of its key. Under another key it is not listed, counts as revoked, and the node logs a warning. The next creation of a
+token makes that permanent. Tokens of earlier releases get the fingerprint of the key with which the upgraded cluster first runs.
 
-**Test.** `TestKnownIssueNewClusterKeyBreaksListedTokens` accepts either fix.
+Refusing the start was rejected, since it would strand the data of an operator who has lost the key, and leave no way to revoke root. Revoking at the start
+was rejected, since one restart with the wrong file would then cost every tenant its secret.
+
+**Test.** `TestTokensCountAsRevokedUnderAnotherClusterKey`. The reproduction script `new-cluster-key-breaks-listed-tokens` passes.
+
+**Cost.** 9 bytes of the map for each token, and one map change after the upgrade.

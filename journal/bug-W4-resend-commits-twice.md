@@ -10,14 +10,22 @@ travels in backups as one more outcome page. A new writing token with the same p
 declared `separate`. Two options were rejected. Scoping ids by prefix gives two services with the id `order-1` a false "committed".
 Refusing every second token of a prefix breaks users who never choose an id, such as S3 clients.
 
-Three cases remain in which nothing is refused: the new token was created before the old one's first chosen id; the prefixes differ;
-or the old token was revoked, or backed up, by an earlier release, which kept no record. Each has a test whose name starts with
-`TestKnownIssueResend`. The cluster cannot tell them from two services with one id. `--replaces` avoids all three.
+Three cases passed that check: the new token was created before the old one's first chosen id; the prefixes differ; or a backup of
+0.3.0, which names no tokens, was restored. They first seemed impossible to tell from two services with one id. But a resend also has the
+same writes. So the record of a token's chosen id carries a hash of the id and the writes, without the principal. The certifier stores it
+beside the outcome, and refuses a second record with it. That check is in the log, so it also holds while the first send is still in flight,
+which a lookup at the gateway would miss. Answering "committed" was rejected: two services may mean two writes, and one token could then
+suppress another's. The refusal reveals one fact about another token's id, and only to a caller that may write the same keys and knows the exact
+request. Root and `separate` tokens neither store nor check the hash.
+
+After the restore of a backup that has decisions and no page of owners, one former token stands for all unknown owners, and every new writing token needs
+`--replaces` or `--separate`. What cannot be refused: a mistyped `--replaces` after such a restore, and the resend of a commit of 0.3.0 under another prefix
+or after 0.3.0 revoked its token. That release stored only a hash of the principal and the id.
 
 A second model-made test found a fourth: the token was created in the new cluster before the restore. The import of the owners now
 stops the restore at such a token, unless it was declared `separate`, which the map now stores, or runs the restore itself.
 `ResolveOutcome` now also makes a token an owner. Tests: `TestRestoreRefusesAnUnrelatedTokenWithThePrefixOfAnOwner` and
-`TestResolutionMakesATokenAnIDOwner`. The reproduction script `outcomes-5-new-token-commits-twice` passes for that case, and still fails for a backup of 0.3.0.
+`TestResolutionMakesATokenAnIDOwner`. The reproduction script `outcomes-5-new-token-commits-twice` passes for that case.
 
 ## Old backups
 
@@ -31,4 +39,6 @@ itself was rejected, because it would also stop users without chosen ids.
 `TestResendUnderAReplacementTokenCommitsOnce` now expects the refusal and then passes `--separate`. All three variants of the
 reproduction script `resend-commits-twice` pass, each through a refusal.
 
-Cost: one map change for each token that uses chosen ids, and up to 6 hours without chosen ids after an old restore.
+The other tests of `idowners_test.go` cover the three later cases.
+
+Cost: one map change for each token that uses chosen ids; 16 bytes of log and a second stored outcome for each such commit; and up to 6 hours without chosen ids after an old restore.

@@ -102,7 +102,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if attempt.id == "" {
 		attempt.id = keyspace.FormatGeneratedID(record.Snapshot, rand.Uint32(), rand.Uint64())
 	}
-	record.ID = certifier.NewTransactionID(getPrincipalName(ctx), attempt.id)
+	identifyRecord(ctx, record, attempt.id, len(request.Writes) > 0)
 
 	if record.Snapshot < g.config.View.GetState().Watermarks.ConflictFloor {
 		// The floor never falls, so the certifier cannot commit this record, whatever its keys.

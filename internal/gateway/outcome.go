@@ -41,6 +41,9 @@ func encodeOutcome(id string, outcome certifier.Outcome) (*quirev1.Outcome, erro
 			"the restore ends, and after one without outcomes for the outcome retention or until `quire outcome --accept-lost`", id)
 		refusal.IsLasting = true
 		return nil, refusal
+	case certifier.StatusForeignResend:
+		return nil, errcode.New(errcode.PermissionDenied, "another token has committed transaction %q with the same writes; "+
+			"resend it with a token that replaces that one, or use another id or a separate token to commit them again", id)
 	default:
 		return nil, errcode.New(errcode.OutcomeUnknown, "transaction %q has no decision; resolve it to make sure that it never commits", id)
 	}

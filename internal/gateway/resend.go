@@ -12,11 +12,23 @@ import (
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/gateway/writedigest"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // transientLookupTimeout bounds the lookup that precedes a refusal after which the caller retries anyway.
 const transientLookupTimeout = 200 * time.Millisecond
+
+// identifyRecord sets the id of record, whose WritesDigest must be set. A token that is not declared separate may
+// have taken over another token's unanswered requests, so its chosen ids also get a request hash.
+func identifyRecord(ctx context.Context, record *certifier.Record, id string, hasWrites bool) {
+	principal, _ := auth.GetPrincipal(ctx)
+	record.ID = certifier.NewTransactionID(principal.Name, id)
+	// Requests without writes have one digest, whatever the prefixes of their tokens.
+	if hasWrites && record.ID.Snapshot == 0 && principal.AccessKeyID != "" && !principal.IsSeparate {
+		record.RequestHash = certifier.NewRequestHash(id, record.WritesDigest)
+	}
+}
 
 // replaceRefusal gives attempt the decision of id, which an earlier send may have obtained. Without one it returns refusal.
 func (g *Gateway) replaceRefusal(ctx context.Context, id string, attempt *commitAttempt, refusal error) error {

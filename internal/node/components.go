@@ -161,7 +161,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		isBusy = heartbeats.IsBusy
 	}
 	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: env, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
-	tokens := tokenregistry.Start(env.View, env.Clock, leader, n.deriveSecret(env, "access tokens"))
+	tokens := tokenregistry.Start(env.View, env.Clock, leader, n.deriveSecret(env, "access tokens"), n.config.Logger)
 	n.deferClose(tokens.Close)
 	aggregator := statistics.Start(env, &commitGateway.Statistics)
 	n.deferClose(aggregator.Close)

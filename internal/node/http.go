@@ -149,7 +149,7 @@ func (n *Node) serveClient(writer http.ResponseWriter, request *http.Request, ha
 	principal, err := n.public.Authenticate(request, n.config.ClusterKey)
 	if err == nil {
 		n.anonymous.removeConnection(latewrite.GetConnection(request.Context()))
-		handler.ServeHTTP(writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)))
+		serveUntilRevoked(principal.Validity, writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)), handler)
 	}
 	return err
 }

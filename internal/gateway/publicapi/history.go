@@ -34,14 +34,19 @@ func (b *Backend) beginHistory(ctx context.Context, request *quirev1.BeginHistor
 const (
 	ownerPageCursor      = "owners"
 	suspensionPageCursor = "suspension"
+	// noDecisionsCursor replaces ownerPageCursor if there is no decision, so that an empty list of owners can be omitted.
+	noDecisionsCursor = "no-decisions"
 )
 
 // exportOutcomes returns the pages of decisions, one of the principals that they may belong to, and
 // api.SuspensionPage if decisions are missing.
 func (b *Backend) exportOutcomes(ctx context.Context, request *quirev1.ExportOutcomesRequest) (*quirev1.ExportOutcomesResponse, error) {
 	switch string(request.Cursor) {
-	case ownerPageCursor:
+	case ownerPageCursor, noDecisionsCursor:
 		page, err := b.ExportOwners(ctx)
+		if len(page) == 1 && string(request.Cursor) == noDecisionsCursor {
+			page = nil
+		}
 		return &quirev1.ExportOutcomesResponse{Page: page, NextCursor: []byte(suspensionPageCursor)}, err
 	case suspensionPageCursor:
 		if state, err := b.GetOutcomeImport(ctx); !state.GetIsSuspended() {
@@ -51,7 +56,9 @@ func (b *Backend) exportOutcomes(ctx context.Context, request *quirev1.ExportOut
 	}
 	response, err := b.ExportOutcomes(ctx, request)
 	if err == nil && len(response.NextCursor) == 0 {
-		response.NextCursor = []byte(ownerPageCursor)
+		if response.NextCursor = []byte(ownerPageCursor); len(request.Cursor) == 0 && len(response.Page) == 0 {
+			response.NextCursor = []byte(noDecisionsCursor)
+		}
 	}
 	return response, err
 }

@@ -96,6 +96,9 @@ func (b *requestBody) readPart(ctx context.Context) (bufferedPart, error) {
 	}
 	if err != nil && !b.isEnd {
 		b.buffers.Release(part.ticket)
+		if errcode.Has(err, errcode.Unauthenticated) {
+			return bufferedPart{}, err
+		}
 		return bufferedPart{}, errcode.New(errcode.InvalidArgument, "the body was cut short after %d bytes: %v", b.receivedBytes, err)
 	}
 	if b.isEnd {

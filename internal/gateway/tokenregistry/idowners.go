@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypb"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
@@ -16,8 +17,8 @@ import (
 // An id owner is a principal that may have sent a chosen transaction id. A resend under another principal would
 // commit again, so a new token for the same prefix must say whether it replaces the owner.
 
-// ownerPageFormat is the first byte of a page of id owners. It differs from that of a page of decisions.
-const ownerPageFormat = 2
+// unknownOwnerID is that of a former token that stands for all id owners, of any prefix, that a restored backup did not name.
+const unknownOwnerID = "QKAAAAAAAAAAAAAAAAAA"
 
 // maxOwnerPageBytes is above the size of MaxTokenCount valid and as many former tokens with the longest prefixes.
 const maxOwnerPageBytes = 2 * MaxTokenCount * (keyspace.MaxKeyBytes + 64)
@@ -58,6 +59,10 @@ func listPrincipals(clusterMap *topologypb.ClusterMap) []*topologypb.AccessToken
 	return mergePrincipals(slices.Concat(clusterMap.FormerTokens, clusterMap.AccessTokens))
 }
 
+func isSeparatePrincipal(clusterMap *topologypb.ClusterMap, name string) bool {
+	return slices.ContainsFunc(listPrincipals(clusterMap), func(known *topologypb.AccessToken) bool { return known.IsSeparate && getPrincipalName(known) == name })
+}
+
 // addFormerTokens remembers tokens. Beyond MaxTokenCount the map forgets the oldest, and id owners last.
 func addFormerTokens(clusterMap *topologypb.ClusterMap, tokens ...*topologypb.AccessToken) {
 	former := mergePrincipals(slices.Concat(clusterMap.FormerTokens, tokens))
@@ -95,7 +100,10 @@ func checkSuccession(clusterMap *topologypb.ClusterMap, request *topologypb.Acce
 	}
 	for _, owner := range slices.Backward(principals) {
 		switch {
-		case !isOwner(owner) || owner.Prefix != request.Prefix:
+		case owner.AccessKeyId == unknownOwnerID && request.AccessKeyId == "":
+			return errcode.New(errcode.AlreadyExists, "the restored backup has chosen transaction ids and names none of their tokens, and they would commit again under an unrelated token; "+
+				"set replaces to a token of the backup's cluster, or separate for another service")
+		case owner.AccessKeyId == unknownOwnerID || !isOwner(owner) || owner.Prefix != request.Prefix:
 		case request.AccessKeyId != "":
 			return errcode.New(errcode.NotFound, "replaces names token %s, which is unknown; the chosen transaction ids of prefix %q belong to token %s",
 				request.AccessKeyId, owner.Prefix, owner.AccessKeyId)
@@ -138,17 +146,25 @@ func checkImportedOwners(clusterMap *topologypb.ClusterMap, imported []*topology
 		name := getPrincipalName(known)
 		isKnownOwner[name], isExempt[name] = isKnownOwner[name] || isOwner(known), isExempt[name] || known.IsSeparate
 	}
-	ownerIDsByPrefix := map[string]string{}
+	ownersByPrefix, hasUnknownOwners := map[string]string{}, false
 	for _, token := range imported {
 		name := getPrincipalName(token)
-		if isExempt[name] = true; isOwner(token) && !isKnownOwner[name] {
-			ownerIDsByPrefix[token.Prefix] = token.AccessKeyId
+		switch isExempt[name] = true; {
+		case !isOwner(token) || isKnownOwner[name]:
+		case name == unknownOwnerID:
+			hasUnknownOwners = true
+		default:
+			ownersByPrefix[token.Prefix] = "token " + token.AccessKeyId
 		}
 	}
 	for _, token := range clusterMap.AccessTokens {
-		if ownerID := ownerIDsByPrefix[token.Prefix]; ownerID != "" && canWrite(token) && !isExempt[getPrincipalName(token)] {
-			return errcode.New(errcode.AlreadyExists, "token %s of the backup, with prefix %q, may have used chosen transaction ids, which would commit again under token %s; "+
-				"revoke the latter, and create it with replaces to share them, or with separate for another service", ownerID, token.Prefix, token.AccessKeyId)
+		owner := ownersByPrefix[token.Prefix]
+		if isReplacement := token.AccessKeyId != getPrincipalName(token); owner == "" && hasUnknownOwners && !isReplacement {
+			owner = "a token"
+		}
+		if owner != "" && canWrite(token) && !isExempt[getPrincipalName(token)] {
+			return errcode.New(errcode.AlreadyExists, "%s of the backup, with prefix %q, may have used chosen transaction ids, which would commit again under token %s; "+
+				"revoke the latter, and create it with replaces to share them, or with separate for another service", owner, token.Prefix, token.AccessKeyId)
 		}
 	}
 	return nil
@@ -183,19 +199,21 @@ func (r *Registry) RecordChosenID(ctx context.Context, accessKeyID string) error
 	return err
 }
 
-// IsOwnerPage reports whether page has the format of ExportOwners.
-func IsOwnerPage(page []byte) bool { return len(page) > 0 && page[0] == ownerPageFormat }
+// IsOwnerPage reports whether page has the format of ExportOwners, or is api.UnknownOwnersPage.
+func IsOwnerPage(page []byte) bool {
+	return len(page) > 0 && page[0] == api.OwnerPageFormat || string(page) == api.UnknownOwnersPage
+}
 
-// ExportOwners returns a page of all id owners and other principals for a backup, or nil if there is none.
+// ExportOwners returns a page of all id owners and other principals for a backup.
 func (r *Registry) ExportOwners(ctx context.Context) ([]byte, error) {
 	owners, err := sequencer.CallLeader(ctx, r.leader, false, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
 		return listOwnersMethod.Call(ctx, peer, &tokenregistrypb.FetchRequest{})
 	})
-	if len(owners.GetTokens()) == 0 {
+	if err != nil {
 		return nil, err
 	}
 	message, err := owners.MarshalVT()
-	return append([]byte{ownerPageFormat}, message...), err
+	return append([]byte{api.OwnerPageFormat}, message...), err
 }
 
 // ImportOwners adopts a page for which IsOwnerPage is true. None of its tokens becomes valid.
@@ -205,7 +223,10 @@ func (r *Registry) ImportOwners(ctx context.Context, page []byte) error {
 		return !auth.IsAccessKeyID(owner.AccessKeyId) || keyspace.ValidatePrefix(owner.Prefix) != nil
 	}
 	if len(page) > maxOwnerPageBytes || owners.UnmarshalVT(page[1:]) != nil || slices.ContainsFunc(owners.Tokens, isInvalid) {
-		return errcode.New(errcode.InvalidArgument, "page has %d bytes, and is not an outcome page of format version %d", len(page), ownerPageFormat)
+		return errcode.New(errcode.InvalidArgument, "page has %d bytes, and is not an outcome page of format version %d", len(page), api.OwnerPageFormat)
+	}
+	if string(page) == api.UnknownOwnersPage {
+		owners.Tokens = []*topologypb.AccessToken{{AccessKeyId: unknownOwnerID, Rights: uint32(auth.RightWrite)}}
 	}
 	_, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
 		return importOwnersMethod.Call(ctx, peer, owners)

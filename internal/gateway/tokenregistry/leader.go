@@ -37,6 +37,7 @@ func (l Leader) Serve(server *transport.Server) {
 	fetchMethod.Handle(server, l.fetchTokens)
 	addMethod.Handle(server, l.addToken)
 	removeMethod.Handle(server, l.removeToken)
+	adoptKeyMethod.Handle(server, l.adoptKey)
 	markOwnerMethod.Handle(server, l.markOwner)
 	listOwnersMethod.Handle(server, l.listOwners)
 	importOwnersMethod.Handle(server, l.importOwners)
@@ -59,8 +60,8 @@ func (l Leader) fetchTokens(ctx context.Context, request *tokenregistrypb.FetchR
 func (l Leader) addToken(ctx context.Context, addition *tokenregistrypb.AddRequest) (*topologypb.AccessToken, error) {
 	request := addition.Token
 	token, replacedName := request.CloneVT(), auth.GetPrincipalName(request.AccessKeyId)
-	token.IsSeparate = addition.IsSeparate
 	_, err := l.ChangeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
+		token.IsSeparate = addition.IsSeparate || isSeparatePrincipal(current, replacedName)
 		for _, existing := range current.AccessTokens {
 			if existing.RequestId != token.RequestId {
 				continue
@@ -71,18 +72,19 @@ func (l Leader) addToken(ctx context.Context, addition *tokenregistrypb.AddReque
 			}
 			return current, nil
 		}
-		if len(current.AccessTokens) >= MaxTokenCount {
+		next := current.CloneVT()
+		next.Epoch++
+		retireTokensOfOtherKeys(next, token.KeyFingerprint)
+		if len(next.AccessTokens) >= MaxTokenCount {
 			return nil, errcode.New(errcode.TooLarge, "the cluster has reached its limit of %d tokens; revoke one first", MaxTokenCount)
 		}
-		if err := checkSuccession(current, request, addition.IsSeparate); err != nil {
+		if err := checkSuccession(next, request, addition.IsSeparate); err != nil {
 			return nil, err
 		}
 		token.HasNoChosenIds = true
 		if token.AccessKeyId = auth.GenerateAccessKeyID(); replacedName != "" {
 			token.AccessKeyId = auth.GenerateReplacementID(request.AccessKeyId)
 		}
-		next := current.CloneVT()
-		next.Epoch++
 		next.AccessTokens = append(next.AccessTokens, token)
 		return next, nil
 	})

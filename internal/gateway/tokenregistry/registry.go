@@ -2,6 +2,7 @@ package tokenregistry
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,7 @@ type entry struct {
 	token *topologypb.AccessToken
 	// validity ends when the node learns of the revocation.
 	validity context.Context
-	revoke   context.CancelFunc
+	revoke   context.CancelCauseFunc
 	// isMarkedAsOwner overrides token.HasNoChosenIds, which no later table updates.
 	isMarkedAsOwner atomic.Bool
 }
@@ -40,6 +41,8 @@ type table struct {
 	epoch   uint64
 	tokens  []*topologypb.AccessToken
 	entries map[string]*entry
+	// foreignTokenCount is the number of the map's tokens that another key has derived.
+	foreignTokenCount int
 	// confirmedAt is a time at which the leader had no newer map, or zero.
 	confirmedAt clock.Instant
 }
@@ -53,6 +56,7 @@ type refresh struct {
 // Registry is one node's view of the tokens. It also implements the public TokenService.
 type Registry struct {
 	clock      clock.Clock
+	logger     *slog.Logger
 	leader     *sequencer.Client
 	signingKey auth.SigningKey
 	tasks      *lifetime.Group
@@ -67,10 +71,11 @@ type Registry struct {
 }
 
 // Start returns a Registry that follows view.
-func Start(view *topology.View, wallClock clock.Clock, leader *sequencer.Client, signingKey auth.SigningKey) *Registry {
-	r := &Registry{clock: wallClock, leader: leader, signingKey: signingKey, tasks: lifetime.NewGroup(), refreshRequests: make(chan struct{}, 1)}
+func Start(view *topology.View, wallClock clock.Clock, leader *sequencer.Client, signingKey auth.SigningKey, logger *slog.Logger) *Registry {
+	r := &Registry{clock: wallClock, logger: logger, leader: leader, signingKey: signingKey, tasks: lifetime.NewGroup(), refreshRequests: make(chan struct{}, 1)}
 	r.table.Store(&table{})
 	r.tasks.Start(func(ctx context.Context) { r.followChanges(ctx, view) })
+	r.tasks.StartPeriodic(adoptionInterval, r.adoptOldTokens)
 	return r
 }
 
@@ -87,7 +92,10 @@ func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Princi
 	if err != nil {
 		return auth.Principal{}, err
 	}
-	return auth.Principal{Name: auth.GetPrincipalName(accessKeyID), AccessKeyID: accessKeyID, Prefix: found.token.Prefix, Rights: auth.Rights(found.token.Rights)}, nil
+	return auth.Principal{
+		Name: auth.GetPrincipalName(accessKeyID), AccessKeyID: accessKeyID, Validity: found.validity,
+		Prefix: found.token.Prefix, Rights: auth.Rights(found.token.Rights), IsSeparate: found.token.IsSeparate,
+	}, nil
 }
 
 // CheckToken returns a context that ends when the token is revoked. It fails with Unauthenticated if
@@ -129,7 +137,8 @@ func (r *Registry) fetchTable(ctx context.Context) (*table, error) {
 	select {
 	case <-pending.done:
 		if pending.err != nil {
-			return nil, errcode.New(errcode.Unavailable, "cannot confirm the access tokens: %s", errcode.From(pending.err).Message)
+			cause := errcode.From(pending.err)
+			return nil, &errcode.Error{Code: errcode.Unavailable, Message: "cannot confirm the access tokens: " + cause.Message, IsLasting: cause.IsLasting}
 		}
 		return r.table.Load(), nil
 	case <-ctx.Done():
@@ -195,19 +204,23 @@ func (r *Registry) runRefresh(ctx context.Context) {
 // publishTable replaces the table, and then ends the validity of the tokens that it lacks.
 func (r *Registry) publishTable(epoch uint64, tokens []*topologypb.AccessToken, confirmedAt clock.Instant) {
 	previous := r.table.Load()
-	next := &table{epoch: epoch, tokens: tokens, entries: make(map[string]*entry, len(tokens)), confirmedAt: confirmedAt}
+	tokens, foreignTokens := splitByKey(tokens, r.signingKey.GetFingerprint())
+	if len(foreignTokens) > previous.foreignTokenCount {
+		r.logger.Warn("the tokens of another cluster key count as revoked; to keep them, restart with that key before creating a token", "token_count", len(foreignTokens))
+	}
+	next := &table{epoch: epoch, tokens: tokens, foreignTokenCount: len(foreignTokens), entries: make(map[string]*entry, len(tokens)), confirmedAt: confirmedAt}
 	for _, token := range tokens {
 		kept := previous.entries[token.AccessKeyId]
 		if kept == nil {
 			kept = &entry{token: token}
-			kept.validity, kept.revoke = context.WithCancel(context.Background())
+			kept.validity, kept.revoke = context.WithCancelCause(context.Background())
 		}
 		next.entries[token.AccessKeyId] = kept
 	}
 	r.table.Store(next)
 	for accessKeyID, old := range previous.entries {
 		if next.entries[accessKeyID] == nil {
-			old.revoke()
+			old.revoke(newRevokedError(accessKeyID))
 		}
 	}
 }

@@ -42,8 +42,8 @@ func (r *Registry) CreateToken(ctx context.Context, request *quirev1.CreateToken
 		return nil, errcode.New(errcode.InvalidArgument, "both replaces and separate are set")
 	}
 	token := &topologypb.AccessToken{
-		AccessKeyId: request.Replaces,
-		Prefix:      request.Prefix, Rights: uint32(rights), Description: request.Description, RequestId: cmp.Or(request.RequestId, rand.Text()),
+		AccessKeyId: request.Replaces, KeyFingerprint: r.signingKey.GetFingerprint(),
+		Prefix: request.Prefix, Rights: uint32(rights), Description: request.Description, RequestId: cmp.Or(request.RequestId, rand.Text()),
 	}
 	created, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*topologypb.AccessToken, error) {
 		return addMethod.Call(ctx, peer, &tokenregistrypb.AddRequest{Token: token, IsSeparate: request.Separate})

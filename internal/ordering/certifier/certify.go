@@ -90,6 +90,9 @@ func (m *Machine) applyRecord(record *decodedRecord, entryFormat byte, index int
 	}
 	if err = m.fillOutcome(outcome, record, v); err == nil && !isReplay {
 		m.storeOutcome(record.id, outcome)
+		if v == commitVerdict && record.hasRequestHash {
+			m.storeOutcome(TransactionID{Hash: record.requestHash}, outcome)
+		}
 	}
 	return err
 }
@@ -101,6 +104,13 @@ func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict
 		return verdict{status: earlier.Status, reason: earlier.Reason, isDuplicate: true, version: earlier.Version, writesDigest: earlier.WritesDigest}, err
 	}
 	marks := m.state.Watermarks
+	isSuspended := marks.LogTimeMs < m.state.Map.GetOutcomeImport().GetRefusalEndMs()
+	// An import may store a request hash before the decision of its id.
+	if record.hasRequestHash && !isSuspended {
+		if _, isCommitted, err := m.findOutcome(TransactionID{Hash: record.requestHash}); err != nil || isCommitted {
+			return verdict{status: StatusForeignResend}, err
+		}
+	}
 	isForeign := record.snapshot < marks.LastGapEnd && topology.IsForeignVersion(m.state.Map, record.snapshot)
 	// A chosen id can return with another snapshot, so only a decision keeps it from running.
 	needsDecision := record.id.Snapshot == 0 && !record.isImported && entryFormat > undecidedExpiryFormatVersion
@@ -111,7 +121,7 @@ func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict
 		return verdict{status: StatusExpired, reason: reasonExpired}, nil
 	case !needsDecision && (isForeign || record.snapshot < marks.OutcomeFloor || isIDExpired(record.id, marks.OutcomeFloor)):
 		return verdict{status: StatusExpired}, nil
-	case needsDecision && marks.LogTimeMs < m.state.Map.GetOutcomeImport().GetRefusalEndMs():
+	case needsDecision && isSuspended:
 		return verdict{status: StatusSuspended}, nil
 	case needsDecision && (record.snapshot < m.state.ChosenIdFloor || isForeign && mayPrecedeCopy(m.state.Map, record.snapshot)):
 		return verdict{status: StatusExpired, reason: reasonExpired}, nil

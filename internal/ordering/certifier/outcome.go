@@ -21,6 +21,12 @@ func NewTransactionID(principal, id string) TransactionID {
 	return TransactionID{Snapshot: keyspace.GetEmbeddedSnapshot(id), Hash: [16]byte(sum[:])}
 }
 
+// NewRequestHash returns the Record.RequestHash of a chosen id and its writes.
+func NewRequestHash(id string, writesDigest [8]byte) [16]byte {
+	// No principal's name starts with NUL.
+	return NewTransactionID("\x00"+string(writesDigest[:]), id).Hash
+}
+
 // Status is the state of a transaction.
 type Status uint8
 
@@ -40,10 +46,12 @@ const (
 	// StatusSuspended reports a chosen id that may have committed in a cluster whose outcomes have not
 	// been restored. No decision is made.
 	StatusSuspended
+	// StatusForeignResend reports a request that another principal has committed. No decision is made.
+	StatusForeignResend
 )
 
 func (s Status) String() string {
-	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended"}[min(s, StatusSuspended)]
+	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend"}[min(s, StatusForeignResend)]
 }
 
 // Reason is the cause of an abort. The numbers are stored on disk.

@@ -16,7 +16,8 @@ import (
 //	flags
 //	precheck                    if flagIsLarge (see precheck.go)
 //	id hash, snapshot
-//	id snapshot                 if flagOtherIDSnapshot
+//	id snapshot                 if only flagOtherIDSnapshot
+//	request hash                if flagsRequestHash
 //	(a resolve record ends here)
 //	oldest lease epoch          if flagHasUploads
 //	bundle hash, writes digest
@@ -39,6 +40,9 @@ const (
 	flagIsBulk
 	flagIsImported
 
+	// flagsRequestHash is a combination that no generated id has.
+	flagsRequestHash = flagSameIDSnapshot | flagOtherIDSnapshot
+
 	precheckOffset = 1
 )
 
@@ -60,6 +64,9 @@ type Record struct {
 	BundleHash       object.BundleHash
 	// WritesDigest identifies the logical writes, so that a gateway can detect a reused id.
 	WritesDigest [8]byte
+	// RequestHash identifies a chosen id and its writes without their principal. At most one record commits with each
+	// value but zero.
+	RequestHash [16]byte
 }
 
 // AppendRecord appends the encoding of record.
@@ -115,6 +122,8 @@ func appendRecordHeader(buffer []byte, record *Record) []byte {
 		flags |= flagSameIDSnapshot
 	} else if record.ID.Snapshot != 0 {
 		flags |= flagOtherIDSnapshot
+	} else if record.RequestHash != [16]byte{} {
+		flags |= flagsRequestHash
 	}
 	if record.IsImported {
 		flags |= flagIsImported
@@ -124,8 +133,11 @@ func appendRecordHeader(buffer []byte, record *Record) []byte {
 		buffer = appendPrecheck(buffer, precheck{})
 	}
 	buffer = binary.AppendUvarint(append(buffer, record.ID.Hash[:]...), record.Snapshot)
-	if flags&flagOtherIDSnapshot != 0 {
+	switch flags & flagsRequestHash {
+	case flagOtherIDSnapshot:
 		buffer = binary.AppendUvarint(buffer, record.ID.Snapshot)
+	case flagsRequestHash:
+		buffer = append(buffer, record.RequestHash[:]...)
 	}
 	if record.IsResolve {
 		return buffer
@@ -170,6 +182,8 @@ type recordHeader struct {
 	oldestLeaseEpoch                 uint64
 	bundleHash                       object.BundleHash
 	writesDigest                     [8]byte
+	hasRequestHash                   bool
+	requestHash                      [16]byte
 }
 
 func (h *recordHeader) decode(reader *codec.Reader) {
@@ -181,10 +195,14 @@ func (h *recordHeader) decode(reader *codec.Reader) {
 	}
 	copy(h.id.Hash[:], reader.ReadFixed(len(h.id.Hash)))
 	h.snapshot = reader.ReadUvarint()
-	if flags&flagOtherIDSnapshot != 0 {
+	switch flags & flagsRequestHash {
+	case flagOtherIDSnapshot:
 		h.id.Snapshot = reader.ReadUvarint()
-	} else if flags&flagSameIDSnapshot != 0 {
+	case flagSameIDSnapshot:
 		h.id.Snapshot = h.snapshot
+	case flagsRequestHash:
+		h.hasRequestHash = true
+		copy(h.requestHash[:], reader.ReadFixed(len(h.requestHash)))
 	}
 	if h.isResolve {
 		return

@@ -3,3 +3,9 @@ package api
 // SuspensionPage is the last page of ExportOutcomes while the cluster refuses chosen ids for lack of outcomes.
 // Importing it ends the import, and starts that refusal for the outcome retention. No other page has its first byte.
 const SuspensionPage = "\x03"
+
+// OwnerPageFormat is the first byte of the page of ExportOutcomes that lists the principals.
+const OwnerPageFormat = 2
+
+// UnknownOwnersPage stands for that page if the source, a cluster of release 0.3.0, exported only decisions.
+const UnknownOwnersPage = "\x04"

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"strings"
 )
@@ -57,6 +58,13 @@ func (k SigningKey) DeriveTokenSecret(accessKeyID string) string {
 	mac := hmac.New(sha256.New, k)
 	mac.Write([]byte(accessKeyID))
 	return accessKeyID + secretSeparator + hex.EncodeToString(mac.Sum(nil)[:authenticatorBytes])
+}
+
+// GetFingerprint returns a non-zero value that identifies k, and reveals no secret.
+func (k SigningKey) GetFingerprint() uint64 {
+	mac := hmac.New(sha256.New, k)
+	mac.Write([]byte("fingerprint"))
+	return binary.BigEndian.Uint64(mac.Sum(nil)) | 1
 }
 
 // VerifyTokenSecret returns the access key id of secret, or Unauthenticated if k did not derive it.

@@ -18,6 +18,10 @@ type Principal struct {
 	// Prefix starts every key that the caller may reach.
 	Prefix string
 	Rights Rights
+	// IsSeparate reports that the token's creator declared it unrelated to all other tokens.
+	IsSeparate bool
+	// Validity ends, with the cause Unauthenticated, when the node learns that the token is revoked. It is nil for root.
+	Validity context.Context
 }
 
 // Root is the holder of the root token, and a caller without a credential on a cluster without a key.
@@ -26,9 +30,11 @@ var Root = Principal{Name: "root", Rights: ^Rights(0)}
 // IsRoot reports whether p is Root.
 func (p Principal) IsRoot() bool { return p.Rights.Has(RightRoot) }
 
-// CheckRights returns PermissionDenied unless p has all of required.
+// CheckRights returns Unauthenticated after a revocation, and PermissionDenied unless p has all of required.
 func (p Principal) CheckRights(required Rights) error {
 	switch {
+	case p.Validity != nil && p.Validity.Err() != nil:
+		return context.Cause(p.Validity)
 	case p.Rights.Has(required):
 		return nil
 	case required.Has(RightRoot):

@@ -34,11 +34,12 @@ func (e *deliveryError) Unwrap() []error { return e.wrapped }
 // newNotSentError keeps the code of cause, if it has one. It does not wrap cause, so that a dial
 // timeout is not mistaken for the end of the caller's context.
 func newNotSentError(method string, target Target, cause error) *deliveryError {
-	code, reason := errcode.Unavailable, cause.Error()
+	code, reason, isLasting := errcode.Unavailable, cause.Error(), false
 	if coded, ok := errors.AsType[*errcode.Error](cause); ok {
-		code, reason = coded.Code, coded.Message
+		code, reason, isLasting = coded.Code, coded.Message, coded.IsLasting
 	}
 	coded := errcode.New(code, "%s to %s not delivered: %s", method, target, reason)
+	coded.IsLasting = isLasting
 	return &deliveryError{wrapped: []error{coded, ErrNotSent}}
 }
 

@@ -101,6 +101,18 @@ func (s *Server) findRegistration(methodID uint32) (*registration, error) {
 	return nil, errcode.New(errcode.UnknownEndpoint, "the node has no handler for method id %#x", methodID)
 }
 
+type connectionLifetimeKey struct{}
+
+type connectionLifetime struct {
+	ctx         context.Context
+	gracePeriod time.Duration
+}
+
+// WithConnectionLifetime returns the context of an upgrade request whose connection closes gracePeriod after lifetime ends.
+func WithConnectionLifetime(ctx, lifetime context.Context, gracePeriod time.Duration) context.Context {
+	return context.WithValue(ctx, connectionLifetimeKey{}, connectionLifetime{lifetime, gracePeriod})
+}
+
 // ServeHTTP upgrades the connection and returns. The Server owns the connection from then on.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	lane, expected, err := parseUpgradeRequest(request)
@@ -146,6 +158,9 @@ func (s *Server) startConnection(connection *serverConnection, source io.Reader)
 	}
 	s.connections[connection] = struct{}{}
 	s.readers.Go(func() {
+		if lifetime, ok := connection.valueContext.Value(connectionLifetimeKey{}).(connectionLifetime); ok {
+			defer context.AfterFunc(lifetime.ctx, func() { time.AfterFunc(lifetime.gracePeriod, connection.close) })()
+		}
 		connection.run(source)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -31,6 +31,8 @@ const (
 	clusterIDHeader = "Quire-Cluster-Id"
 	nodeIDHeader    = "Quire-Node-Id"
 	laneHeader      = "Quire-Lane"
+	// lastingHeader carries errcode.Error.IsLasting.
+	lastingHeader = "Quire-Lasting"
 
 	maxUpgradeResponseBytes = 64 << 10
 )
@@ -76,6 +78,9 @@ type refusalBody struct {
 func WriteRefusal(writer http.ResponseWriter, err error) {
 	coded := errcode.From(err)
 	writer.Header().Set("Content-Type", "application/json")
+	if coded.IsLasting {
+		writer.Header().Set(lastingHeader, "true")
+	}
 	writer.WriteHeader(getHTTPStatus(coded.Code))
 	_ = json.NewEncoder(writer).Encode(refusalBody{Code: coded.Code, Message: coded.Message})
 }
@@ -200,7 +205,7 @@ func readUpgradeResponse(source io.Reader) (clusterID string, err error) {
 		body, _ := io.ReadAll(response.Body)
 		var refusal refusalBody
 		if json.Unmarshal(body, &refusal) == nil && refusal.Code != "" {
-			return "", &errcode.Error{Code: refusal.Code, Message: refusal.Message}
+			return "", &errcode.Error{Code: refusal.Code, Message: refusal.Message, IsLasting: response.Header.Get(lastingHeader) != ""}
 		}
 		return "", fmt.Errorf("unexpected HTTP status %d with body %.100q", response.StatusCode, body)
 	}

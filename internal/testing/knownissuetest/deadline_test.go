@@ -2,13 +2,11 @@ package knownissuetest
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -32,26 +30,6 @@ func TestKnownIssueRecursiveMoveLivelocksWithASubfolderWriter(t *testing.T) {
 		defer cancel()
 		if _, err := mover.MovePrefix(ctx, "objects/", "archive/"); err != nil {
 			t.Fatalf("MovePrefix did not commit within %v: %v", moveTimeout, err)
-		}
-	})
-}
-
-func TestKnownIssueCommitOfATokenFailsLateWithoutALeader(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected unavailable within 5s")
-	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
-		f.client = f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: "objects/"}))
-		// These puts open the client's connections to every node.
-		f.putObjects(60, 1)
-		tx := f.client.Begin()
-		_, err := tx.GetSnapshot(t.Context())
-		f.requireNoError(err)
-		tx.Put("objects/0", nil)
-		f.CutPower(0, 1)
-		time.Sleep(12 * time.Second)
-		startTime := time.Now()
-		_, err = tx.Commit(t.Context())
-		if duration := time.Since(startTime); !errors.Is(err, quire.ErrUnavailable) || duration > 5*time.Second {
-			t.Fatalf("Commit returned %v after %v, expected unavailable within 5s", err, duration)
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -61,32 +60,40 @@ func requireRefusalOrNoSecondCommit(t *testing.T, cluster *testcluster.Cluster, 
 	}
 }
 
-func TestKnownIssueResendUnderATokenCreatedBeforeTheFirstChosenID(t *testing.T) {
-	knownissue.ExpectFailure(t, "committed twice")
+func TestResendUnderATokenCreatedBeforeTheFirstChosenIDIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
 		first, _ := connectWithToken(t, cluster, "")
 		second, _ := connectWithToken(t, cluster, "")
 		requireNoError(t, putWithID(t, first, "acme/id"))
 		requireNoSecondCommit(t, second, "acme/id")
+		requireError(t, putWithID(t, second, "acme/id"), quire.ErrPermissionDenied)
+		requireNoError(t, putWithID(t, first, "acme/id"))
+
+		// With other writes, the id is the second token's own.
+		tx := second.Begin(quire.WithID("acme/id"))
+		tx.Put("acme/other", nil)
+		_, err := tx.Commit(t.Context())
+		requireNoError(t, err)
 	})
 }
 
-func TestKnownIssueResendUnderATokenWithAnotherPrefix(t *testing.T) {
-	knownissue.ExpectFailure(t, "committed twice")
+func TestResendUnderATokenWithAnotherPrefixIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
 		service, _ := connectWithToken(t, cluster, "")
 		requireNoError(t, putWithID(t, service, "acme/jobs/id"))
 		requireRefusalOrNoSecondCommit(t, cluster, quire.TokenOptions{Prefix: "acme/jobs/"}, "acme/jobs/id")
+		destination := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		requireNoError(t, copyCluster(t, cluster.Connect(), destination.Connect()))
+		requireRefusalOrNoSecondCommit(t, destination, quire.TokenOptions{}, "acme/jobs/id")
 	})
 }
 
-func TestKnownIssueResendAfterTheRestoreOfABackupWithoutIDOwners(t *testing.T) {
-	knownissue.ExpectFailure(t, "committed twice")
+func TestBackupWithoutIDOwnersMakesNewTokensNameTheirPredecessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, destination := testcluster.Start(t, testcluster.Options{NodeCount: 1}), testcluster.Start(t, testcluster.Options{NodeCount: 1})
-		service, _ := connectWithToken(t, source, "")
+		service, accessKeyID := connectWithToken(t, source, "")
 		requireNoError(t, putWithID(t, service, "acme/id"))
 		files := store{vfs.NewMem(), testDirectory}
 		_, err := Create(t.Context(), source.Connect(), newOptions(files.fs))
@@ -99,5 +106,9 @@ func TestKnownIssueResendAfterTheRestoreOfABackupWithoutIDOwners(t *testing.T) {
 		_, err = Restore(t.Context(), destination.Connect(), newOptions(files.fs))
 		requireNoError(t, err)
 		requireRefusalOrNoSecondCommit(t, destination, quire.TokenOptions{Prefix: "acme/"}, "acme/id")
+		replacement, _ := connectWithToken(t, destination, accessKeyID)
+		requireNoSecondCommit(t, replacement, "acme/id")
+		connectWithTokenOptions(t, destination, quire.TokenOptions{Prefix: "other/", Separate: true})
+		connectWithTokenOptions(t, destination, quire.TokenOptions{Prefix: "other/", ReadOnly: true})
 	})
 }

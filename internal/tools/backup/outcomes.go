@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"io"
@@ -78,6 +79,7 @@ func (r *restorer) restoreOutcomes(ctx context.Context) error {
 }
 
 func (r *restorer) importOutcomePages(ctx context.Context) error {
+	hasDecisions, hasOwners := false, false
 	for _, name := range r.manifest.outcomePages {
 		if name == suspensionPageName {
 			continue
@@ -87,6 +89,13 @@ func (r *restorer) importOutcomePages(ctx context.Context) error {
 			err = r.client.ImportOutcomes(ctx, page)
 		}
 		if err != nil {
+			return err
+		}
+		isOwnerPage := bytes.HasPrefix(page, []byte{api.OwnerPageFormat})
+		hasDecisions, hasOwners = hasDecisions || !isOwnerPage, hasOwners || isOwnerPage
+	}
+	if hasDecisions && !hasOwners {
+		if err := r.client.ImportOutcomes(ctx, []byte(api.UnknownOwnersPage)); err != nil {
 			return err
 		}
 	}

@@ -617,9 +617,11 @@ type AccessToken struct {
 	// The token has sent no commit with a chosen id. It is false for a token of a release that did not record this.
 	HasNoChosenIds bool `protobuf:"varint,10,opt,name=has_no_chosen_ids,json=hasNoChosenIds,proto3" json:"has_no_chosen_ids,omitempty"`
 	// The token's creator stated that it replaces no other token.
-	IsSeparate    bool `protobuf:"varint,11,opt,name=is_separate,json=isSeparate,proto3" json:"is_separate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSeparate bool `protobuf:"varint,11,opt,name=is_separate,json=isSeparate,proto3" json:"is_separate,omitempty"`
+	// Identifies the key that derived the secret. It is 0 for a token of a release that did not record this.
+	KeyFingerprint uint64 `protobuf:"fixed64,12,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AccessToken) Reset() {
@@ -699,6 +701,13 @@ func (x *AccessToken) GetIsSeparate() bool {
 		return x.IsSeparate
 	}
 	return false
+}
+
+func (x *AccessToken) GetKeyFingerprint() uint64 {
+	if x != nil {
+		return x.KeyFingerprint
+	}
+	return 0
 }
 
 // Settings are the cluster-wide windows, in log time, and the limits of placement.
@@ -2279,7 +2288,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1f\n" +
 	"\vblob_groups\x18\x03 \x03(\rR\n" +
 	"blobGroups\x12)\n" +
-	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\"\xee\x01\n" +
+	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\"\x97\x02\n" +
 	"\vAccessToken\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -2290,7 +2299,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x11has_no_chosen_ids\x18\n" +
 	" \x01(\bR\x0ehasNoChosenIds\x12\x1f\n" +
 	"\vis_separate\x18\v \x01(\bR\n" +
-	"isSeparate\"\xa7\x03\n" +
+	"isSeparate\x12'\n" +
+	"\x0fkey_fingerprint\x18\f \x01(\x06R\x0ekeyFingerprint\"\xa7\x03\n" +
 	"\bSettings\x12,\n" +
 	"\x12conflict_window_ms\x18\x01 \x01(\x04R\x10conflictWindowMs\x12,\n" +
 	"\x12conflict_key_limit\x18\x02 \x01(\x04R\x10conflictKeyLimit\x12$\n" +

@@ -250,6 +250,7 @@ func (m *AccessToken) CloneVT() *AccessToken {
 	r.RequestId = m.RequestId
 	r.HasNoChosenIds = m.HasNoChosenIds
 	r.IsSeparate = m.IsSeparate
+	r.KeyFingerprint = m.KeyFingerprint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1315,6 +1316,12 @@ func (m *AccessToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyFingerprint))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.IsSeparate {
 		i--
@@ -3004,6 +3011,9 @@ func (m *AccessToken) SizeVT() (n int) {
 	}
 	if m.IsSeparate {
 		n += 2
+	}
+	if m.KeyFingerprint != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5311,6 +5321,16 @@ func (m *AccessToken) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSeparate = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyFingerprint", wireType)
+			}
+			m.KeyFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10819,6 +10839,16 @@ func (m *AccessToken) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSeparate = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyFingerprint", wireType)
+			}
+			m.KeyFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
