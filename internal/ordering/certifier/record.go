@@ -118,11 +118,12 @@ func appendRecordHeader(buffer []byte, record *Record) []byte {
 	} else if record.HasUploads {
 		flags |= flagHasUploads
 	}
-	if record.ID.Snapshot == record.Snapshot {
+	switch {
+	case record.ID.Snapshot == record.Snapshot:
 		flags |= flagSameIDSnapshot
-	} else if record.ID.Snapshot != 0 {
+	case record.ID.Snapshot != 0:
 		flags |= flagOtherIDSnapshot
-	} else if record.RequestHash != [16]byte{} {
+	case record.RequestHash != [16]byte{}:
 		flags |= flagsRequestHash
 	}
 	if record.IsImported {
