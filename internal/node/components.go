@@ -149,7 +149,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.discovery.Start(n.isLeader, heartbeats.HasHeardLeader, heartbeats.FetchMapFrom)
 	n.deferClose(n.discovery.Close)
 
-	garbage := collector.Start(collector.Config{Environment: env, Replica: replica, Shards: shards, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader})
+	garbage := collector.Start(collector.Config{Environment: env, Replica: replica, Shards: shards, Holder: holder, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader})
 	n.deferClose(garbage.Close)
 
 	controllerClient := controller.NewClient(env, leader)

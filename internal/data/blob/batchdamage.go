@@ -61,9 +61,9 @@ func (s *batchStore) resolveUnindexedSegments(ctx context.Context, isReplaced bo
 	if s.startVersion == 0 && time.Since(s.openTime) >= maxRereadDelay {
 		s.startVersion = s.env.View.GetState().Watermarks.Version
 	}
-	if isReplaced || s.startVersion > 0 && s.getFloor() > s.startVersion {
-		for _, segment := range s.unindexed.listSegments() {
-			s.unindexed.removeSegment(segment)
-		}
+	if s.startVersion > 0 && s.getFloor() > s.startVersion {
+		s.unindexed.removeAllSegments()
+	} else if isReplaced {
+		s.unindexed.markReplaced()
 	}
 }

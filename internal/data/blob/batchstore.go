@@ -65,7 +65,7 @@ func openBatchStore(env environment.Environment, directory string, onDamage func
 			onSegmentDamage(segment, err)
 		},
 	}
-	options.AcceptDamagedRecord = s.indexDamagedRecord
+	options.AcceptDamagedRecord, options.OnSkippedRecord = s.indexDamagedRecord, s.unindexed.addSkippedRecord
 	var err error
 	if s.log, err = wal.Open(options, s.indexRecord); err != nil {
 		return nil, err
@@ -78,6 +78,7 @@ func (s *batchStore) indexRecord(position wal.Position, record []byte) error {
 	groupID, item, err := decodeRecord(record)
 	if err == nil {
 		s.addEntry(groupID, getItemID(item), position)
+		s.unindexed.matchSkippedRecords(groupID, item, position)
 	}
 	return err
 }
@@ -121,6 +122,7 @@ func (s *batchStore) storeItemsOfGroups(getGroupID func(index int) uint64, items
 	}
 	for index, item := range items {
 		s.addEntry(getGroupID(index), getItemID(item), positions[index])
+		s.unindexed.matchSkippedRecords(getGroupID(index), item, positions[index])
 	}
 	s.tracker.observeSegment(positions[len(positions)-1].Segment)
 	return nil
@@ -232,7 +234,7 @@ func (s *batchStore) dropBuckets(isDropped func(bucketKey) bool) {
 // reclaimBelow removes the segments in which every batch has a newest snapshot below floor.
 func (s *batchStore) reclaimBelow(floor uint64) error {
 	s.dropBuckets(func(key bucketKey) bool { return key.bucket < floor>>bucketShift })
-	segments, unindexed := s.log.ListSegments(), s.unindexed.listSegments()
+	segments, unindexed := s.log.ListSegments(), s.unindexed.listRetainedSegments()
 	indexedBelow := s.tracker.observeSegment(segments[len(segments)-1].Number)
 	for _, segment := range segments {
 		s.mutex.Lock()

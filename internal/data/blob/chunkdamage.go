@@ -77,15 +77,13 @@ func (s *chunkStore) resolveUnindexedSegments(ctx context.Context, isReplaced bo
 		return s.index.addEntryIfAbsent(entry)
 	})
 	if isReplaced {
-		for _, pack := range s.unindexed.listSegments() {
-			s.unindexed.removeSegment(pack)
-		}
+		s.unindexed.markReplaced()
 	}
 }
 
 // writeCheckpoint stores indexedBelow, or less so that the next start replays every unindexed pack. It
 // returns the stored value.
 func (s *chunkStore) writeCheckpoint(indexedBelow uint64) (uint64, error) {
-	indexedBelow = slices.Min(append(s.unindexed.listSegments(), indexedBelow))
+	indexedBelow = slices.Min(append(s.unindexed.listRetainedSegments(), indexedBelow))
 	return indexedBelow, s.index.writeCheckpoint(indexedBelow)
 }

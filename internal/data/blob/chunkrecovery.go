@@ -94,6 +94,7 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 	options := wal.Options{
 		FS: s.env.FS, Directory: s.env.FS.PathJoin(s.directory, "packs"), SegmentBytes: packBytes,
 		ReplayFrom: checkpoint, Salvage: true, ShouldPace: s.env.Background.IsServingCommits, IsSoleCopy: func() bool { return mayHoldSoleCopy(s.env) },
+		OnSkippedRecord: s.unindexed.addSkippedRecord,
 		OnDamage: func(pack uint64, err error) {
 			s.unindexed.addSegment(pack, err)
 			onDamage(pack, err)
@@ -112,6 +113,7 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 		if err != nil {
 			return err
 		}
+		s.unindexed.matchSkippedRecords(groupID, item, position)
 		if entries = append(entries, chunkEntry{groupID: groupID, id: getItemID(item), position: position}); len(entries) == indexBatchEntries {
 			err, entries = s.index.setEntries(entries), entries[:0]
 		}

@@ -22,13 +22,14 @@ type chunkBucket struct {
 // chunkStore is the inventory of chunks: a log of packs, and an index in Pebble. A chunk enters the
 // index only after its pack is synced.
 type chunkStore struct {
-	env       environment.Environment
-	directory string
-	packs     *wal.Log
-	index     *chunkIndex
-	tracker   *appendTracker
-	onDamage  func(groupID uint64, id itemID, err error)
-	unindexed unindexedSegments
+	env        environment.Environment
+	directory  string
+	packs      *wal.Log
+	index      *chunkIndex
+	tracker    *appendTracker
+	onDamage   func(groupID uint64, id itemID, err error)
+	unindexed  unindexedSegments
+	sweepProof sweepProof
 	// checkpoint is the last argument of writeCheckpoint.
 	checkpoint atomic.Uint64
 	// mayHaveGarbage is set when an index row stops pointing to a pack record.
@@ -112,6 +113,9 @@ func (s *chunkStore) writeChunks(getGroupID func(index int) uint64, items []*blo
 	}
 	if err := updateIndex(entries); err != nil {
 		return err
+	}
+	for index, entry := range entries {
+		s.unindexed.matchSkippedRecords(entry.groupID, items[index], entry.position)
 	}
 	// Writers may store checkpoints out of order. An older one only lengthens the replay.
 	indexedBelow := s.tracker.observeSegment(positions[len(positions)-1].Segment)

@@ -102,7 +102,7 @@ func (s *chunkStore) runCompactionRound(ctx context.Context, livePercent int64, 
 func (s *chunkStore) measurePacks(packs []wal.SegmentInfo) ([]packUsage, error) {
 	usages := make([]packUsage, len(packs))
 	usagesByNumber := make(map[uint64]*packUsage, len(packs))
-	unindexed := s.unindexed.listSegments()
+	unindexed := s.unindexed.listRetainedSegments()
 	for index, pack := range packs {
 		usages[index].SegmentInfo = pack
 		_, usages[index].isUnindexed = slices.BinarySearch(unindexed, pack.Number)

@@ -131,8 +131,8 @@ type inventoryCopier struct {
 // copyFromMember reports whether the inventory of member was verified throughout the copy, and whether it
 // omitted unreadable data.
 func (h *Holder) copyFromMember(ctx context.Context, group *topologypb.BlobGroup, member topology.NodeID, state *groupState) (isVerified, hasUnreadableData bool, err error) {
-	source, request := h.env.Peers.GetPeer(member), &blobpb.GetVerificationRequest{GroupId: group.Id}
-	before, err := callWithTimeout(ctx, getVerificationMethod.Call, source, request)
+	source := h.env.Peers.GetPeer(member)
+	before, err := h.fetchVerification(ctx, member, group.Id)
 	if err != nil {
 		return false, false, err
 	}
@@ -144,7 +144,7 @@ func (h *Holder) copyFromMember(ctx context.Context, group *topologypb.BlobGroup
 			return false, false, err
 		}
 	}
-	after, err := callWithTimeout(ctx, getVerificationMethod.Call, source, request)
+	after, err := h.fetchVerification(ctx, member, group.Id)
 	return before.VerificationId != 0 && before.VerificationId == after.GetVerificationId(), before.HasUnreadableData || after.GetHasUnreadableData(), err
 }
 

@@ -99,14 +99,18 @@ func verifyItems(items []*blobpb.Item) error {
 	return nil
 }
 
+func appendRecordHeader(buffer []byte, groupID uint64, item *blobpb.Item) []byte {
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, recordFormatVersion), groupID)
+	return binary.LittleEndian.AppendUint32(appendItemIDs(buffer, getItemID(item)), item.Checksum)
+}
+
 // appendItems appends one log record for each item.
 func appendItems(log *wal.Log, getGroupID func(index int) uint64, items []*blobpb.Item) ([]wal.Position, error) {
 	headers := make([]byte, 0, len(items)*recordHeaderBytes)
 	parts := make([][]byte, 0, 2*len(items))
 	records := make([][][]byte, len(items))
 	for index, item := range items {
-		headers = binary.LittleEndian.AppendUint64(append(headers, recordFormatVersion), getGroupID(index))
-		headers = binary.LittleEndian.AppendUint32(appendItemIDs(headers, getItemID(item)), item.Checksum)
+		headers = appendRecordHeader(headers, getGroupID(index), item)
 		parts = append(parts, headers[index*recordHeaderBytes:], item.Data)
 		records[index] = parts[2*index:]
 	}

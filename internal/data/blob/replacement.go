@@ -12,11 +12,10 @@ import (
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
-// The items of an unindexed segment are unknown, so only counting proves that they have other copies: each
+// The items of an unindexed segment are unknown, but counting shows that they have other copies: each
 // is on write_quorum holders, and fewer holders have unreadable data. The quorum that counts is the one from
 // before the damage, since no later move has copied those items. For the same reason, the holders include
 // the former members with a pending handoff.
@@ -35,13 +34,13 @@ func (h *Holder) loadUnindexedQuorum() error {
 		h.unindexedQuorum.Store(uint32(max(quorum, 1)))
 		h.hadUnindexedSegments = true
 	}
-	return h.updateUnindexedQuorum()
+	return h.updateUnindexedQuorum(math.MaxUint32)
 }
 
-// updateUnindexedQuorum stores the current write quorum while the node has unindexed segments, or damaged items,
+// updateUnindexedQuorum stores the current write quorum, or maxQuorum if that is lower, while the node has unindexed segments, or damaged items,
 // which a crash can turn into those. While a segment may become readable again, the copies on removed holders are subtracted,
 // because the map forgets those holders after the repair.
-func (h *Holder) updateUnindexedQuorum() error {
+func (h *Holder) updateUnindexedQuorum(maxQuorum uint32) error {
 	h.unindexedQuorumMutex.Lock()
 	defer h.unindexedQuorumMutex.Unlock()
 	h.mutex.Lock()
@@ -56,7 +55,7 @@ func (h *Holder) updateUnindexedQuorum() error {
 		h.unindexedQuorum.Store(0)
 		return h.env.FS.RemoveAll(path)
 	}
-	quorum, hasReadErrors := cmp.Or(storedQuorum, math.MaxUint32), hasItems || chunks.unindexed.hasReadErrors() || h.batches.unindexed.hasReadErrors()
+	quorum, hasReadErrors := min(cmp.Or(storedQuorum, maxQuorum), maxQuorum), hasItems || chunks.unindexed.hasReadErrors() || h.batches.unindexed.hasReadErrors()
 	clusterMap := h.env.View.GetState().Map
 	for _, group := range clusterMap.BlobGroups {
 		if storedQuorum == 0 {
@@ -75,7 +74,7 @@ func (h *Holder) updateUnindexedQuorum() error {
 }
 
 func (h *Holder) updateUnindexedQuorumOrStop(ctx context.Context) {
-	if err := h.updateUnindexedQuorum(); err != nil && ctx.Err() == nil {
+	if err := h.updateUnindexedQuorum(math.MaxUint32); err != nil && ctx.Err() == nil {
 		h.env.OnFatal(err)
 	}
 }
@@ -134,7 +133,7 @@ func (h *Holder) countUnreadableHolders(ctx context.Context, groupID uint64, ids
 		if !h.env.Peers.IsHealthy(id) {
 			return false
 		}
-		response, err := callWithTimeout(ctx, getVerificationMethod.Call, h.env.Peers.GetPeer(id), &blobpb.GetVerificationRequest{GroupId: groupID})
+		response, err := h.fetchVerification(ctx, id, groupID)
 		return err == nil && !response.HasUnreadableData
 	}
 	for _, id := range ids {

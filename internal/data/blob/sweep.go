@@ -107,6 +107,12 @@ func (h *Holder) handleSweep(ctx context.Context, request *blobpb.SweepRequest) 
 	if h.env.Disk.IsStalled() {
 		return nil, errcode.New(errcode.Unavailable, "the disk of node %d is stalled", h.env.NodeID)
 	}
+	err = h.useChunks(func(chunks *chunkStore) error {
+		return chunks.extendSweepProof(request.GroupId, request.LeaseFloor, bounds[0], bounds[1], liveIDs)
+	})
+	if err != nil {
+		return nil, err
+	}
 	return &blobpb.Empty{}, h.sweepRange(ctx, request.GroupId, request.LeaseFloor, bounds[0], bounds[1], func(id itemID) bool {
 		_, isLive := slices.BinarySearchFunc(liveIDs, id, compareItemIDs)
 		return isLive

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 )
@@ -57,10 +58,21 @@ func (h *Holder) handleGetVerification(ctx context.Context, request *blobpb.GetV
 	// followView may skip a map. Each copy ends with this RPC, so no repair from this node ends before the update.
 	h.updateUnindexedQuorumOrStop(ctx)
 	response := &blobpb.GetVerificationResponse{HasUnreadableData: h.hasUnreadableData(request.GroupId), IsDiskStalled: h.env.Disk.IsStalled()}
+	response.UnindexedQuorum = h.unindexedQuorum.Load()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if state := h.groups[request.GroupId]; state != nil {
 		response.VerificationId = state.verificationID
 	}
 	return response, nil
+}
+
+// fetchVerification also adopts the unindexed quorum of a holder with unreadable data if that is lower, since this
+// node may have been down while the write quorum rose.
+func (h *Holder) fetchVerification(ctx context.Context, holder topology.NodeID, groupID uint64) (*blobpb.GetVerificationResponse, error) {
+	response, err := callWithTimeout(ctx, getVerificationMethod.Call, h.env.Peers.GetPeer(holder), &blobpb.GetVerificationRequest{GroupId: groupID})
+	if err == nil && response.HasUnreadableData && response.UnindexedQuorum != 0 {
+		err = h.updateUnindexedQuorum(response.UnindexedQuorum)
+	}
+	return response, err
 }

@@ -34,6 +34,7 @@ type Config struct {
 	environment.Environment
 	Replica   *shard.Replica
 	Shards    *shard.Router
+	Holder    *blob.Holder
 	Blobs     *blob.Client
 	Sequencer *sequencer.Client
 	// IsLeader reports whether this node leads. Cycles of two nodes may overlap safely.
@@ -80,6 +81,7 @@ func Start(config Config) *Collector {
 	c.tasks.Start(c.checkReplacements)
 	c.tasks.StartPeriodic(pollInterval, func(ctx context.Context) {
 		c.marks.releaseExpired()
+		c.requestSweepProof(ctx)
 		c.sendHints(ctx)
 	})
 	c.tasks.StartPeriodic(pollInterval, c.runCycleIfDue)

@@ -92,3 +92,21 @@ func (c *Collector) sendHints(ctx context.Context) {
 		c.mergeHints(request.RemovalVersion, request.UploadEpochBound)
 	}
 }
+
+// requestSweepProof schedules the cycle that tells the holder whether its damaged packs hide a live chunk.
+func (c *Collector) requestSweepProof(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, pollInterval)
+	defer cancel()
+	// The next poll repeats a failed attempt.
+	_ = c.config.Holder.BeginSweepProof(func() (uint64, error) {
+		// The read round refreshes the cached log time.
+		if _, err := c.config.Sequencer.ReadVersion(ctx); err != nil {
+			return 0, err
+		}
+		logTime, err := c.config.Sequencer.GetLogTime(ctx)
+		// The leader's clock may be ahead of the log time that it has applied.
+		maxEpoch := uint64(logTime/time.Second) + 1
+		c.NoteUpload(maxEpoch)
+		return maxEpoch + 1, err
+	})
+}

@@ -75,6 +75,8 @@ type Options struct {
 	// AcceptDamagedRecord, if set, is called by Open for each record with a valid header and a payload that
 	// fails expectedChecksum. If it returns true, the replay skips the record and does not count it as damage.
 	AcceptDamagedRecord func(position Position, payload []byte, expectedChecksum uint32) bool
+	// OnSkippedRecord, if set, is called by Open for each damaged range that Salvage skips, before OnDamage.
+	OnSkippedRecord func(SkippedRecord)
 	// ShouldPace, if set, is called for each append. While it returns true, the append reaches the
 	// device in small writes, one at a time, so that the syncs of other files wait for little of it.
 	ShouldPace func() bool

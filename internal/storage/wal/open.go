@@ -93,6 +93,7 @@ func (l *Log) recoverSegment(number uint64, isLast bool, replay func(Position, [
 	damage := recovered.headerErr
 	if damage == nil {
 		scanner := &scanner{file: file, number: number, seed: recovered.seed, end: recovered.length, acceptDamagedRecord: l.options.AcceptDamagedRecord}
+		scanner.onSkippedRecord = l.options.OnSkippedRecord
 		if damage, err = scanner.visitRecords(l.options.Salvage && l.options.OnDamage != nil, replay); err != nil {
 			return err
 		}

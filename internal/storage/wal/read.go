@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,18 @@ const (
 	scanWindowBytes = 256 << 10
 	// sectorBytes is the unit in which a read through the page cache fails.
 	sectorBytes = 4096
+	// skippedPrefixBytes bounds SkippedRecord.PayloadPrefix.
+	skippedPrefixBytes = 32
 )
+
+// SkippedRecord is a damaged range between intact records, decoded as if it were one record. The range may
+// have several records, and only Position is reliable.
+type SkippedRecord struct {
+	Position        Position
+	PayloadChecksum uint32
+	// PayloadPrefix is nil if the start of the range is unreadable.
+	PayloadPrefix []byte
+}
 
 // Read returns the payload at position in a new buffer, after verifying its checksum.
 func (l *Log) Read(position Position) ([]byte, error) {
@@ -72,11 +84,15 @@ type scanner struct {
 	end    uint32
 	// acceptDamagedRecord is nil, or Options.AcceptDamagedRecord.
 	acceptDamagedRecord func(Position, []byte, uint32) bool
+	// onSkippedRecord is nil, or Options.OnSkippedRecord.
+	onSkippedRecord func(SkippedRecord)
 
 	window       []byte
 	windowOffset uint32
 	// unreadableEnd is the end of the sector whose EIO failed the last readBytes, or 0.
 	unreadableEnd uint32
+	// hasReadError is set once EIO has failed a readBytes.
+	hasReadError bool
 	// hasUnreadableRecord is set once findLength has met EIO in a record.
 	hasUnreadableRecord bool
 	// err is the first I/O error other than EIO. After it, every read comes back short.
@@ -96,7 +112,7 @@ func (s *scanner) readBytes(offset, length uint32) []byte {
 		}
 		if windowEnd := offset + uint32(len(s.window)); windowEnd < offset+length {
 			if errors.Is(err, syscall.EIO) {
-				s.unreadableEnd = min(windowEnd-windowEnd%sectorBytes+sectorBytes, s.end)
+				s.unreadableEnd, s.hasReadError = min(windowEnd-windowEnd%sectorBytes+sectorBytes, s.end), true
 			}
 			return nil
 		}
@@ -156,7 +172,7 @@ func (s *scanner) findHeader(offset uint32) (foundOffset uint32, header recordHe
 }
 
 // visitRecords visits the records up to s.end. It returns the first invalid record as damage, and
-// an error of the file or of visit as err.
+// an error of the file or of visit as err. damage wraps EIO if any of the skipped bytes were unreadable.
 func (s *scanner) visitRecords(salvage bool, visit func(Position, []byte) error) (damage, err error) {
 	for offset := uint32(segmentHeaderBytes); offset < s.end; {
 		header, payload := s.readRecord(offset)
@@ -172,19 +188,33 @@ func (s *scanner) visitRecords(salvage bool, visit func(Position, []byte) error)
 			continue
 		}
 		if damage == nil {
-			if damage = newRecordError(s.number, offset); s.unreadableEnd != 0 {
-				damage = fmt.Errorf("%w: %w", damage, syscall.EIO)
-			}
+			damage = newRecordError(s.number, offset)
 		}
 		if !salvage {
 			break
 		}
-		var isFound bool
-		if offset, _, isFound = s.findHeader(offset + 1); !isFound {
-			break
+		next, _, isFound := s.findHeader(offset + 1)
+		if !isFound {
+			next = s.end
 		}
+		if s.onSkippedRecord != nil {
+			s.onSkippedRecord(s.decodeSkippedRange(offset, next))
+		}
+		offset = next
+	}
+	if damage != nil && s.hasReadError {
+		damage = fmt.Errorf("%w: %w", damage, syscall.EIO)
 	}
 	return damage, s.err
+}
+
+func (s *scanner) decodeSkippedRange(start, end uint32) SkippedRecord {
+	skipped := SkippedRecord{Position: Position{Segment: s.number, Offset: start, Length: end - min(end, start+RecordOverheadBytes)}}
+	if encoded := s.readBytes(start, RecordOverheadBytes+min(skipped.Position.Length, skippedPrefixBytes)); encoded != nil {
+		header, _ := decodeRecordHeader(encoded, s.seed, start)
+		skipped.PayloadChecksum, skipped.PayloadPrefix = header.payloadChecksum, slices.Clone(encoded[RecordOverheadBytes:])
+	}
+	return skipped
 }
 
 // offerDamagedRecord reports whether acceptDamagedRecord takes the record at offset, for which readRecord

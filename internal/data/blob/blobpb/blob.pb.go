@@ -917,8 +917,10 @@ type GetVerificationResponse struct {
 	HasUnreadableData bool `protobuf:"varint,2,opt,name=has_unreadable_data,json=hasUnreadableData,proto3" json:"has_unreadable_data,omitempty"`
 	// A node with a stalled disk may be unable to store the map with the caller's epoch.
 	IsDiskStalled bool `protobuf:"varint,3,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// 0, or the lowest write quorum since the node has had unreadable data.
+	UnindexedQuorum uint32 `protobuf:"varint,4,opt,name=unindexed_quorum,json=unindexedQuorum,proto3" json:"unindexed_quorum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetVerificationResponse) Reset() {
@@ -970,6 +972,13 @@ func (x *GetVerificationResponse) GetIsDiskStalled() bool {
 		return x.IsDiskStalled
 	}
 	return false
+}
+
+func (x *GetVerificationResponse) GetUnindexedQuorum() uint32 {
+	if x != nil {
+		return x.UnindexedQuorum
+	}
+	return 0
 }
 
 // HandOffRequest stores items, also in a sealed group, and then looks up offered_ids.
@@ -1308,11 +1317,12 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\fListResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
 	"\x16GetVerificationRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"\x9a\x01\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"\xc5\x01\n" +
 	"\x17GetVerificationResponse\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x06R\x0everificationId\x12.\n" +
 	"\x13has_unreadable_data\x18\x02 \x01(\bR\x11hasUnreadableData\x12&\n" +
-	"\x0fis_disk_stalled\x18\x03 \x01(\bR\risDiskStalled\"\xcd\x01\n" +
+	"\x0fis_disk_stalled\x18\x03 \x01(\bR\risDiskStalled\x12)\n" +
+	"\x10unindexed_quorum\x18\x04 \x01(\rR\x0funindexedQuorum\"\xcd\x01\n" +
 	"\x0eHandOffRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
 	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +

@@ -352,6 +352,7 @@ func (m *GetVerificationResponse) CloneVT() *GetVerificationResponse {
 	r.VerificationId = m.VerificationId
 	r.HasUnreadableData = m.HasUnreadableData
 	r.IsDiskStalled = m.IsDiskStalled
+	r.UnindexedQuorum = m.UnindexedQuorum
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1237,6 +1238,11 @@ func (m *GetVerificationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnindexedQuorum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnindexedQuorum))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsDiskStalled {
 		i--
 		if m.IsDiskStalled {
@@ -1792,6 +1798,9 @@ func (m *GetVerificationResponse) SizeVT() (n int) {
 	}
 	if m.IsDiskStalled {
 		n += 2
+	}
+	if m.UnindexedQuorum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnindexedQuorum))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3496,6 +3505,25 @@ func (m *GetVerificationResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskStalled = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnindexedQuorum", wireType)
+			}
+			m.UnindexedQuorum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnindexedQuorum |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5653,6 +5681,25 @@ func (m *GetVerificationResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiskStalled = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnindexedQuorum", wireType)
+			}
+			m.UnindexedQuorum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnindexedQuorum |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
