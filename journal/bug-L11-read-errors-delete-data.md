@@ -64,6 +64,13 @@ the map with the removed node. The RPC that ends each copy now lowers it too.
 
 Rejected: ending no move while a source has unreadable data, since one bad chunk would then block growth and repair for good.
 
+## The journal's history
+
+If EIO on the journal outlasted the 2 s of a start after a crash, the replica took the commits after its checkpoint from the feed, and wrote them
+again. Later starts took that overlap for a gap, so older watch positions got `journal_truncated` for good. The index now drops only the
+overlapped part. A running replica also reads the segment again, at most 30 s apart, and then puts the older blocks in front of its index.
+The format is unchanged. `TestJournalReadErrorAfterACrashKeepsItsHistory` covers repeated starts, with and without a later restart.
+
 ## Tests
 
 `TestTransientReadErrorOnEveryCopyLosesNothing`, `TestFormerMemberKeepsAnUnreadableSoleCopy`,
@@ -78,12 +85,8 @@ and `transient-read-error-destroys-page` pass with one and three nodes.
 - A sole replica with a page that stays damaged stops applying commits at 64 MiB of skipped writes, or at twice the journal's limit.
 - A damaged replica waits 1 s before it copies from a peer, and a start that meets EIO takes about 2 s longer.
 - If errors outlast those 2 s on every replica, the shard returns only with a restart.
-- Open, not attempted: if EIO on the journal outlasts those 2 s after a crash and no peer has the entries, watches cannot resume
-  from before that start. Objects are not affected. `TestKnownIssueJournalReadErrorAfterACrashTruncatesItsHistory` shows it.
 - A damaged replica still empties its store once an undamaged peer reports a durable copy, and not after the transfer.
-- The drain of a node with unreadable sole copies does not end until they are readable, deleted or moved away. A file with permanent EIO
-  also needs the operator if another holder was removed meanwhile.
+- The drain of a node with unreadable sole copies does not end until they are readable, deleted or moved away.
 - By reading: if such a node is down, and the leader changes before its repair ends, it may get no pending handoff. It keeps its files and
   reports them when it returns, but until then its removal needs no `--force`.
-- If damage hides item ids on as many holders as the write quorum, nothing proves that their files lack a common item. The status
-  stays unhealthy until an operator moves them away.
+- If damage hides item ids on as many holders as the write quorum, counting proves nothing. [Two exact proofs](bug-last-2-two-damaged-headers-never-heal.md) cover that.

@@ -1,10 +1,23 @@
-# Damaged record headers on two nodes leave the cluster unhealthy
+# Damaged record headers on two nodes left the cluster unhealthy
 
-**Open**, and a regression against 0.3.0. A model-made test killed three nodes, and zeroed the record header of a different body on each of two. All 40 bodies
-were readable after the restart, but the status was still unhealthy after 45 s, with no tolerated failure (2 of 2 runs). It became healthy with 0.3.0, and
-without the damage.
+A model-made test killed three nodes, and zeroed the record header of a different body on each of two. All 40 bodies were readable after the
+restart, but the status was still unhealthy after 45 s, with no tolerated failure (2 of 2 runs). It became healthy with 0.3.0.
 
-The damage hides item ids on as many holders as the write quorum, so `isProof` cannot rule out that both hide the same item. That is a cost of
-[the fix for read errors](bug-L11-read-errors-delete-data.md). No fix was attempted.
+**Cause.** The damage hides item ids on as many holders as the write quorum, so [counting](bug-L11-read-errors-delete-data.md) cannot rule
+out that both hide the same item.
 
-`TestKnownIssueDamagedRecordHeadersOnTwoMembersStayReported` shows it.
+**Fix.** Two proofs that do not count holders.
+
+| Proof | Condition | Takes |
+|---|---|---|
+| Matching | For each range that the replay skipped, the node has stored an intact record of exactly that length, with the same item header or the same record checksum | One comparison |
+| Sweep | A collection whose lease floor is above every epoch in the file lists no live chunk that the node lacks, in any of its groups. The node schedules that collection | One upload lease |
+
+Matching fails if both headers of a record are gone, as with a zeroed sector. The sweep also ends the report of a chunk that is really lost, once
+its object is deleted. Releasing every file whose damage is permanent was rejected, because a lost chunk would then have a healthy status.
+Matching by content was rejected, because two objects may have the same body.
+
+**Tests.** `TestDifferentDamagedRecordHeadersOnTwoMembersAreRepaired`, `TestSweepReleasesPacksWithUnidentifiableRecords` and
+`TestChunkWithOnlyDamagedHeadersIsReportedWhileItIsLive`. The reproduction script `last-2-two-damaged-headers-never-heal` passes.
+
+**Cost.** One more collection after a start that finds such damage. No stored format changes.

@@ -12,3 +12,18 @@ pack into an unindexed segment. It got the current quorum of 2, so one holder wi
 
 **Test.** `TestCrashAfterGrowthKeepsAnUnreadablePack` fails 10 of 10 times without it. Its first form raised the quorum without a move, and still failed: the fix relies on the move's copying to find the
 damage before the quorum rises. The planner changes a quorum only at the end of a move.
+
+## Other triggers
+
+| Trigger | With the first fix | Test |
+|---|---|---|
+| The index is rebuilt at the restart | No loss | `TestIndexRebuildAfterGrowthKeepsAnUnreadablePack` |
+| A bundle segment instead of a pack | No loss | `TestGrowthKeepsAnUnreadableBundleSegment` |
+| f rises while one holder is down and the other has EIO. The first returns with EIO, and counts against the new quorum | Loss | `TestQuorumRiseDuringAnOutageKeepsUnreadablePacks` |
+| The other holder has lost its copy without a trace | Loss | `TestUnreadableSegmentsAreKeptAfterAnUnnoticedLossOfTheOtherCopy` |
+
+Each repair of the counting had left another gap, so counting no longer removes a file that returns EIO. It only ends the report. The file stays, and is
+read again, until [an exact proof](bug-last-2-two-damaged-headers-never-heal.md) or the bundle floor releases it. Holders with unreadable data also
+adopt each other's lower quorum, which keeps the report in the third case. That costs the file's space for one upload lease, and one field in an RPC.
+
+In the fourth case, which has two faults at f = 1, the status is healthy while the errors last. The handoff of a group that the node leaves still relies on counting.

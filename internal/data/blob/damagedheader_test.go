@@ -36,6 +36,15 @@ func (f *fixture) sweepWithProof(leaseFloor uint64, live []storedChunk) {
 	time.Sleep(2 * maxRereadDelay)
 }
 
+func (f *fixture) requireUnindexedPacks() {
+	f.t.Helper()
+	for _, id := range []uint64{1, 2} {
+		if report := f.getReport(id); report.UnindexedSegmentCount != 1 {
+			f.t.Fatalf("node %d reports %v, expected 1 unindexed segment", id, report)
+		}
+	}
+}
+
 func TestDifferentDamagedRecordHeadersOnTwoMembersAreRepaired(t *testing.T) {
 	for name, offset := range map[string]int64{"item id": itemIDOffset, "record length": 0, "record checksum": 8} {
 		t.Run(name, func(t *testing.T) {
@@ -60,7 +69,7 @@ func TestSweepReleasesPacksWithUnidentifiableRecords(t *testing.T) {
 		f.damageRecords(1, 2, 8, itemIDOffset)
 		time.Sleep(time.Minute)
 		f.sweepWithProof(4, chunks)
-		f.waitForUnreadableReports(true)
+		f.requireUnindexedPacks()
 		f.sweepWithProof(5, chunks)
 		f.waitForUnreadableReports(false)
 	})
@@ -76,7 +85,7 @@ func TestChunkWithOnlyDamagedHeadersIsReportedWhileItIsLive(t *testing.T) {
 		time.Sleep(time.Minute)
 		others := f.putChunks(1, 1, 3, 1000)
 		f.sweepWithProof(5, append(chunks, others...))
-		f.waitForUnreadableReports(true)
+		f.requireUnindexedPacks()
 		f.sweepWithProof(5, others)
 		f.waitForUnreadableReports(false)
 	})

@@ -1,7 +1,9 @@
 package changejournal
 
 import (
+	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -9,8 +11,19 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
-// rereadInterval is the shortest time between the reads of a damaged block by Trim.
-const rereadInterval = 2 * time.Second
+const (
+	// rereadInterval is the shortest time between the reads of a damaged block or segment.
+	rereadInterval = 2 * time.Second
+	// maxSegmentRereadDelay bounds the exponential backoff of RereadSegments.
+	maxSegmentRereadDelay = 30 * time.Second
+)
+
+// unreadableSegment is a segment that returned EIO when it was indexed.
+type unreadableSegment struct {
+	number      uint64
+	readTime    time.Time
+	rereadDelay time.Duration
+}
 
 // damagedBlock is the block past which a read error has raised Journal.oldest.
 type damagedBlock struct {
@@ -53,6 +66,24 @@ func (j *Journal) rereadDamagedBlock() {
 	defer j.mutex.Unlock()
 	if err == nil && j.damaged == damaged {
 		j.damaged, j.oldest = nil, damaged.previousOldest
+	}
+}
+
+// RereadSegments restores the commits that EIO hid from Open or IndexOlderSegments, once they are readable. The
+// caller serializes it with Trim and IndexOlderSegments.
+func (j *Journal) RereadSegments(ctx context.Context) {
+	j.mutex.Lock()
+	unreadable, isNeeded := j.unreadable, j.oldest == j.olderThrough
+	j.mutex.Unlock()
+	if unreadable == nil || !isNeeded || time.Since(unreadable.readTime) < unreadable.rereadDelay {
+		return
+	}
+	err := j.log.ScanSegment(unreadable.number, func(wal.Position, []byte) error { return ctx.Err() })
+	unreadable.readTime, unreadable.rereadDelay = time.Now(), min(2*unreadable.rereadDelay, maxSegmentRereadDelay)
+	if err == nil || errors.Is(err, wal.ErrCorrupt) && !errors.Is(err, syscall.EIO) {
+		if err := j.prependOlderSegments(ctx); err != nil && ctx.Err() == nil {
+			j.config.Logger.Warn("indexing the change journal failed and will be repeated", "error", err)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package changejournal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,7 +46,7 @@ type Config struct {
 	Observed *topology.PositionTracker
 }
 
-// storedBlock locates a written block.
+// storedBlock locates a written block. It may have commits above through, which later blocks repeat.
 type storedBlock struct {
 	through  keyspace.Version
 	position wal.Position
@@ -81,9 +82,11 @@ type Journal struct {
 	writtenThrough keyspace.Version
 	// segmentEnds maps a segment to the end of its last block.
 	segmentEnds map[uint64]keyspace.Version
-	// olderSegments await IndexOlderSegments. Unless there is a gap, they end at olderThrough.
-	olderSegments []wal.SegmentInfo
-	olderThrough  keyspace.Version
+	// The index begins in firstSegment, after olderThrough. hasOlderSegments is set while earlier segments
+	// await IndexOlderSegments.
+	firstSegment     uint64
+	olderThrough     keyspace.Version
+	hasOlderSegments bool
 	// pending lists the blocks above writtenThrough. Their commits are in recent.
 	pending        []Block
 	pendingBytes   int
@@ -102,6 +105,8 @@ type Journal struct {
 	// damaged is nil unless a read error has raised oldest.
 	damaged       *damagedBlock
 	segmentDamage error
+	// unreadable is nil, or the last damaged segment if it returned EIO.
+	unreadable *unreadableSegment
 	// retainedThrough is at or above the commits that damage has hidden. They may become readable again,
 	// so only the floor and MaxBytes remove them.
 	retainedThrough keyspace.Version
@@ -143,6 +148,7 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 // resetIndex forgets all blocks, so that the journal continues after version.
 func (j *Journal) resetIndex(version keyspace.Version) {
 	j.oldest, j.through, j.writtenThrough, j.recentAfter = version, version, version, version
+	j.firstSegment, j.olderThrough = 0, version
 	j.ranges, j.coverage = nil, versionmap.New(notCovered)
 	j.stored, j.pending, j.recent, j.details = nil, nil, nil, nil
 	j.pendingBytes, j.recentBytes = 0, 0
@@ -177,6 +183,7 @@ func (j *Journal) indexBlock(block Block, position wal.Position, hasCommits bool
 	if hasCommits {
 		j.stored = append(j.stored, storedBlock{through: block.Through, position: position, filter: slices.Clone(block.filter)})
 	}
+	j.firstSegment = cmp.Or(j.firstSegment, position.Segment)
 	j.writtenThrough, j.segmentEnds[position.Segment] = block.Through, block.Through
 }
 
@@ -352,7 +359,7 @@ func (j *Journal) Trim(floor, checkpointVersion keyspace.Version) error {
 	j.rereadDamagedBlock()
 	segments, totalBytes := j.log.ListSegments(), j.GetDiskBytes()
 	j.mutex.Lock()
-	if len(j.olderSegments) > 0 {
+	if j.hasOlderSegments {
 		j.mutex.Unlock()
 		return nil
 	}
@@ -405,14 +412,20 @@ func (j *Journal) ResumeAfter(version keyspace.Version) error {
 	j.notifier.isActive.Store(false)
 	j.mutex.Lock()
 	j.resetIndex(version)
-	j.olderSegments, j.damaged = nil, nil
+	j.hasOlderSegments, j.damaged = false, nil
 	if j.segmentDamage != nil {
 		j.retainedThrough = max(j.retainedThrough, version)
 	}
 	j.mutex.Unlock()
 	j.notifier.mutex.Unlock()
-	_, err := j.log.Rotate()
-	return err
+	if _, err := j.log.Rotate(); err != nil {
+		return err
+	}
+	segments := j.log.ListSegments()
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.firstSegment = segments[len(segments)-1].Number
+	return nil
 }
 
 // Close writes and syncs the pending blocks.

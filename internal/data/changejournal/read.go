@@ -103,6 +103,7 @@ func (j *Journal) readBlock(block storedBlock, keyRange keyspace.Range) ([]objec
 	if err != nil {
 		return nil, err
 	}
+	commits, _ = SplitCommits(commits, block.through)
 	return restrictCommits(commits, keyRange)
 }
 

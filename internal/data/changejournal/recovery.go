@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/storage/wal"
@@ -21,13 +23,13 @@ func (j *Journal) replaySegments(replayAfter keyspace.Version, replay func(Block
 	segments := j.log.ListSegments()
 	for index, segment := range slices.Backward(segments) {
 		if start, isKnown := j.readSegmentStart(segment.Number); isKnown && start <= replayAfter {
-			j.olderSegments, j.olderThrough = segments[:index], start
+			j.hasOlderSegments, segments = index > 0, segments[index:]
 			break
 		}
 	}
 	queue := replayQueue{replay: replay}
 	defer queue.waitForDecoders()
-	err := j.indexSegments(segments[len(j.olderSegments):], func(block Block, body []byte) error {
+	err := j.indexSegments(segments, func(block Block, body []byte) error {
 		if block.Through <= replayAfter {
 			return nil
 		}
@@ -59,7 +61,7 @@ func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Blo
 				return err
 			}
 			j.config.Observed.Observe(block.Position)
-			if block.After != j.through {
+			if !j.truncateIndex(block.After) {
 				j.resetIndex(block.After)
 			}
 			j.extendCoverage(block)
@@ -69,7 +71,9 @@ func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Blo
 		})
 		if errors.Is(err, wal.ErrCorrupt) {
 			j.config.Logger.Error("change journal segment is damaged", "segment", segment.Number, "error", err)
-			j.segmentDamage = err
+			if j.segmentDamage, j.unreadable = err, nil; errors.Is(err, syscall.EIO) {
+				j.unreadable = &unreadableSegment{number: segment.Number, rereadDelay: rereadInterval, readTime: time.Now()}
+			}
 		} else if err != nil {
 			return err
 		}
@@ -80,12 +84,39 @@ func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Blo
 	return nil
 }
 
+// truncateIndex makes a journal that is not in use end at version, and returns false if it does not span that
+// version. A start that could not read some blocks has written their commits again.
+func (j *Journal) truncateIndex(version keyspace.Version) bool {
+	if version < j.oldest || version >= j.through {
+		return version == j.through
+	}
+	if index := j.findStoredAfter(version); index < len(j.stored) {
+		j.stored = j.stored[:index+1]
+		j.stored[index].through = version
+	}
+	j.through, j.writtenThrough, j.recentAfter = version, version, version
+	j.coverage = j.coverage.Update(j.ranges, func(start keyspace.Version) keyspace.Version { return min(start, version) })
+	return true
+}
+
 // IndexOlderSegments makes the blocks readable that Open has skipped. Until it returns, Read and
 // GetStarts treat them as truncated, and the caller calls neither Trim nor Restart concurrently.
 func (j *Journal) IndexOlderSegments(ctx context.Context) error {
 	j.mutex.Lock()
-	segments, through := j.olderSegments, j.olderThrough
+	hasOlderSegments := j.hasOlderSegments
 	j.mutex.Unlock()
+	if !hasOlderSegments {
+		return nil
+	}
+	return j.prependOlderSegments(ctx)
+}
+
+// prependOlderSegments indexes the segments before j.firstSegment, if they reach j.olderThrough.
+func (j *Journal) prependOlderSegments(ctx context.Context) error {
+	j.mutex.Lock()
+	firstSegment, through := j.firstSegment, j.olderThrough
+	j.mutex.Unlock()
+	segments := slices.DeleteFunc(j.log.ListSegments(), func(segment wal.SegmentInfo) bool { return segment.Number >= firstSegment })
 	older := &Journal{config: j.config, log: j.log}
 	older.resetIndex(0)
 	if err := older.indexSegments(segments, func(Block, []byte) error { return ctx.Err() }); err != nil {
@@ -93,14 +124,15 @@ func (j *Journal) IndexOlderSegments(ctx context.Context) error {
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.olderSegments = nil
+	j.hasOlderSegments, j.unreadable = false, older.unreadable
 	if older.segmentDamage != nil {
 		j.segmentDamage, j.retainedThrough = older.segmentDamage, max(j.retainedThrough, through)
 	}
-	if hasGap := older.through != through || j.oldest != through; hasGap {
+	if hasGap := !older.truncateIndex(through) || j.oldest != through; hasGap {
 		return nil
 	}
 	j.oldest, j.stored = older.oldest, slices.Concat(older.stored, j.stored)
+	j.firstSegment, j.olderThrough = older.firstSegment, older.olderThrough
 	maps.Copy(j.segmentEnds, older.segmentEnds)
 	j.coverage = j.coverage.Combine(older.coverage, func(start, olderStart keyspace.Version) keyspace.Version {
 		if start > through {

@@ -183,3 +183,27 @@ func TestStartOutlastsAShortReadError(t *testing.T) {
 		c.restartNodes(false)
 	})
 }
+
+// The replica takes the commits after its checkpoint from the feed, and appends blocks that overlap the unreadable ones.
+func TestJournalReadErrorAfterACrashKeepsItsHistory(t *testing.T) {
+	for _, startCount := range []int{1, 2} {
+		for _, laterRestart := range []string{"none", "graceful", "crash"} {
+			t.Run(fmt.Sprintf("startCount=%d,laterRestart=%s", startCount, laterRestart), func(t *testing.T) {
+				runReadErrorCluster(t, func(c *readErrorCluster) {
+					c.commitRandomly(5)
+					c.waitUntilConverged()
+					c.failReads("/journal", func() {
+						for range startCount {
+							c.restartNodes(false)
+							c.commitRandomly(3)
+							c.waitUntilConverged()
+						}
+					})
+					if laterRestart != "none" {
+						c.restartNodes(laterRestart == "graceful")
+					}
+				})
+			})
+		}
+	}
+}

@@ -28,14 +28,3 @@ func TestKnownIssueRangeWithoutASourceBlocksTheRepairOfOthers(t *testing.T) {
 		})
 	})
 }
-
-// The replica takes the commits after its checkpoint from the feed, and appends blocks that overlap the unreadable ones.
-func TestKnownIssueJournalReadErrorAfterACrashTruncatesItsHistory(t *testing.T) {
-	knownissue.ExpectFailure(t, "timeout while waiting until the changes are readable")
-	runReadErrorCluster(t, func(c *readErrorCluster) {
-		c.commitRandomly(5)
-		c.waitUntilConverged()
-		c.failReads("/journal", func() { c.restartNodes(false) })
-		c.restartNodes(true)
-	})
-}

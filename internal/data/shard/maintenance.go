@@ -82,6 +82,13 @@ func (r *Replica) syncJournal(ctx context.Context) error {
 // the quarantined store once it is replaced.
 func (r *Replica) runJournalTrims(ctx context.Context) error {
 	for isQuarantineRemoved := false; lifetime.Sleep(ctx, maintenanceInterval); {
+		err := r.trimLock.run(ctx, func() error {
+			r.journal.RereadSegments(ctx)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 		isIncomplete := r.isRecoveryIncomplete()
 		// A deferred checkpoint may have left twice JournalMaxBytes.
 		if isIncomplete && r.journal.GetDiskBytes() <= 3*r.options.JournalMaxBytes {
@@ -93,7 +100,7 @@ func (r *Replica) runJournalTrims(ctx context.Context) error {
 			}
 			isQuarantineRemoved = true
 		}
-		err := r.trimLock.run(ctx, func() error {
+		err = r.trimLock.run(ctx, func() error {
 			return r.journal.Trim(r.env.View.GetState().Watermarks.JournalFloor, r.checkpoint.Load().version)
 		})
 		if err != nil {
