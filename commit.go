@@ -62,7 +62,10 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	if t.session.version == 0 && isBlind && t.canRetry {
 		t.session.version = t.session.client.versions.getRecentVersion()
 	}
-	var err error
+	err := t.lockRecursiveSources(ctx)
+	if err != nil {
+		return err
+	}
 	if request.Snapshot, err = t.GetSnapshot(ctx); err != nil {
 		return err
 	}

@@ -74,6 +74,8 @@ func startMockCluster(t testingT, gatewayCount int) *mockCluster {
 		api.Read.Handle(server, wrapHandler(m, index, "Read", m.readStore))
 		api.ReadBody.Handle(server, wrapHandler(m, index, "ReadBody", m.readBody))
 		api.Commit.Handle(server, wrapHandler(m, index, "Commit", m.commitRequest))
+		api.TakeTurn.Handle(server, wrapHandler(m, index, "TakeTurn",
+			newFixedHandler[quirev1.TakeTurnRequest](&quirev1.TakeTurnResponse{Snapshot: mockSnapshot})))
 		api.GetOutcome.Handle(server, wrapHandler(m, index, "GetOutcome", m.getOutcome))
 		api.ResolveOutcome.Handle(server, wrapHandler(m, index, "ResolveOutcome", m.resolveOutcome))
 		api.UploadPart.Handle(server, wrapHandler(m, index, "UploadPart",

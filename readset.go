@@ -17,6 +17,7 @@ type readSet struct {
 type scanRecord struct {
 	reads         *readSet
 	prefix, start string
+	isRecursive   bool
 	// lastKey is the last item seen, or "". The record ends after it unless isComplete is set.
 	lastKey      string
 	isLastPrefix bool
@@ -40,7 +41,7 @@ func (r *readSet) beginScan(query listQuery) *scanRecord {
 	if r == nil {
 		return nil
 	}
-	record := &scanRecord{reads: r, prefix: query.prefix, start: query.start}
+	record := &scanRecord{reads: r, prefix: query.prefix, start: query.start, isRecursive: query.isRecursive}
 	r.scans = append(r.scans, record)
 	return record
 }

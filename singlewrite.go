@@ -68,8 +68,12 @@ func (c *Client) CopyPrefix(ctx context.Context, from, to string, options ...Tra
 }
 
 func (c *Client) commitWrite(ctx context.Context, only write) (Result, error) {
-	return c.Transact(ctx, func(tx *Tx) error {
+	run := &transaction{client: c, function: func(tx *Tx) error {
 		tx.addWrite(only)
 		return nil
-	})
+	}}
+	if _, hasDeadline := ctx.Deadline(); only.isRecursive && !hasDeadline {
+		run.retryTimeout = c.timeout
+	}
+	return c.runTransaction(ctx, run, nil)
 }

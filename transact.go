@@ -39,12 +39,15 @@ const (
 //
 // A transaction without writes commits nothing, and its Result.Version is its snapshot.
 func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options ...TransactOption) (Result, error) {
+	return c.runTransaction(ctx, &transaction{client: c, function: function}, options)
+}
+
+func (c *Client) runTransaction(ctx context.Context, run *transaction, options []TransactOption) (Result, error) {
 	ticket, err := c.transactions.WaitForAdmission(ctx, admission.Flow{}, 1)
 	if err != nil {
 		return Result{}, newContextError(ctx)
 	}
 	defer c.transactions.Release(ticket)
-	run := transaction{client: c, function: function}
 	defer func() { run.bodies.releaseUploads() }()
 	if key := applyOptions(options).idempotencyKey; key != nil {
 		return run.runIdempotently(ctx, *key)
@@ -67,6 +70,9 @@ type transaction struct {
 	// contention and attemptDuration describe the previous attempt.
 	contention      *quirev1.Contention
 	attemptDuration time.Duration
+	lock            lockPlan
+	// retryTimeout, unless it is 0, ends the retries that long after the first abort.
+	retryTimeout time.Duration
 	// hasLostReadTurn reports a conflict on the folder for which the attempt's first read asked for a turn.
 	hasLostReadTurn bool
 	// uploadsAllBodies is set once a snapshot has expired during a slow commit, as it would again.
@@ -77,6 +83,7 @@ type transaction struct {
 
 func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 	backoff := minConflictBackoff
+	var firstAbortTime time.Time
 	for {
 		result, isRetryable, err := t.runAttempt(ctx)
 		if !isRetryable {
@@ -87,10 +94,17 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			failure.Message = fmt.Sprintf("%s (%d commit requests arrived too late over a slow link; use smaller transactions)", failure.Message, t.transitExpiryCount)
 			return Result{}, failure
 		}
-		if t.hasLostReadTurn {
+		if t.attemptCount == 1 {
+			firstAbortTime = time.Now()
+		} else if t.retryTimeout > 0 && time.Since(firstAbortTime) > t.retryTimeout {
+			failure := convertError(err)
+			failure.Message = fmt.Sprintf("%s (none of %d attempts committed within the timeout of %v)", failure.Message, t.attemptCount, t.retryTimeout)
+			return Result{}, failure
+		}
+		if needsLock := len(t.lock.prefixes) > 0; t.hasLostReadTurn && !needsLock {
 			// Only a read that chooses its snapshot takes a turn.
 			t.nextSnapshot = 0
-		} else if (t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()) && !t.takeTurn(ctx) {
+		} else if (needsLock || t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()) && !t.takeTurn(ctx) {
 			lifetime.Sleep(ctx, rand.N(backoff))
 			t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
 		}
@@ -134,6 +148,9 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
 	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)
 	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
+	if t.contention != nil {
+		t.planPrefixLock(tx)
+	}
 	if functionErr != nil {
 		return Result{}, tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld), functionErr
 	}

@@ -105,7 +105,8 @@ func (t *transaction) takeTurn(ctx context.Context) bool {
 	if t.contention == nil || !t.gateway.IsUsable() {
 		return false
 	}
-	response, err := api.TakeTurn.Call(ctx, t.gateway.GetPeer(), &quirev1.TakeTurnRequest{Name: t.contention.Name, HoldMs: t.computeHoldMs()})
+	request := &quirev1.TakeTurnRequest{Name: t.contention.Name, Prefixes: t.lock.prefixes, HoldMs: max(t.computeHoldMs(), uint32(t.lock.hold.Milliseconds()))}
+	response, err := api.TakeTurn.Call(ctx, t.gateway.GetPeer(), request)
 	if err != nil {
 		return false
 	}

@@ -1,6 +1,7 @@
 package quire_test
 
 import (
+	"context"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 func TestSlowClientCommitsOnAHotFolder(t *testing.T) {
@@ -54,5 +56,20 @@ func TestSlowClientCommitsOnAHotFolder(t *testing.T) {
 		if slowAttemptCount > 5 || attemptCount.Load() > 4*commitCount.Load() {
 			t.Errorf("the slow client needed %d attempts, and %d commits needed %d", slowAttemptCount, commitCount.Load(), attemptCount.Load())
 		}
+	})
+}
+
+func TestRecursiveWriteEndsItsRetriesAtTheTimeout(t *testing.T) {
+	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+		startTime := time.Now()
+		mock.setInterceptor(func(_ context.Context, call mockCall, serve func() (any, error)) (any, error) {
+			if call.method != "Commit" || time.Since(startTime) > 11*time.Second {
+				return serve()
+			}
+			time.Sleep(100 * time.Millisecond)
+			return &quirev1.CommitResponse{Outcome: &quirev1.Outcome{Reason: quire.ReasonConflict}, Contention: &quirev1.Contention{Name: "source/"}}, nil
+		})
+		_, err := client.MovePrefix(t.Context(), "source/", "archive/")
+		requireError(t, err, quire.ErrConflict)
 	})
 }

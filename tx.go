@@ -158,7 +158,7 @@ func (t *Tx) DependOnKey(key string) {
 // DependOnPrefix aborts the transaction if any key under prefix is written after its snapshot.
 func (t *Tx) DependOnPrefix(prefix string) {
 	if t.acceptOperation(keyspace.ValidatePrefix(prefix)) {
-		t.reads.beginScan(listQuery{prefix: prefix, start: prefix}).markComplete()
+		t.reads.beginScan(listQuery{prefix: prefix, start: prefix, isRecursive: true}).markComplete()
 		t.isLogRequired = true
 	}
 }

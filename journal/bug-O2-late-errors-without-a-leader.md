@@ -1,9 +1,10 @@
-# Errors come late without a leader
+# Concurrent readiness probes failed late
 
-**Found by** model-made tests of the clients and of membership. **Open.**
+**Found by** a model-made test of membership. Without a quorum, concurrent `/readyz` probes took up to 4 s to fail. The manual promises 2 s.
 
-| How it shows | Cause | The fix to try | Test |
-|---|---|---|---|
-| Concurrent `/readyz` probes take up to 4 s to fail, and the manual promises 2 s | A probe waits for the read round in progress, and then runs its own without regard to its deadline | Let the probe wait with `BeginReadVersion` | `TestKnownIssueConcurrentReadinessProbesExceedTheirTimeout` |
+**Cause.** A probe had no deadline of its own. It waited for a read round in progress, and then for its own. The first caller of a round also ran it, whatever its deadline.
+Fixing only the latter, as first guessed, changed nothing.
 
-The reproduction script `readyz-exceeds-timeout` still fails.
+**Fix.** A probe has a timeout of 2 s, and a caller with a deadline leaves the round to another goroutine. That also bounds the quorum probes of watches. It costs such callers one goroutine handoff.
+
+**Test.** `TestConcurrentReadinessProbesFailWithinTheirTimeout`. The reproduction script `readyz-exceeds-timeout` passes, with 2.0 s for all 20 probes.

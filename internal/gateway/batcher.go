@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
@@ -50,6 +51,8 @@ type batchItem struct {
 	registrations  []registration
 	hasOtherChecks bool
 	finishChecks   func() error
+	// beginProposal is nil for a record that cannot commit. A blocked proposal makes the record late too.
+	beginProposal func() *turn.Proposal
 	// isLate receives one value: true when the batch leaves the record out, or false when the batch has ended.
 	isLate chan bool
 }
@@ -243,7 +246,7 @@ func (b *batcher) collectRecords(batch *commitBatch) (records [][]byte, readyCou
 	}
 	records = make([][]byte, len(batch.items))
 	for index, item := range batch.items {
-		if item.hasOtherChecks || slices.ContainsFunc(item.registrations, registration.isPending) {
+		if item.hasOtherChecks || slices.ContainsFunc(item.registrations, registration.isPending) || item.beginProposal != nil && item.beginProposal().IsBlocked() {
 			item.isLate <- true
 		} else {
 			records[index], readyCount = item.record, readyCount+1

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -20,6 +21,10 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 	attempt := &commitAttempt{id: request.Id, turnTicket: turn.Ticket(request.TurnTicket)}
 	response, err := g.decideRequest(ctx, request, attempt)
 	g.endOwnTurn(attempt)
+	// After these refusals the caller resends its ticket, and a hedge may be in progress elsewhere.
+	if mayResend := errcode.Has(err, errcode.Overloaded) || errcode.Has(err, errcode.Unavailable); attempt.turnTicket != 0 && (!mayResend || request.TurnTicket == 0) {
+		g.releaseLock(attempt.turnTicket)
+	}
 	if err == nil {
 		response.IsNodeSlow = g.isMarkedSlow()
 	}
@@ -95,6 +100,15 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	}
 	if snapshot == 0 && len(request.Reads) > 0 {
 		return errcode.New(errcode.InvalidArgument, "snapshot is required when the transaction has reads")
+	}
+	if prefixes := listRecursiveSources(writes); snapshot == 0 && len(prefixes) > 0 {
+		attempt.turnTicket = cmp.Or(attempt.turnTicket, turn.NewLockTicket(g.config.NodeID))
+		if snapshot, err = g.lockPrefixes(ctx, attempt.turnTicket, prefixes, turn.LockLease); err != nil {
+			return err
+		}
+	}
+	if g.locks.HasLock(attempt.turnTicket) {
+		defer g.startLockRenewals(attempt.turnTicket).Stop()
 	}
 	if record.Snapshot, err = g.chooseCommitSnapshot(ctx, snapshot, writes); err != nil {
 		return err

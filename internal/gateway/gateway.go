@@ -42,6 +42,7 @@ type Gateway struct {
 	queues
 	sealer descriptorSealer
 	probe  quorumProbe
+	locks  turn.LockTable
 }
 
 // New returns a Gateway and registers the calls of other gateways. It starts no goroutine that outlives a call.
@@ -62,6 +63,8 @@ func New(config Config) *Gateway {
 	takeTurnMethod.Handle(config.Server, g.takeTurnAtHome)
 	beginWritesMethod.Handle(config.Server, g.handleBeginWrites)
 	endCommitMethod.HandleInOrder(config.Server, g.handleEndCommit)
+	acquireLockMethod.Handle(config.Server, g.handleAcquireLock)
+	updateLockMethod.HandleInOrder(config.Server, g.handleUpdateLock)
 	return g
 }
 

@@ -3,15 +3,25 @@ package gateway
 import (
 	"cmp"
 	"context"
+
+	"github.com/palisade-docs/quire/internal/data/turn"
 )
 
 // submitCommit sets the outcome of attempt. While the bundle of item is stored, it registers the commit
 // at the homes of the folders that it writes into, and checks that the unchecked keys of its plan are
-// absent. Only then does it propose the record.
+// absent. It then waits for prefix locks, and proposes the record.
 func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item batchItem) (err error) {
 	registrations, otherKeys := g.planRegistrations(g.config.View.GetState(), attempt)
 	defer g.endRegistrations(attempt, registrations)
 	item.registrations, item.hasOtherChecks = registrations, len(otherKeys) > 0
+	var proposal *turn.Proposal
+	defer func() { g.locks.EndProposal(proposal) }()
+	item.beginProposal = func() *turn.Proposal {
+		if proposal == nil {
+			proposal = g.locks.BeginProposal(attempt.record.WriteKeys, attempt.turnTicket)
+		}
+		return proposal
+	}
 	item.finishChecks = func() error {
 		defer startStage(g.metrics.registerSeconds).stop()
 		err := runTasks(ctx, len(registrations)+min(len(otherKeys), 1), true, func(ctx context.Context, index int) error {
@@ -20,6 +30,9 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 			}
 			return g.finishRegistration(ctx, attempt, &registrations[index])
 		})
+		if err == nil {
+			err = item.beginProposal().WaitForLocks(ctx)
+		}
 		return cmp.Or(err, checkPrepareDeadline(ctx))
 	}
 	attempt.outcome, attempt.nextSnapshot, err = g.batcher.submit(item)

@@ -169,12 +169,22 @@ func (g *Gateway) waitForTurn(ctx context.Context, name string, ticket turn.Tick
 }
 
 // TakeTurn waits for a turn and then takes a fresh snapshot.
-func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest) (*quirev1.TakeTurnResponse, error) {
-	if err := keyspace.ValidatePrefix(request.Name); err != nil {
-		return nil, err
+func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest) (response *quirev1.TakeTurnResponse, err error) {
+	for _, name := range append([]string{request.Name}, request.Prefixes...) {
+		if err := keyspace.ValidatePrefix(name); err != nil {
+			return nil, err
+		}
 	}
-	home := g.findHome(g.config.View.GetState(), keyspace.GetFolder(request.Name))
-	return takeTurnMethod.Call(ctx, g.config.Peers.GetPeer(home), request)
+	if request.Name == "" && len(request.Prefixes) > 0 {
+		response = &quirev1.TakeTurnResponse{Ticket: uint64(turn.NewLockTicket(g.config.NodeID))}
+	} else {
+		home := g.findHome(g.config.View.GetState(), keyspace.GetFolder(request.Name))
+		response, err = takeTurnMethod.Call(ctx, g.config.Peers.GetPeer(home), &quirev1.TakeTurnRequest{Name: request.Name, HoldMs: request.HoldMs})
+	}
+	if err == nil && len(request.Prefixes) > 0 {
+		response.Snapshot, err = g.lockPrefixes(ctx, turn.Ticket(response.Ticket), request.Prefixes, time.Duration(request.HoldMs)*time.Millisecond)
+	}
+	return response, err
 }
 
 func (g *Gateway) takeTurnAtHome(ctx context.Context, request *quirev1.TakeTurnRequest) (*quirev1.TakeTurnResponse, error) {
@@ -196,6 +206,7 @@ func (g *Gateway) takeTurnAtHome(ctx context.Context, request *quirev1.TakeTurnR
 // EndTurn ends a turn whose transaction will not commit.
 func (g *Gateway) EndTurn(_ context.Context, request *quirev1.EndTurnRequest) (*quirev1.EndTurnResponse, error) {
 	g.endTurn(turn.Ticket(request.Ticket), 0, !request.IsAbandoned)
+	g.releaseLock(turn.Ticket(request.Ticket))
 	return &quirev1.EndTurnResponse{}, nil
 }
 

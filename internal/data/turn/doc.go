@@ -7,6 +7,9 @@
 // Each folder has one home among the replicas of its shard, whose Table holds its turns and its
 // writers. That replica applies their commits, so a successful transaction ends them without a message.
 //
+// The writers of a subtree have many homes. A transaction that depends on one therefore takes a prefix
+// lock in the LockTable of every gateway. It is advisory too.
+//
 // Invariants:
 //   - Turns are advisory. Certification does not know of them, so a lost, expired or ignored turn costs
 //     only a retry. Every turn and every write has a timeout.

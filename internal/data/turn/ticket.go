@@ -1,6 +1,10 @@
 package turn
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
 
 // Ticket identifies a turn, and is 0 for none. From its highest bits down it holds 16 bits of the
 // home's node id, 32 random bits, and 16 bits of the hash of the turn's name.
@@ -9,6 +13,9 @@ type Ticket uint64
 func newTicket(nodeID uint64, name string) Ticket {
 	return Ticket(nodeID<<48 | uint64(rand.Uint32()|1)<<16 | uint64(uint16(computeStableHash(name))))
 }
+
+// NewLockTicket returns the ticket of a prefix lock whose holder has no turn in a Table.
+func NewLockTicket(nodeID uint64) Ticket { return newTicket(nodeID, keyspace.MaxBound) }
 
 // IsFromNode reports whether the table of nodeID may have issued t.
 func (t Ticket) IsFromNode(nodeID uint64) bool { return uint16(t>>48) == uint16(nodeID) }

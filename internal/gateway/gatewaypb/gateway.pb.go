@@ -485,6 +485,172 @@ func (*EndCommitResponse) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{6}
 }
 
+// AcquireLockRequest has the fields of turn.LockRequest.
+type AcquireLockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Principal     string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	Prefixes      []string               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	HoldMs        uint32                 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquireLockRequest) Reset() {
+	*x = AcquireLockRequest{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireLockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireLockRequest) ProtoMessage() {}
+
+func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireLockRequest.ProtoReflect.Descriptor instead.
+func (*AcquireLockRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AcquireLockRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *AcquireLockRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *AcquireLockRequest) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *AcquireLockRequest) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+func (x *AcquireLockRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// UpdateLockRequest renews or releases a prefix lock.
+type UpdateLockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	IsRelease     bool                   `protobuf:"varint,2,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateLockRequest) Reset() {
+	*x = UpdateLockRequest{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateLockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateLockRequest) ProtoMessage() {}
+
+func (x *UpdateLockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateLockRequest.ProtoReflect.Descriptor instead.
+func (*UpdateLockRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UpdateLockRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *UpdateLockRequest) GetIsRelease() bool {
+	if x != nil {
+		return x.IsRelease
+	}
+	return false
+}
+
+type LockResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockResponse) Reset() {
+	*x = LockResponse{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockResponse) ProtoMessage() {}
+
+func (x *LockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
+func (*LockResponse) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{9}
+}
+
 var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
@@ -523,7 +689,18 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\tis_reader\x18\x02 \x01(\bR\bisReader\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"\x13\n" +
-	"\x11EndCommitResponseB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
+	"\x11EndCommitResponse\"\x9b\x01\n" +
+	"\x12AcquireLockRequest\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x1a\n" +
+	"\bprefixes\x18\x03 \x03(\tR\bprefixes\x12\x17\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\"J\n" +
+	"\x11UpdateLockRequest\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1d\n" +
+	"\n" +
+	"is_release\x18\x02 \x01(\bR\tisRelease\"\x0e\n" +
+	"\fLockResponseB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
 
 var (
 	file_internal_gateway_gatewaypb_gateway_proto_rawDescOnce sync.Once
@@ -537,7 +714,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*UploadToken)(nil),         // 0: quire.internal.gateway.UploadToken
 	(*BeginWriteRequest)(nil),   // 1: quire.internal.gateway.BeginWriteRequest
@@ -546,6 +723,9 @@ var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*BeginWritesResponse)(nil), // 4: quire.internal.gateway.BeginWritesResponse
 	(*EndCommitRequest)(nil),    // 5: quire.internal.gateway.EndCommitRequest
 	(*EndCommitResponse)(nil),   // 6: quire.internal.gateway.EndCommitResponse
+	(*AcquireLockRequest)(nil),  // 7: quire.internal.gateway.AcquireLockRequest
+	(*UpdateLockRequest)(nil),   // 8: quire.internal.gateway.UpdateLockRequest
+	(*LockResponse)(nil),        // 9: quire.internal.gateway.LockResponse
 }
 var file_internal_gateway_gatewaypb_gateway_proto_depIdxs = []int32{
 	1, // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
@@ -568,7 +748,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_gatewaypb_gateway_proto_rawDesc), len(file_internal_gateway_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package publicapi
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -42,6 +43,9 @@ func (s *Server) Authenticate(request *http.Request, key *auth.ClusterKey) (auth
 
 // CheckReadiness returns nil if the node can take a fresh snapshot.
 func (s *Server) CheckReadiness(ctx context.Context) error {
+	const readinessTimeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
 	backend, err := s.getBackend()
 	if err == nil {
 		_, err = backend.ChooseSnapshot(ctx, 0)

@@ -141,6 +141,14 @@ func (s scope) confinePin(request *quirev1.PinSnapshotRequest) error {
 }
 
 func (s scope) confineTurn(request *quirev1.TakeTurnRequest) error {
+	for index := range request.Prefixes {
+		if err := s.narrowPrefix("turn prefix", &request.Prefixes[index]); err != nil {
+			return err
+		}
+	}
+	if request.Name == "" && len(request.Prefixes) > 0 {
+		return nil
+	}
 	return s.narrowPrefix("turn name", &request.Name)
 }
 

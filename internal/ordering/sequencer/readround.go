@@ -32,8 +32,12 @@ type ReadRound struct {
 }
 
 // ReadVersion returns a version that includes every commit acknowledged before the call.
-// The first caller of a round runs it, so that a lone caller pays for no goroutine handoff.
+// The first caller of a round runs it, so that a lone caller pays for no goroutine handoff. A caller
+// with a deadline does not, because a round cannot be canceled.
 func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return c.BeginReadVersion().WaitForVersion(ctx)
+	}
 	round, isOwner := c.joinRound()
 	if isOwner {
 		c.runRound(round)

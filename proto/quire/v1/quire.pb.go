@@ -2213,7 +2213,10 @@ type TakeTurnRequest struct {
 	// How long the turn lasts without a commit, at most 2,000.
 	HoldMs uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	// Has no effect: writers wait for every turn of TakeTurn.
-	Exclusive     bool `protobuf:"varint,3,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	Exclusive bool `protobuf:"varint,3,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	// The turn also blocks all writers under these prefixes, for hold_ms up to 8,000. With an empty
+	// name it waits in no queue.
+	Prefixes      []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2267,6 +2270,13 @@ func (x *TakeTurnRequest) GetExclusive() bool {
 		return x.Exclusive
 	}
 	return false
+}
+
+func (x *TakeTurnRequest) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
 }
 
 type TakeTurnResponse struct {
@@ -4922,11 +4932,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\n" +
 	"Contention\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
-	"\thas_queue\x18\x02 \x01(\bR\bhasQueue\"\\\n" +
+	"\thas_queue\x18\x02 \x01(\bR\bhasQueue\"x\n" +
 	"\x0fTakeTurnRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1c\n" +
-	"\texclusive\x18\x03 \x01(\bR\texclusive\"F\n" +
+	"\texclusive\x18\x03 \x01(\bR\texclusive\x12\x1a\n" +
+	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"F\n" +
 	"\x10TakeTurnResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"H\n" +

@@ -1,0 +1,63 @@
+package turn
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func isProposalBlocked(table *LockTable, key string, ticket Ticket) bool {
+	proposal := table.BeginProposal([]string{key}, ticket)
+	defer table.EndProposal(proposal)
+	return proposal.IsBlocked()
+}
+
+func TestOnlyTheLockWithPriorityIsNotBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table LockTable
+		for index, hold := range []time.Duration{time.Second, time.Second, 2 * time.Second} {
+			table.AcquireLock(t.Context(), LockRequest{Ticket: Ticket(3 - index), Prefixes: []string{"a/"}, Hold: hold, Sequence: table.GetNextSequence()})
+		}
+		for _, expected := range []Ticket{1, 3, 2} {
+			for ticket := range Ticket(4) {
+				if isBlocked := isProposalBlocked(&table, "a/b/c", ticket); isBlocked == (ticket == expected) {
+					t.Errorf("isBlocked is %v for ticket %d while ticket %d has priority", isBlocked, ticket, expected)
+				}
+			}
+			table.ReleaseLock(expected)
+		}
+	})
+}
+
+func TestLockWaitsForEarlierProposalsAndRenewalsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table LockTable
+		const proposalDuration = 100 * time.Millisecond
+		startTime, proposal := time.Now(), table.BeginProposal([]string{"a/b"}, 0)
+		time.AfterFunc(proposalDuration, func() { table.EndProposal(proposal) })
+		table.AcquireLock(t.Context(), LockRequest{Ticket: 1, Prefixes: []string{"a/"}, Hold: LockLease})
+		if elapsed := time.Since(startTime); elapsed != proposalDuration {
+			t.Errorf("AcquireLock returned after %v, expected %v", elapsed, proposalDuration)
+		}
+		for table.HasLock(1) && time.Since(startTime) < time.Minute {
+			table.RenewLock(1)
+			time.Sleep(proposalDuration)
+			synctest.Wait()
+		}
+		if elapsed := time.Since(startTime); elapsed != MaxLockHold {
+			t.Errorf("the lock lasted %v, expected %v", elapsed, MaxLockHold)
+		}
+	})
+}
+
+func TestLockLimitAppliesToEachPrincipal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table LockTable
+		for index, principal := range []string{"acme", "acme", "beta"} {
+			table.AcquireLock(t.Context(), LockRequest{Ticket: Ticket(index + 1), Principal: principal, Prefixes: make([]string, MaxLockedPrefixCount), Hold: LockLease})
+		}
+		if table.HasLock(2) || !table.HasLock(3) {
+			t.Errorf("HasLock is %v above the limit and %v for another principal", table.HasLock(2), table.HasLock(3))
+		}
+	})
+}

@@ -1,0 +1,145 @@
+package gateway_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/data/turn"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// connectWithDelay returns a client with a slow link. Computation takes no simulated time, so sendDelay replaces a large prefix.
+func (f *fixture) connectWithDelay(sendDelay time.Duration) *quire.Client {
+	const address = "mover"
+	f.cluster.Network.SetSendDelay(address, sendDelay)
+	config := f.cluster.GetClientConfig()
+	config.Dial = f.cluster.Network.NewDialer(address)
+	client, err := quire.Connect(f.Context(), config)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// startWriter commits addWrites every 20 ms until the result is stopped, and requires that each call succeeds.
+func (f *fixture) startWriter(addWrites func(tx *quire.Tx, number int)) *lifetime.Group {
+	writer := lifetime.NewGroup()
+	writer.Start(func(ctx context.Context) {
+		for number := 0; lifetime.Sleep(ctx, 20*time.Millisecond); number++ {
+			if _, err := f.client.Transact(f.Context(), func(tx *quire.Tx) error { addWrites(tx, number); return nil }); err != nil {
+				f.Errorf("the concurrent writer failed: %v", err)
+			}
+		}
+	})
+	time.Sleep(200 * time.Millisecond)
+	return writer
+}
+
+func putIntoSubfolder(tx *quire.Tx, _ int) { tx.Put("source/logs/current", nil) }
+
+func TestRecursiveMoveCommitsBesideAnyWriter(t *testing.T) {
+	for name, addWrites := range map[string]func(*quire.Tx, int){
+		"subfolder":      putIntoSubfolder,
+		"new subfolders": func(tx *quire.Tx, number int) { tx.Put(fmt.Sprintf("source/%d/a/b", number), nil) },
+		"recursive copy": func(tx *quire.Tx, _ int) { tx.CopyPrefix("template/", "source/copy/", quire.Overwrite()) },
+		"unregistered folder": func(tx *quire.Tx, _ int) {
+			for _, key := range []string{"a/1", "b/1", "c/1", "d/1", "source/1"} {
+				tx.Put(key, nil)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) {
+				f.commitWrites(newPut("source/a", ""), newPut("template/a", ""))
+				mover := f.connectWithDelay(150 * time.Millisecond)
+				defer f.startWriter(addWrites).Stop()
+				ctx, cancel := context.WithTimeout(f.Context(), 15*time.Second)
+				defer cancel()
+				if result, err := mover.MovePrefix(ctx, "source/", "archive/"); err != nil || result.Attempts > 2 {
+					f.Errorf("MovePrefix returned %v after %d attempts, expected a commit within 2", err, result.Attempts)
+				}
+			})
+		})
+	}
+}
+
+func TestTransactionsOnSubtreesCommitBesideWriters(t *testing.T) {
+	for name, addOperations := range map[string]func(context.Context, *quire.Tx, string) error{
+		"delete": func(_ context.Context, tx *quire.Tx, prefix string) error { tx.DeletePrefix(prefix); return nil },
+		"copy": func(_ context.Context, tx *quire.Tx, prefix string) error {
+			tx.CopyPrefix(prefix, "copy/"+prefix)
+			return nil
+		},
+		"dependency": func(_ context.Context, tx *quire.Tx, prefix string) error { tx.DependOnPrefix(prefix); return nil },
+		"recursive listing": func(ctx context.Context, tx *quire.Tx, prefix string) error {
+			_, err := tx.List(ctx, prefix, quire.Recursive())
+			return err
+		},
+		"delimited listing": func(ctx context.Context, tx *quire.Tx, prefix string) error {
+			_, err := tx.List(ctx, prefix)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) {
+				client := f.connectWithDelay(100 * time.Millisecond)
+				for _, prefix := range []string{"first/", "second/"} {
+					defer f.startWriter(func(tx *quire.Tx, number int) { tx.Put(fmt.Sprint(prefix, number, "/a"), nil) }).Stop()
+				}
+				ctx, cancel := context.WithTimeout(f.Context(), 15*time.Second)
+				defer cancel()
+				if _, err := client.Transact(ctx, func(tx *quire.Tx) error {
+					defer tx.Put("manifest", nil)
+					return errors.Join(addOperations(ctx, tx, "first/"), addOperations(ctx, tx, "second/"))
+				}); err != nil {
+					f.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestRecursiveWriteWithoutASnapshotCommitsAtItsFirstAttempt(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		f.cluster.Network.SetDelay(10*time.Millisecond, 0)
+		f.commitWrites(newPut("source/a", ""))
+		client := f.connectWithDelay(50 * time.Millisecond)
+		for range 4 {
+			defer f.startWriter(putIntoSubfolder).Stop()
+		}
+		for index := range 3 {
+			transfer := &quirev1.Transfer{From: "source/", To: fmt.Sprint("raw/", index, "/"), Recursive: true}
+			if outcome := f.decideRequest(index, newRequest(&quirev1.Write{Operation: &quirev1.Write_Copy{Copy: transfer}})).Outcome; !outcome.Committed {
+				f.Errorf("Commit at node %d aborted: %s", index, outcome.Reason)
+			}
+			tx := client.Begin()
+			tx.CopyPrefix("source/", fmt.Sprint("begin/", index, "/"))
+			if _, err := tx.Commit(f.Context()); err != nil {
+				f.Error(err)
+			}
+		}
+	})
+}
+
+func TestAbandonedPrefixLockDelaysOnlyItsWriters(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		if _, err := api.TakeTurn.Call(f.Context(), f.peers[0], &quirev1.TakeTurnRequest{Prefixes: []string{"source/"}, HoldMs: 60_000}); err != nil {
+			f.Fatal(err)
+		}
+		startTime := time.Now()
+		for _, key := range []string{"source0", "sourc/a", "source/a/b"} {
+			_, err := f.client.Put(f.Context(), key, nil)
+			if isDelayed := time.Since(startTime) > turn.MaxLockHold/2; err != nil || isDelayed != (key == "source/a/b") {
+				f.Errorf("Put(%q) returned %v after %v of simulated time", key, err, time.Since(startTime))
+			}
+		}
+	})
+}

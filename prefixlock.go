@@ -1,0 +1,70 @@
+package quire
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/client/routing"
+	"github.com/palisade-docs/quire/internal/data/turn"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// lockEscalationAttemptCount is the number of attempts after which any transaction requests a prefix lock.
+const lockEscalationAttemptCount = 8
+
+// lockPlan is the prefix lock that the next attempt of Transact requests with its turn.
+type lockPlan struct {
+	prefixes []string
+	hold     time.Duration
+}
+
+// planPrefixLock updates t.lock after a conflict of tx. A turn alone blocks only the writers of one folder or key.
+func (t *transaction) planPrefixLock(tx *Tx) {
+	if t.attemptDuration > turn.MaxLockHold {
+		// The lock would delay the other writers, and expire before the commit.
+		t.lock = lockPlan{}
+		return
+	}
+	isEscalated := t.attemptCount >= lockEscalationAttemptCount
+	prefixes := append(tx.listRecursiveSources(), t.lock.prefixes...)
+	for _, scan := range tx.reads.scans {
+		if isEscalated || scan.isRecursive && t.attemptCount > immediateRetryCount {
+			prefixes = append(prefixes, scan.prefix)
+		}
+	}
+	if key := tx.decision.ConflictKey; key != "" && (isEscalated || len(prefixes) > 0) {
+		prefixes = append(prefixes, key)
+	}
+	if len(prefixes) > 0 {
+		slices.Sort(prefixes)
+		// A longer hold has priority over the locks of other transactions.
+		hold := max(2*t.attemptDuration, t.lock.hold, turn.LockLease) + defaultTurnHold
+		t.lock = lockPlan{prefixes: slices.Compact(prefixes), hold: min(hold, turn.MaxLockHold)}
+	}
+}
+
+func (t *Tx) listRecursiveSources() (prefixes []string) {
+	for index := range t.writes {
+		if t.writes[index].isRecursive {
+			prefixes = append(prefixes, t.writes[index].key)
+		}
+	}
+	return prefixes
+}
+
+// lockRecursiveSources takes the snapshot under a prefix lock, if t has none yet and will not be retried.
+func (t *Tx) lockRecursiveSources(ctx context.Context) error {
+	prefixes, s := t.listRecursiveSources(), &t.session
+	if t.canRetry || s.version != 0 || len(prefixes) == 0 {
+		return nil
+	}
+	options := routing.Options{Gateway: s.client.router.PickCommitGateway(s.gateway), HedgeDelay: routing.TransferHedgeDelay}
+	request := &quirev1.TakeTurnRequest{Prefixes: prefixes, HoldMs: uint32(turn.LockLease.Milliseconds())}
+	response, err := sendRequest(ctx, s.client, &options, api.TakeTurn.Call, request)
+	if err == nil {
+		s.gateway, s.turn.ticket, s.version, s.isVerified = options.Gateway, response.Ticket, response.Snapshot, response.Snapshot != 0
+	}
+	return err
+}
