@@ -8,32 +8,27 @@ const (
 	filterBlockBytes = 64
 )
 
-// filter is a blocked Bloom filter with a false positive rate near 0.1%. Keys are uniform hashes
-// already. Its length is a multiple of filterBlockBytes.
-type filter []byte
+// filterBlock is a part of a blocked Bloom filter with a false positive rate near 0.1%. Keys are uniform hashes already.
+type filterBlock [filterBlockBytes]byte
 
-func newFilter(keyCount uint64) filter {
+func computeFilterBytes(keyCount uint64) uint64 {
 	const blockBits = 8 * filterBlockBytes
-	return make(filter, (keyCount*filterBitsPerKey+blockBits-1)/blockBits*filterBlockBytes)
+	return (keyCount*filterBitsPerKey + blockBits - 1) / blockBits * filterBlockBytes
 }
 
-func (f filter) getBlock(key Key) *[filterBlockBytes]byte {
-	index, _ := bits.Mul64(key.high, uint64(len(f)/filterBlockBytes))
-	return (*[filterBlockBytes]byte)(f[index*filterBlockBytes:])
+// getFilterOffset returns the offset of the block of key in a filter of filterBytes. It ascends with the chosen ids.
+func getFilterOffset(key Key, filterBytes uint64) uint64 {
+	index, _ := bits.Mul64(key.high, filterBytes/filterBlockBytes)
+	return index * filterBlockBytes
 }
 
-func (f filter) add(key Key) {
-	block := f.getBlock(key)
+func (block *filterBlock) add(key Key) {
 	for offset, hash := uint64(0), key.low; offset < filterBlockBytes; offset, hash = offset+8, hash>>6 {
 		block[offset+hash>>3&7] |= 1 << (hash & 7)
 	}
 }
 
-func (f filter) mayContain(key Key) bool {
-	if len(f) == 0 {
-		return false
-	}
-	block := f.getBlock(key)
+func (block *filterBlock) mayContain(key Key) bool {
 	for offset, hash := uint64(0), key.low; offset < filterBlockBytes; offset, hash = offset+8, hash>>6 {
 		if block[offset+hash>>3&7]&(1<<(hash&7)) == 0 {
 			return false

@@ -64,7 +64,7 @@ func (s *Store) Flush(ctx context.Context, table *Table, floors Floors, commit f
 
 func (s *Store) writeTable(table *Table) (*run, error) {
 	info := &certifierpb.OutcomeRun{MinVersion: table.minVersion, MaxVersion: table.maxVersion}
-	return s.writeRun(info, table.chosenIDCount, func(writer *runWriter) error {
+	return s.writeRun(info, func(writer *runWriter) error {
 		for _, it := range table.getSortedItems() {
 			writer.add(it)
 		}
@@ -92,17 +92,15 @@ func needsMerge(runs []*run) bool {
 func (s *Store) mergeRuns(ctx context.Context, inputs []*run, floors Floors) (*run, error) {
 	oldest, newest := inputs[0].info, inputs[len(inputs)-1].info
 	info := &certifierpb.OutcomeRun{Level: newest.Level + 1, MinVersion: oldest.MinVersion, MaxVersion: newest.MaxVersion}
-	var chosenIDCount uint64
 	var cursors []*runCursor
 	for _, input := range slices.Backward(inputs) {
-		chosenIDCount += input.info.ChosenIdCount
-		if cursor := (&runCursor{run: input, blocks: input.blocks}); cursor.advance() {
+		if cursor := input.seekBlock(Key{}); cursor.advance() {
 			cursors = append(cursors, cursor)
 		} else if cursor.err != nil {
 			return nil, cursor.err
 		}
 	}
-	return s.writeRun(info, chosenIDCount, func(writer *runWriter) error {
+	return s.writeRun(info, func(writer *runWriter) error {
 		var previous Key
 		for len(cursors) > 0 && ctx.Err() == nil {
 			index := findSmallestCursor(cursors)

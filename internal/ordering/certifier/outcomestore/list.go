@@ -3,7 +3,6 @@ package outcomestore
 import (
 	"encoding/binary"
 	"slices"
-	"sort"
 )
 
 // Entry is the decision of a chosen id.
@@ -70,8 +69,7 @@ func (s *Store) selectFromRuns(start Key, isSelected func(item) bool, limit int)
 	}
 	var cursors []*runCursor
 	for _, r := range s.runs {
-		end := sort.Search(len(r.blocks), func(index int) bool { return compareKeys(r.blocks[index].firstKey, start) > 0 })
-		if cursor := (&runCursor{run: r, blocks: r.blocks[max(end-1, 0):]}); r.info.ChosenIdCount > 0 && cursor.advance() {
+		if cursor := r.seekBlock(start); r.info.ChosenIdCount > 0 && cursor.advance() {
 			cursors = append(cursors, cursor)
 		} else if cursor.err != nil {
 			return nil, cursor.err

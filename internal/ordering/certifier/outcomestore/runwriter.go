@@ -25,24 +25,25 @@ type runWriter struct {
 	block, index     []byte
 	blockCount       uint64
 	previousSnapshot uint64
-	filter           filter
+	// sectionChecksum covers the bytes since the last finishSection.
+	sectionChecksum uint32
 }
 
 // writeRun creates, syncs and opens a run of the items that produce adds. The caller sets the level
 // and the version bounds of info. The file of a failed call stays until the next Open.
-func (s *Store) writeRun(info *certifierpb.OutcomeRun, maxChosenIDCount uint64, produce func(*runWriter) error) (*run, error) {
+func (s *Store) writeRun(info *certifierpb.OutcomeRun, produce func(*runWriter) error) (*run, error) {
 	info.FileNumber = s.allocateFileNumber()
 	err := s.createFile(info.FileNumber, func(file vfs.File) error {
-		writer := &runWriter{info: info, output: bufio.NewWriterSize(file, writeBufferBytes), filter: newFilter(maxChosenIDCount)}
+		writer := &runWriter{info: info, output: bufio.NewWriterSize(file, writeBufferBytes)}
 		if err := produce(writer); err != nil {
 			return err
 		}
-		return writer.finish()
+		return writer.finish(s.fileSystem, s.getPath(info.FileNumber))
 	})
 	if err != nil {
 		return nil, err
 	}
-	return openRun(s.fileSystem, s.getPath(info.FileNumber), info)
+	return s.openRun(info)
 }
 
 func (s *Store) createFile(fileNumber uint64, write func(vfs.File) error) error {
@@ -72,7 +73,6 @@ func (w *runWriter) add(it item) {
 	w.info.OutcomeCount++
 	if it.key.isChosen() {
 		w.info.ChosenIdCount++
-		w.filter.add(it.key)
 	} else if w.info.MaxSnapshot = it.key.snapshot; w.info.MinSnapshot == 0 {
 		w.info.MinSnapshot = it.key.snapshot
 	}
@@ -84,23 +84,59 @@ func (w *runWriter) add(it item) {
 func (w *runWriter) finishBlock() {
 	w.index = binary.AppendUvarint(w.index, uint64(len(w.block)+checksumBytes))
 	w.blockCount++
-	w.writeSection(w.block)
+	w.writeBytes(w.block)
+	w.finishSection()
 	w.block = w.block[:0]
 }
 
-func (w *runWriter) writeSection(section []byte) {
-	section = binary.LittleEndian.AppendUint32(section, codec.ComputeChecksum(section))
-	w.info.FileBytes += uint64(len(section))
-	w.info.FileChecksum = codec.UpdateChecksum(w.info.FileChecksum, section)
-	_, _ = w.output.Write(section) // Flush reports the error.
+func (w *runWriter) writeBytes(content []byte) {
+	w.info.FileBytes += uint64(len(content))
+	w.info.FileChecksum = codec.UpdateChecksum(w.info.FileChecksum, content)
+	w.sectionChecksum = codec.UpdateChecksum(w.sectionChecksum, content)
+	_, _ = w.output.Write(content) // Flush reports the error.
 }
 
-func (w *runWriter) finish() error {
+func (w *runWriter) finishSection() {
+	w.writeBytes(binary.LittleEndian.AppendUint32(nil, w.sectionChecksum))
+	w.sectionChecksum = 0
+}
+
+// finish writes the metadata. path names the file of output.
+func (w *runWriter) finish(fileSystem vfs.FS, path string) error {
 	if len(w.block) > 0 {
 		w.finishBlock()
 	}
 	w.info.MetadataOffset = w.info.FileBytes
-	metadata := append(binary.AppendUvarint([]byte{runFormatVersion}, w.blockCount), w.index...)
-	w.writeSection(codec.AppendBytes(metadata, w.filter))
+	filterBytes := computeFilterBytes(w.info.ChosenIdCount)
+	w.writeBytes(binary.AppendUvarint([]byte{runFormatVersion}, w.blockCount))
+	w.writeBytes(w.index)
+	w.writeBytes(binary.AppendUvarint(nil, filterBytes))
+	if filterBytes > 0 {
+		if err := w.writeFilter(fileSystem, path, filterBytes); err != nil {
+			return err
+		}
+	}
+	w.finishSection()
 	return w.output.Flush()
+}
+
+// writeFilter reads the chosen ids back from the file at path, so that one block of the filter is in memory at a time.
+func (w *runWriter) writeFilter(fileSystem vfs.FS, path string, filterBytes uint64) error {
+	if err := w.output.Flush(); err != nil {
+		return err
+	}
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	cursor := runCursor{run: &run{info: w.info, path: path, file: file}, handles: codec.NewReader(w.index)}
+	var block filterBlock
+	for offset, hasItem := uint64(0), cursor.advance(); offset < filterBytes; offset += filterBlockBytes {
+		clear(block[:])
+		for ; hasItem && cursor.item.key.isChosen() && getFilterOffset(cursor.item.key, filterBytes) == offset; hasItem = cursor.advance() {
+			block.add(cursor.item.key)
+		}
+		w.writeBytes(block[:])
+	}
+	return errors.Join(cursor.err, file.Close())
 }

@@ -46,6 +46,7 @@ type Store struct {
 	// runs are in decision order.
 	runs     []*run
 	isClosed bool
+	pages    pageCache
 }
 
 // HasRunFiles reports whether directory holds a run.
@@ -61,7 +62,7 @@ func isRunFile(name string) bool { return strings.HasSuffix(name, runFileSuffix)
 func Open(fileSystem vfs.FS, directory string, infos []*certifierpb.OutcomeRun, floors Floors) (*Store, error) {
 	s := &Store{fileSystem: fileSystem, directory: directory}
 	for _, info := range infos {
-		r, err := openRun(fileSystem, s.getPath(info.FileNumber), info)
+		r, err := s.openRun(info)
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
@@ -186,10 +187,8 @@ func (s *Store) findInRuns(key Key) (Value, bool, error) {
 		return Value{}, false, ErrClosed
 	}
 	for _, r := range slices.Backward(s.runs) {
-		if r.mayContain(key) {
-			if value, isFound, err := r.findValue(key); isFound || err != nil {
-				return value, isFound, err
-			}
+		if value, isFound, err := r.findValue(key); isFound || err != nil {
+			return value, isFound, err
 		}
 	}
 	return Value{}, false, nil

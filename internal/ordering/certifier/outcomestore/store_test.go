@@ -159,16 +159,16 @@ func FuzzReadRun(f *testing.F) {
 	f.Fuzz(func(t *testing.T, block, metadata []byte) {
 		s := newTestStore(t)
 		content := binary.LittleEndian.AppendUint32(append([]byte{}, block...), codec.ComputeChecksum(block))
-		info := &certifierpb.OutcomeRun{MetadataOffset: uint64(len(content))}
+		info := &certifierpb.OutcomeRun{FileNumber: 1, MaxSnapshot: 6, MetadataOffset: uint64(len(content))}
 		content = binary.LittleEndian.AppendUint32(append(content, metadata...), codec.ComputeChecksum(metadata))
 		info.FileBytes = uint64(len(content))
 		s.requireNoError(s.createFile(1, func(file vfs.File) error {
 			_, err := file.Write(content)
 			return err
 		}))
-		if r, err := openRun(s.fileSystem, s.getPath(1), info); err == nil {
+		if r, err := s.openRun(info); err == nil {
 			defer r.file.Close()
-			r.mayContain(s.generateKey(true))
+			_, _, _ = r.findValue(s.generateKey(true))
 			_, _, _ = r.findValue(Key{snapshot: 6})
 		}
 	})

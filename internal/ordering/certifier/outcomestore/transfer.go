@@ -116,5 +116,5 @@ func (s *Store) receiveRun(source io.Reader, remoteInfo *certifierpb.OutcomeRun)
 	}); err != nil {
 		return nil, err
 	}
-	return openRun(s.fileSystem, s.getPath(info.FileNumber), info)
+	return s.openRun(info)
 }
