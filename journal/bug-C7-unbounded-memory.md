@@ -1,11 +1,29 @@
-# Peer frames, chosen ids and a peer's large commits are outside the memory budget
+# Peer frames and chosen ids were outside the memory budget
 
-**Found by** a model-made reading of the code. **Open.** No test has ended a process in these ways. See [bug-C7-index-memory.md](bug-C7-index-memory.md) for the index.
+**Found by** a model-made reading of the code, and shown by unit tests. See [bug-C7-index-memory.md](bug-C7-index-memory.md) for the index.
 
-| How it shows | Cause | The fix to try | Test |
-|---|---|---|---|
-| Eight peer connections each begin a frame of 96 MiB, and a node with a budget of 512 MiB has a heap of 770 MiB | Peers are trusted, so their requests are allocated without admission | Admit the bulk lane's frames, from a budget that no client call can hold | `TestKnownIssuePeerFramesExceedTheMemoryOfANode` |
-| A voter's heap grows by 2.2 MB for each million chosen ids, for ever | Their decisions never expire, and each run's filter and block index stay in memory | Read the filters of old runs through a bounded cache | `TestKnownIssueMemoryGrowsWithEveryChosenID` |
+## Peer frames
 
-A gateway admits a commit by its own memory, so a much smaller voter or replica may lack the memory to apply a maximal one. This was not reproduced and has no test,
-since simulated nodes share one heap. The fix to try is to admit by the smallest budget among the members.
+Eight peer connections each began a frame of 96 MiB, and a node with 512 MiB had a heap of 770 MiB. Peers are trusted, so their requests were allocated without admission.
+
+**Fix.** Each lane but Raft's has a budget, which a request of over 64 KiB holds from its header until its handler returns. The excess is discarded and refused. Waiting was rejected:
+it delays the connection's small calls, and two nodes could wait for each other. One budget for all lanes was rejected, since a stalled bulk transfer would then refuse commits.
+
+**Cost.** A peer that stalls within a large frame holds its share for up to 30 s.
+
+**Tests.** `TestPeerFramesStayWithinTheMemoryOfANode` failed before. See also `TestPeerBudgetRefusesOnlyTheExcess`.
+
+## Chosen ids
+
+A voter's heap grew by 2.2 MB for each million chosen ids, since each run's filter and block index stayed in memory. A merge also built its whole filter there.
+
+**Fix.** Metadata of over 256 KiB is read in pages, through a cache of 32 MiB. The file format is unchanged: opening a run verifies its one checksum, and computes those of the pages.
+The writer produces the filter block by block, from the ids that it has written.
+
+**Cost.** The table of pages takes about 20 KB for each million ids. Beyond about 16 million ids, a lookup may read 4 KiB of each large run. This was not timed.
+
+**Tests.** `TestFlushedChosenIDsLeaveMemory` failed before. See also `TestPagedMetadataFindsEveryIDAndDetectsDamage`.
+
+## Summaries of deep keys
+
+`recency.SummarizeEntry` has no depth bound of its own. By reading, it needs none: its caller passes at most 2 MiB of keys, from entries of at most 1 MiB, and a folder takes at least a byte.

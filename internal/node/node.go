@@ -115,7 +115,9 @@ func (n *Node) openDirectoryAndServe() error {
 			return err
 		}
 	}
+	memoryBytes := cmp.Or(config.MemoryBytes, heapsize.GetMemoryLimit())
 	n.peerServer = transport.NewServer(config.Logger)
+	n.peerServer.SetPeerMemory(memoryBytes)
 	n.member, err = membership.Open(membership.Config{
 		FS: config.FS, Directory: config.DataDirectory, Seeds: config.Seeds, Server: n.peerServer, Pool: n.newPool(), Logger: config.Logger,
 		Node:          &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role},
@@ -131,7 +133,7 @@ func (n *Node) openDirectoryAndServe() error {
 		config.Logger.Info("the data directory is empty; waiting for cluster init or for a seed", "address", config.AdvertiseAddress, "seeds", config.Seeds)
 	}
 	n.public = publicapi.NewServer(publicapi.Config{
-		Logger: config.Logger, Metrics: n.registry, MemoryBytes: cmp.Or(config.MemoryBytes, heapsize.GetMemoryLimit()), InitCluster: n.member.InitCluster,
+		Logger: config.Logger, Metrics: n.registry, MemoryBytes: memoryBytes, InitCluster: n.member.InitCluster,
 	})
 	n.peerServer.SetResponseAdmission(n.public.AdmitPeerCall)
 	n.stopServing = n.serveHTTP(serverTLS)

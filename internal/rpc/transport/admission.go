@@ -52,7 +52,7 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) WithResponse
 
 // admitCall reads and dispatches the request of header, or discards and refuses it. It returns an
 // error only if the connection must close.
-func (c *serverConnection) admitCall(oneWayContext context.Context, reader *frameReader, header receivedHeader) error {
+func (c *serverConnection) admitCall(oneWayContext context.Context, reader *frameReader, header receivedHeader, admit AdmitFunc) error {
 	isOneWay, parent := header.kind == kindOneWay, c.valueContext
 	if isOneWay {
 		parent = oneWayContext
@@ -71,7 +71,7 @@ func (c *serverConnection) admitCall(oneWayContext context.Context, reader *fram
 	var admitted AdmittedCall
 	handler, err := c.server.findRegistration(header.methodID)
 	if err == nil {
-		admitted, err = c.server.admit(ctx, handler.name, header.payloadBytes)
+		admitted, err = admit(ctx, handler.name, header.payloadBytes)
 	}
 	if err != nil {
 		cancel()
@@ -104,13 +104,15 @@ func (c *serverConnection) dispatchAdmittedOneWay(admitted AdmittedCall, cancel 
 		cancel()
 		admitted.Release()
 	}
-	err := c.workers.submit(task{requestBytes: len(payload), run: func() {
+	run := func() {
 		defer finish()
 		if admitted.AdmitDecoding(payload) == nil {
 			_, _ = handler.decodeAndInvoke(admitted, payload)
 		}
-	}})
-	if err != nil {
+	}
+	if handler.isInOrder {
+		run()
+	} else if c.workers.submit(task{requestBytes: len(payload), run: run}) != nil {
 		finish()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
 // Server is an http.Handler that upgrades requests to framed connections and serves registered
@@ -24,6 +25,8 @@ type Server struct {
 	admit  AdmitFunc // nil if callers are trusted
 	// admitResponse may be nil.
 	admitResponse func(ctx context.Context, methodName string) AdmittedCall
+	// peerBudgets is nil for the lanes without one.
+	peerBudgets [laneCount]*admission.Queue
 	// ctx ends when the server closes.
 	ctx       context.Context
 	cancel    context.CancelFunc

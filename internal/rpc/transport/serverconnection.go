@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
 const (
@@ -28,6 +29,8 @@ type serverConnection struct {
 	workers  *workerPool
 	expected identity
 	queue    *sendQueue
+	// peerBudget may be nil.
+	peerBudget *admission.Queue
 	// valueContext never ends, so that deriving a call's context from it takes no shared lock.
 	valueContext context.Context
 	// longPollCount is the number of calls that startLongPoll runs.
@@ -53,6 +56,7 @@ func newServerConnection(valueContext context.Context, server *Server, socket ne
 		server:       server,
 		socket:       socket,
 		workers:      &server.workers[lane],
+		peerBudget:   server.peerBudgets[lane],
 		expected:     expected,
 		queue:        newSendQueue(maxQueuedResponseBytes, lane),
 		valueContext: valueContext,
@@ -100,8 +104,8 @@ func (c *serverConnection) readRequests(source io.Reader) error {
 		if err != nil {
 			return err
 		}
-		if c.server.admit != nil && (header.kind == kindRequest || header.kind == kindOneWay || header.payloadBytes > 0) {
-			if err := c.admitCall(oneWayContext, reader, header); err != nil {
+		if admit := c.selectAdmission(header); admit != nil {
+			if err := c.admitCall(oneWayContext, reader, header, admit); err != nil {
 				return err
 			}
 			continue
@@ -197,6 +201,7 @@ func (c *serverConnection) runCall(ctx context.Context, handler *registration, c
 	var response Message
 	var err error
 	if handler.hasResponseAdmission && c.server.admitResponse != nil {
+		defer releaseAdmission(ctx)
 		ctx = c.server.admitResponse(ctx, handler.name)
 	}
 	admitted, _ := ctx.(AdmittedCall)

@@ -6,15 +6,10 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime"
-	"testing"
-	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
-	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -43,23 +38,4 @@ func encodeRequestHeader(methodName string, callID, payloadBytes int, payloadChe
 	header = binary.LittleEndian.AppendUint64(header, uint64(callID)<<8|kindRequest)
 	header = binary.LittleEndian.AppendUint32(header, codec.ComputeChecksum([]byte(methodName)))
 	return binary.LittleEndian.AppendUint32(header, codec.ComputeChecksum(header))
-}
-
-// No payload is sent, so the allocated pages do not become resident.
-func TestKnownIssuePeerFramesExceedTheMemoryOfANode(t *testing.T) {
-	knownissue.ExpectFailure(t, "peer frames hold")
-	const memoryBytes, frameCount = 512 << 20, 8
-	runCluster(t, newSingleNodeOptions(memoryBytes), func(t *testing.T, f *fixture) {
-		for range frameCount {
-			connection := f.openFramedConnection(transport.PeerPath, quire.Token{}, transport.LaneBulk)
-			_, err := connection.Write(encodeRequestHeader(api.Commit.GetName(), 1, transport.MaxMessageBytes, 0))
-			f.requireNoError(err)
-		}
-		time.Sleep(100 * time.Millisecond)
-		var statistics runtime.MemStats
-		runtime.GC()
-		if runtime.ReadMemStats(&statistics); statistics.HeapAlloc > memoryBytes {
-			t.Fatalf("%d peer frames hold %d heap bytes, expected at most MemoryBytes = %d", frameCount, statistics.HeapAlloc, memoryBytes)
-		}
-	})
 }
