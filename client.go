@@ -60,6 +60,7 @@ type Client struct {
 	versions     versionTracker
 	transactions admission.Queue
 	renewalSlots chan struct{}
+	unresolved   unresolvedCommits
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
 	recoveryGateway atomic.Pointer[routing.Gateway]
 }

@@ -48,6 +48,9 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	if err := validateWriteCount(t.writes); err != nil {
 		return err
 	}
+	if err := t.session.client.resolveEarlierCommits(ctx, t.writes); err != nil {
+		return err
+	}
 	if uploadErr := t.uploadLargeBodies(ctx); uploadErr != nil {
 		if err := t.omitBodiesIfDecided(ctx, uploadErr); err != nil {
 			return err

@@ -58,9 +58,9 @@ func WithSHA256(digest [sha256.Size]byte) PutOption {
 	return func(options *putOptions) { options.expectedSHA256 = digest[:] }
 }
 
-// WithKeyDependency aborts the attempt if the key is written after its snapshot, so that a request that
-// arrives late replaces no newer object. Unlike Tx.DependOnKey, it does not make the body a manifest,
-// which is stored inline.
+// WithKeyDependency aborts the attempt if the key is written after its snapshot, or a folder above it is
+// deleted or moved, so that a request that arrives late undoes no newer write. Unlike Tx.DependOnKey, it
+// does not make the body a manifest, which is stored inline.
 func WithKeyDependency() PutOption {
 	return func(options *putOptions) { options.dependsOnKey = true }
 }

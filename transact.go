@@ -160,6 +160,9 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	}
 
 	failure := convertError(err)
+	if t.ids == nil && failure.Code == CodeOutcomeUnknown {
+		t.client.unresolved.addCommit(tx)
+	}
 	isRetryable = errors.Is(err, ErrConflict) || errors.Is(err, ErrSnapshotTooOld)
 	if next := tx.decision.GetNextSnapshot(); next > tx.session.version {
 		t.nextSnapshot = next

@@ -155,6 +155,13 @@ func (t *Tx) DependOnKey(key string) {
 	}
 }
 
+// DependOnDestination is WithKeyDependency for key, which a put, move or copy of the transaction writes.
+func (t *Tx) DependOnDestination(key string) {
+	if t.acceptOperation(keyspace.ValidateKey(key)) {
+		t.reads.addKeyRange(key)
+	}
+}
+
 // DependOnPrefix aborts the transaction if any key under prefix is written after its snapshot.
 func (t *Tx) DependOnPrefix(prefix string) {
 	if t.acceptOperation(keyspace.ValidatePrefix(prefix)) {

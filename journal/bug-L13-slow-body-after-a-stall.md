@@ -14,14 +14,31 @@ The S3 gateway checks in the background, because a watch waits 2 s. A longer rec
 The reproduction scripts `slow-link-clears-stall-of-abandoned-put`, `long-paced-put-always-gets-503` (with a retention of 20 s) and
 `older-write-refuses-paused-put` pass, in one run each.
 
-## What stays open
+## Recursive deletes
 
-- A stalled put of a new key commits after a recursive delete of its prefix, since the journal has no change for an absent key.
-  See `TestKnownIssueStalledPutOfANewKeyAfterARecursiveDelete`. A delete of the key itself refuses the put.
-- A stalled write may get 503 for a write through another gateway about a second or less before its arrival, which its own gateway did not know yet.
-  See `TestKnownIssueStalledPutImmediatelyAfterAWriteThroughAnotherGateway`. Send it again.
+A stalled put of a new key committed after a recursive delete of its prefix, since that writes only the keys that exist.
+A recursive delete or move now also deletes two hidden keys that never exist (`keyspace/tombstone.go`). One names the prefix, and the check of
+the journal reads it. The other names its folder, and a write that depends on its key as a range of one key also depends on those of all folders above it.
+So a commit that is delayed after its check aborts too, as does one of `put`, `import`, `cp`, `mv` or `txn`.
+
+Rejected: deleting the prefix itself as a key, which watches would show; write ranges in the certifier, which change its history and the record;
+and giving every read of an absent key these dependencies, which would enlarge each folder transaction's record.
+
+A token whose prefix ends inside a name writes no tombstone for the folder around it, since that would abort other tenants' writes. Its delete of
+a partial name refuses a stalled put, but not a commit that is already in flight.
+
+Tests: `TestStalledPutOfANewKeyUndoesNoRecursiveDelete`, `TestOnlyARemovalOfItsOwnPrefixRefusesALateWrite` and
+`TestStalledPutIsRefusedOnlyForAWriteAfterItsArrival`.
+
+## A write just before the arrival
+
+A stalled put got 503 for an earlier write through another gateway, which its own did not know yet. A node now reads the version
+before the body. The S3 gateway reads it within 50 ms of a header's arrival, once for all requests.
+Tests: `TestStalledPutReplacesAnEarlierWriteThroughAnotherGateway`, and the last one above.
 
 ## Cost
 
 An upload that has stalled once gets 503 if its key is written at any later time before its commit. It reads the journal every 5 s,
 which may be too rare for a retention below 20 s. An idle S3 gateway makes one read a second.
+An HTTP put takes one more read round, and a guarded write has one more read key for each folder above it.
+A stalled write also needs the journal of the last shard, which holds the tombstones.

@@ -35,7 +35,9 @@ run in which the caller sent the request, timed out and wrote again, and another
 The gateway gets the same bytes at the same times, and must commit in the second. HTTP requests have no date, and that of S3 may be 15 minutes off.
 
 **Blind native writes can commit late.** A gateway cannot tell those two runs apart either, but their callers can: resolving the id
-aborts a transaction that has not committed.
+aborts a transaction that has not committed. The Go client does that by itself before it next writes one of the keys
+(`TestPutWithAnUnknownOutcomeIsResolvedBeforeANewerWriteOfItsKey`). Making each `Put` depend on its key was rejected, since concurrent puts would
+abort each other. A `quire txn` without an id, a snapshot or reads depends on the first 1,000 keys that it writes.
 
 [A third test](bug-L13-slow-body-after-a-stall.md) showed that a stall must never end, and removed the limit of the retention below.
 

@@ -70,6 +70,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if err := reads.expandListings(ctx, p.shards, p.snapshot, p.chargeBytes); err != nil {
 		return nil, err
 	}
+	p.dependOnTombstones()
 	timer.stop()
 
 	written := slices.DeleteFunc(p.states, func(state keyState) bool { return !state.isWritten })
@@ -78,12 +79,13 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if readCount := len(record.ReadKeys) + 2*len(record.ReadRanges); readCount > keyspace.MaxReadCount {
 		return nil, newReadLimitError(readCount)
 	}
+	if err := checkSpace(g.config.View.GetState(), written); err != nil {
+		return nil, err
+	}
+	written = addTombstones(ctx, written, writes)
 	record.WriteKeys = make([]string, 0, len(written))
 	for _, state := range written {
 		record.WriteKeys = append(record.WriteKeys, state.key)
-	}
-	if err := checkSpace(g.config.View.GetState(), written); err != nil {
-		return nil, err
 	}
 	if err := g.placeBodies(ctx, attempt, written, clientReadKeys); err != nil {
 		return nil, err

@@ -3,9 +3,13 @@ package publicapi
 import (
 	"cmp"
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -33,24 +37,55 @@ func (o *objectServer) chooseSnapshot(ctx context.Context, write *objectWrite, f
 	return freshSnapshot, o.checkJournal(ctx, write, freshSnapshot)
 }
 
+// observeFreshVersion lets write replace every commit that was acknowledged before its arrival, also if it stalls later.
+func (o *objectServer) observeFreshVersion(ctx context.Context, write *objectWrite) {
+	ctx, cancel := context.WithTimeout(ctx, latewrite.DefaultStallThreshold)
+	defer cancel()
+	if response, err := o.read(ctx, &quirev1.ReadRequest{}); err == nil {
+		write.guard.ObserveVersion(response.Snapshot)
+	}
+}
+
 // checkJournal returns Unavailable unless the key of write is unchanged from its known version through snapshot.
 // The change journal has deletes too, and outlasts the conflict window.
 func (o *objectServer) checkJournal(ctx context.Context, write *objectWrite, snapshot uint64) error {
-	guard := write.guard
+	backend, err := o.getBackend()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	for guard.GetKnownVersion() < snapshot {
-		response, err := callWithRetry(ctx, o.watch, &quirev1.WatchRequest{Prefix: write.key, After: guard.GetKnownVersion(), MaxWaitMs: journalWaitMs})
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because the check for a newer one failed; send it again (%v)", write.key, err)
-		}
-		for _, transaction := range response.Transactions {
-			// The key precedes all others that have it as their prefix.
-			if len(transaction.Changes) > 0 && transaction.Changes[0].Key == write.key {
-				return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because version %d overtook it; send it again", write.key, transaction.Version)
+	for _, prefix := range []string{write.key, keyspace.PrefixTombstonePrefix} {
+		for after := write.guard.GetKnownVersion(); after < snapshot; {
+			// The tombstones are outside the prefix of the caller's token.
+			response, err := callWithRetry(ctx, backend.Watch, &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: journalWaitMs})
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because the check for a newer one failed; send it again (%v)", write.key, err)
 			}
+			for _, transaction := range response.Transactions {
+				if slices.ContainsFunc(transaction.Changes, func(change *quirev1.Change) bool { return keyspace.IsAffectedByChange(write.key, change.Key) }) {
+					return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because version %d overtook it; send it again", write.key, transaction.Version)
+				}
+			}
+			after = response.Through
 		}
-		guard.ConfirmVersion(response.Through)
 	}
+	write.guard.ConfirmVersion(snapshot)
 	return nil
+}
+
+// commitRequest is the public Commit. A conflict on a tombstone names the range of the request that it stands for.
+func (b *Backend) commitRequest(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
+	response, err := b.commitAndRecordOwner(ctx, request)
+	folder, isTombstone := strings.CutPrefix(response.GetConflictKey()+string(response.GetConflictRange().GetStart()), keyspace.FolderTombstonePrefix)
+	if !isTombstone {
+		return response, err
+	}
+	for _, read := range request.Reads {
+		if key := string(read.GetRange().GetStart()); strings.HasPrefix(key, folder) && string(read.GetRange().GetEnd()) == keyspace.GetSuccessor(key) {
+			response.ConflictKey, response.ConflictRange, response.Contention = "", read.GetRange(), nil
+			break
+		}
+	}
+	return response, err
 }

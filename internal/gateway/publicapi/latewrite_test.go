@@ -164,8 +164,7 @@ func TestSlowPutAfterAStallIsRefusedOnlyForANewerWrite(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStalledPutOfANewKeyAfterARecursiveDelete(t *testing.T) {
-	knownissue.ExpectFailure(t, "the status is 200")
+func TestStalledPutOfANewKeyUndoesNoRecursiveDelete(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		f.putText("acme/directory/sibling", "text")
 		if status := f.putWithPause("acme/directory/a", func() {
@@ -178,8 +177,7 @@ func TestKnownIssueStalledPutOfANewKeyAfterARecursiveDelete(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStalledPutImmediatelyAfterAWriteThroughAnotherGateway(t *testing.T) {
-	knownissue.ExpectFailure(t, "the status is 503")
+func TestStalledPutReplacesAnEarlierWriteThroughAnotherGateway(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 5}, func(f *fixture) {
 		f.cluster.WaitUntilHealthy(time.Minute)
 		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
@@ -196,6 +194,46 @@ func TestKnownIssueStalledPutImmediatelyAfterAWriteThroughAnotherGateway(t *test
 			request.URL.Host = f.cluster.GetAddress(index)
 			if status := f.sendRequest(request).status; status != http.StatusOK {
 				f.Errorf("node %d: the status is %d, expected 200", index, status)
+			}
+		}
+	})
+}
+
+func TestOnlyARemovalOfItsOwnPrefixRefusesALateWrite(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const key = "acme/directory/a"
+		for name, test := range map[string]struct {
+			write     func(*quire.Tx)
+			isRefused bool
+		}{
+			"delete of an ancestor": {func(tx *quire.Tx) { tx.DeletePrefix("acme/") }, true},
+			"delete of the store":   {func(tx *quire.Tx) { tx.DeletePrefix("", quire.AllowWholeStore()) }, true},
+			"delete of a name":      {func(tx *quire.Tx) { tx.DeletePrefix("acme/dir", quire.AllowPartialName()) }, true},
+			"move":                  {func(tx *quire.Tx) { tx.MovePrefix("acme/directory/", "moved/") }, true},
+			"copy":                  {func(tx *quire.Tx) { tx.CopyPrefix("acme/directory/", "copied/") }, false},
+			"delete of a subfolder": {func(tx *quire.Tx) { tx.DeletePrefix("acme/directory/b/") }, false},
+			"longest prefix":        {func(tx *quire.Tx) { tx.DeletePrefix("x/" + strings.Repeat("é", 510) + "x/") }, false},
+		} {
+			_, err := f.root.DeletePrefix(f.Context(), "", quire.AllowWholeStore())
+			f.requireNoError(err)
+			f.putText("acme/directory/sibling", "text")
+			status := f.putWithPause(key, func() {
+				time.Sleep(2 * time.Second)
+				late := f.root.Begin()
+				late.Put("acme/directory/other", nil, quire.WithKeyDependency())
+				_, err := late.GetSnapshot(f.Context())
+				f.requireNoError(err)
+				newer := f.root.Begin()
+				test.write(newer)
+				_, err = newer.Commit(f.Context())
+				f.requireNoError(err)
+				_, err = late.Commit(f.Context())
+				if failure, _ := errors.AsType[*quire.Error](err); test.isRefused != (err != nil) || err != nil && (failure.ConflictRange == nil || failure.ConflictRange.Start != "acme/directory/other") {
+					f.Errorf("%s: the late commit returned %v, expected a conflict on its key: %v", name, err, test.isRefused)
+				}
+			})
+			if (status != http.StatusOK) != test.isRefused {
+				f.Errorf("%s: the status is %d, expected a refusal: %v", name, status, test.isRefused)
 			}
 		}
 	})

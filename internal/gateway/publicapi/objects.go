@@ -49,7 +49,6 @@ type objectServer struct {
 	commit        handlerFunc[quirev1.CommitRequest, quirev1.CommitResponse]
 	pinSnapshot   handlerFunc[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse]
 	unpinSnapshot handlerFunc[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse]
-	watch         handlerFunc[quirev1.WatchRequest, quirev1.WatchResponse]
 	takeTurn      handlerFunc[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse]
 	endTurn       handlerFunc[quirev1.EndTurnRequest, quirev1.EndTurnResponse]
 	getBackend    func() (*Backend, error)

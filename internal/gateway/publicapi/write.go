@@ -94,6 +94,7 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 			return err
 		}
 	}
+	o.observeFreshVersion(ctx, write)
 	body.reader = &latewrite.Reader{Guard: write.guard, Source: body.reader, GetVersion: o.getKnownVersion, CheckJournal: func() {
 		checkCtx, cancel := context.WithTimeout(ctx, periodicCheckTimeout)
 		defer cancel()
@@ -161,13 +162,15 @@ func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) 
 	return response.Snapshot, write.expected.checkWrite(write.key, current)
 }
 
-// buildDependency returns the dependency on the written key. That of an unconditional write is a range,
-// because the body of a key that was read is taken for a manifest and stored inline.
-func (w *objectWrite) buildDependency() *quirev1.ReadDependency {
+// buildDependencies returns a range of the written key, which also conflicts with a recursive delete. Only a
+// conditional write has read the key, whose body is then taken for a manifest and stored inline.
+func (w *objectWrite) buildDependencies() []*quirev1.ReadDependency {
+	keyRange := &quirev1.KeyRange{Start: []byte(w.key), End: []byte(keyspace.GetSuccessor(w.key))}
+	reads := []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Range{Range: keyRange}}}
 	if w.expected.isEmpty() {
-		return &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Range{Range: &quirev1.KeyRange{Start: []byte(w.key), End: []byte(keyspace.GetSuccessor(w.key))}}}
+		return reads
 	}
-	return &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Key{Key: w.key}}
+	return append(reads, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Key{Key: w.key}})
 }
 
 // commitWrite commits write if its conditions hold at the commit, and evaluates them again after a
@@ -178,7 +181,7 @@ func (o *objectServer) commitWrite(ctx context.Context, header http.Header, writ
 		return nil, err
 	}
 	defer func() { unlock(committed.GetVersion()) }()
-	reads := []*quirev1.ReadDependency{write.buildDependency()}
+	reads := write.buildDependencies()
 	var turnTicket uint64
 	defer func() {
 		if turnTicket != 0 {

@@ -46,7 +46,7 @@ func indexLargeRecord(encoded EncodedRecord, header *recordHeader, reader *codec
 		*reader = cursor.reader
 	}
 	itemCount := record.getWriteCount() + record.getItemCount(sectionReadKeys) + record.getItemCount(sectionRangeBounds)
-	if record.getWriteCount() > keyspace.MaxWriteCount || uint64(header.precheck.conflictNumber) > uint64(itemCount) {
+	if record.getWriteCount() > keyspace.MaxRecordWriteCount || uint64(header.precheck.conflictNumber) > uint64(itemCount) {
 		reader.Fail()
 	}
 	return record

@@ -122,7 +122,7 @@ func TestRecordLimits(t *testing.T) {
 	voter := newTestVoter(t, nil)
 	longestKey := strings.Repeat("k", keyspace.MaxKeyBytes)
 	var manyKeys []string
-	for index := range keyspace.MaxWriteCount + 1 {
+	for index := range keyspace.MaxRecordWriteCount + 1 {
 		manyKeys = append(manyKeys, fmt.Sprintf("%06d", index))
 	}
 	for index, testCase := range []struct {

@@ -64,7 +64,7 @@ func (d *decodedRecord) decodeWriteKeys(encoded EncodedRecord, reader *codec.Rea
 		head := reader.ReadUvarint()
 		literal, copied := encoded.readSuffix(reader, d.hasCopies)
 		key = d.appendKey(reader, key, head>>1, literal, copied)
-		if len(key) == 0 || len(key) > keyspace.MaxKeyBytes || len(d.writeKeys) == keyspace.MaxWriteCount {
+		if len(key) == 0 || len(key) > keyspace.MaxKeyBytes || len(d.writeKeys) == keyspace.MaxRecordWriteCount {
 			reader.Fail()
 			return
 		}

@@ -33,9 +33,12 @@ func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
 	smallDirectory, largeDirectory := t.TempDir(), t.TempDir()
 	requireNoError(t, os.WriteFile(filepath.Join(smallDirectory, "key"), []byte("small"), 0o666))
 	requireNoError(t, os.WriteFile(filepath.Join(largeDirectory, "key"), make([]byte, 1<<20+1), 0o666))
+	requestPath := filepath.Join(t.TempDir(), "request.json")
+	requireNoError(t, os.WriteFile(requestPath, []byte(`{"writes": [{"op": "delete", "key": "target/key"}]}`), 0o666))
 
 	for _, args := range [][]string{
 		{"rm", "target/key"},
+		{"txn", requestPath},
 		{"rm", "--recursive", "target"},
 		{"put", "target/key", "-"},
 		{"import", smallDirectory, "target"},

@@ -55,9 +55,7 @@ goes to the same relative path under TO, all in one transaction.`,
 			options = append(options, quire.Overwrite())
 		}
 		result, err := client.Transact(ctx, func(tx *quire.Tx) (err error) {
-			if *canOverwrite {
-				err = dependOnDestinations(ctx, client, tx, from, to, *isRecursive)
-			}
+			err = dependOnDestinations(ctx, client, tx, from, to, *isRecursive)
 			transfer(tx, from, to, options...)
 			return err
 		})
@@ -74,10 +72,10 @@ goes to the same relative path under TO, all in one transaction.`,
 	return command
 }
 
-// dependOnDestinations keeps a request that arrives after the command has failed from replacing newer objects.
+// dependOnDestinations keeps a request that arrives after the command has failed from undoing newer writes.
 func dependOnDestinations(ctx context.Context, client *quire.Client, tx *quire.Tx, from, to string, isRecursive bool) error {
 	if !isRecursive {
-		tx.DependOnKey(to)
+		tx.DependOnDestination(to)
 		return nil
 	}
 	sources, err := client.List(ctx, from, quire.Recursive(), quire.WithLimit(maxDestinationDependencyCount))
@@ -85,7 +83,7 @@ func dependOnDestinations(ctx context.Context, client *quire.Client, tx *quire.T
 		return err
 	}
 	for _, source := range sources.Entries {
-		tx.DependOnKey(to + source.Key[len(from):])
+		tx.DependOnDestination(to + source.Key[len(from):])
 	}
 	return nil
 }

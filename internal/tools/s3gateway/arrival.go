@@ -3,6 +3,7 @@ package s3gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -18,17 +19,49 @@ const arrivalHeader = "Quire-Arrival"
 // processStartTime is the origin of the monotonic times in arrivalHeader.
 var processStartTime = time.Now()
 
-// versionRefreshInterval bounds the age of Server.knownVersion while the cluster is available.
-const versionRefreshInterval = time.Second
+const (
+	// versionRefreshInterval bounds the age of Server.knownVersion while the cluster is available.
+	versionRefreshInterval = time.Second
+	// minSampleInterval separates the reads of the version while requests with a body arrive.
+	minSampleInterval = 50 * time.Millisecond
+	// maxSampleCount outlasts the idleTimeout of a request that stalls before its handler runs, and that of a further stall.
+	maxSampleCount = int(3 * idleTimeout / minSampleInterval)
+)
 
-// refreshKnownVersionPeriodically keeps a stalled request from treating writes long before its arrival as newer ones.
+// versionSample is the result of a read that ran from startTime to endTime.
+type versionSample struct {
+	startTime, endTime time.Time
+	version            quire.Version
+}
+
+// refreshKnownVersionPeriodically keeps a stalled request from treating writes before its arrival as newer ones.
 func (s *Server) refreshKnownVersionPeriodically(ctx context.Context) {
-	for lifetime.Sleep(ctx, versionRefreshInterval) {
+	var samples []versionSample
+	var startTime time.Time
+	for lifetime.Sleep(ctx, minSampleInterval) {
+		if !s.needsSample.Swap(false) && time.Since(startTime) < versionRefreshInterval {
+			continue
+		}
 		previous := s.knownVersion.Load()
+		startTime = time.Now()
 		if results, err := s.callers.root.Read(ctx, quire.Reads{}); err == nil {
 			// A version that a request has stored meanwhile may be newer.
 			s.knownVersion.CompareAndSwap(previous, results.Version)
+			samples = append(samples[max(len(samples)-maxSampleCount, 0):], versionSample{startTime, time.Now(), results.Version})
+			s.versionSamples.Store(new(samples))
 		}
+	}
+}
+
+// applyArrivalVersion reports the first sample after the arrival of r to its guard, unless r may have stalled by then.
+func (r *request) applyArrivalVersion() {
+	samples := r.server.versionSamples.Load()
+	if samples == nil {
+		return
+	}
+	index, _ := slices.BinarySearchFunc(*samples, r.arrivalTime, func(sample versionSample, target time.Time) int { return sample.startTime.Compare(target) })
+	if index < len(*samples) && (*samples)[index].endTime.Sub(r.arrivalTime) <= r.server.stallThreshold {
+		r.guard.ConfirmVersion((*samples)[index].version)
 	}
 }
 
@@ -36,6 +69,9 @@ func (s *Server) refreshKnownVersionPeriodically(ctx context.Context) {
 func (s *Server) recordArrival(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
 	header.Del(arrivalHeader)
 	header.Set(arrivalHeader, fmt.Sprint(int64(time.Since(processStartTime)), s.knownVersion.Load()))
+	if header.IsPut() || header.IsPost() {
+		s.needsSample.Store(true)
+	}
 	return fasthttp.RequestConfig{}
 }
 

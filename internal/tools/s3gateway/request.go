@@ -33,7 +33,8 @@ type request struct {
 	decoder middlewares.ChecksumReader
 
 	id, region string
-	startTime  time.Time
+	// arrivalTime is that of the header, and startTime that of the handler.
+	arrivalTime, startTime time.Time
 	// key is empty for an operation on a bucket, and bucket too for one on the service.
 	bucket, key string
 	tokenPrefix string
@@ -53,7 +54,7 @@ func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *reques
 		id: strconv.FormatUint(rand.Uint64(), 16), resources: resources{server: server},
 	}
 	arrivalTime, knownVersion := parseArrival(r.getHeader(arrivalHeader))
-	r.guard = latewrite.NewGuard(r.wire.connection, server.stallThreshold, arrivalTime, knownVersion)
+	r.arrivalTime, r.guard = arrivalTime, latewrite.NewGuard(r.wire.connection, server.stallThreshold, arrivalTime, knownVersion)
 	// SDKs take the names of metadata from the headers, with their case.
 	exchange.Response().Header.DisableNormalizing()
 	exchange.Response().Header.SetNoDefaultContentType(true)

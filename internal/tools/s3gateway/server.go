@@ -62,7 +62,10 @@ type Server struct {
 	recordedDates     dateCache
 	// knownVersion is a committed version that the gateway has seen recently.
 	knownVersion atomic.Uint64
-	writeLocks   latewrite.KeyLocks
+	// versionSamples is in the order of time. needsSample requests the next one early.
+	versionSamples atomic.Pointer[[]versionSample]
+	needsSample    atomic.Bool
+	writeLocks     latewrite.KeyLocks
 	queues
 	// unusedRoot is the built-in account that versitygw requires. Nobody knows its keys.
 	unusedRoot middlewares.RootUserConfig

@@ -81,7 +81,7 @@ func (r *request) checkAttempt(ctx context.Context, tx *quire.Tx) error {
 	if err := r.guard.CheckAttempt(ctx, snapshot); err != nil {
 		return newUnavailableError(err)
 	}
-	if r.guard.GetKnownVersion() < snapshot {
+	if r.applyArrivalVersion(); r.guard.GetKnownVersion() < snapshot {
 		return errStalled
 	}
 	return nil
@@ -112,7 +112,8 @@ func (r *request) advanceKnownVersion(ctx context.Context) bool {
 
 // prepareJournalCheck binds findUnchangedVersion to the current state of r. The result may outlive r.
 func (r *request) prepareJournalCheck() func(context.Context) quire.Version {
-	client, keys, knownVersion := r.client, slices.Sorted(slices.Values(r.writtenKeys)), r.guard.GetKnownVersion()
+	r.applyArrivalVersion()
+	client, root, keys, knownVersion := r.client, r.server.callers.root, slices.Sorted(slices.Values(r.writtenKeys)), r.guard.GetKnownVersion()
 	if len(keys) == 0 || knownVersion == 0 {
 		return func(context.Context) quire.Version { return 0 }
 	}
@@ -121,12 +122,22 @@ func (r *request) prepareJournalCheck() func(context.Context) quire.Version {
 		prefix = r.getUploadScope()
 	}
 	return func(ctx context.Context) quire.Version {
-		return findUnchangedVersion(ctx, client, prefix, keys, knownVersion)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		tombstoneResult := make(chan quire.Version, 1)
+		go func() {
+			tombstoneResult <- findUnchangedVersion(ctx, root, keyspace.PrefixTombstonePrefix, keys, knownVersion)
+		}()
+		version := findUnchangedVersion(ctx, client, prefix, keys, knownVersion)
+		if version == 0 {
+			cancel()
+		}
+		return min(version, <-tombstoneResult)
 	}
 }
 
-// findUnchangedVersion returns a fresh version if none of keys, which are sorted and start with prefix, was written
-// after knownVersion. It returns 0 if one was, or if the change journal cannot be read.
+// findUnchangedVersion returns a fresh version if no change under prefix has affected one of keys, which are
+// sorted, after knownVersion. It returns 0 if one has, or if the change journal cannot be read.
 func findUnchangedVersion(ctx context.Context, client *quire.Client, prefix string, keys []string, knownVersion quire.Version) quire.Version {
 	latest, err := client.Read(ctx, quire.Reads{})
 	if err != nil {
@@ -134,8 +145,8 @@ func findUnchangedVersion(ctx context.Context, client *quire.Client, prefix stri
 	}
 	for event, err := range client.Watch(ctx, prefix, quire.AfterVersion(knownVersion), quire.WithProgressEvents()) {
 		if err != nil || slices.ContainsFunc(event.Changes, func(change quire.Change) bool {
-			_, isWritten := slices.BinarySearch(keys, change.Key)
-			return isWritten
+			index, _ := slices.BinarySearch(keys, strings.TrimPrefix(change.Key, keyspace.PrefixTombstonePrefix))
+			return index < len(keys) && keyspace.IsAffectedByChange(keys[index], change.Key)
 		}) {
 			break
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -19,7 +20,7 @@ func TestStalledWriteOutlastsTheConflictWindow(t *testing.T) {
 		ctx, client := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
 		for _, key := range []string{"acme/key", keyspace.HiddenPrefix + "acme/part"} {
 			for _, expected := range []error{nil, errStalled} {
-				r := &request{ctx: ctx, server: &Server{}, client: client, writtenKeys: []string{key}}
+				r := &request{ctx: ctx, server: &Server{callers: &callerCache{root: client}}, client: client, writtenKeys: []string{key}}
 				if r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), commitKeyDeletion(t, client, key)); expected != nil {
 					commitKeyDeletion(t, client, key)
 				}
@@ -60,7 +61,7 @@ func TestPacedBodyOutlastsTheJournalRetention(t *testing.T) {
 		options := testcluster.Options{NodeCount: 1, Init: quire.InitOptions{JournalRetention: 20 * time.Second}}
 		ctx, client := t.Context(), testcluster.Start(t, options).Connect()
 		for _, expected := range []error{nil, errStalled} {
-			r := &request{ctx: ctx, server: &Server{}, client: client, writtenKeys: []string{"acme/key"}}
+			r := &request{ctx: ctx, server: &Server{callers: &callerCache{root: client}}, client: client, writtenKeys: []string{"acme/key"}}
 			r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), commitKeyDeletion(t, client, "acme/key"))
 			body := r.trackProgress(strings.NewReader(strings.Repeat("x", 40)))
 			for index := range 40 {
@@ -93,6 +94,32 @@ func TestIdleGatewayRefreshesItsKnownVersion(t *testing.T) {
 		defer cancel()
 		if server.refreshKnownVersionPeriodically(ctx); server.knownVersion.Load() < expected {
 			t.Errorf("the known version is %d, expected at least %d", server.knownVersion.Load(), expected)
+		}
+	})
+}
+
+func TestStalledPutIsRefusedOnlyForAWriteAfterItsArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, client := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
+		server, tasks := &Server{callers: &callerCache{root: client}, stallThreshold: time.Second}, lifetime.NewGroup()
+		defer tasks.Stop()
+		tasks.Start(server.refreshKnownVersionPeriodically)
+		for deletedPrefix, expected := range map[string]error{"acme/": errStalled, "acme/directory/": errStalled, "acme/other/": nil} {
+			const key = "acme/directory/key"
+			staleVersion := commitKeyDeletion(t, client, key) - 1
+			r := &request{ctx: ctx, server: server, client: client, writtenKeys: []string{key}, arrivalTime: time.Now()}
+			r.guard = latewrite.NewGuard(nil, time.Second, r.arrivalTime, staleVersion)
+			server.needsSample.Store(true)
+			time.Sleep(2 * time.Second)
+			if _, err := client.DeletePrefix(ctx, deletedPrefix); err != nil {
+				t.Fatal(err)
+			}
+			if err := r.runTransaction(func(_ context.Context, tx *quire.Tx) error {
+				tx.Put(key, nil, quire.WithKeyDependency())
+				return nil
+			}); !errors.Is(err, expected) {
+				t.Errorf("the put after the delete of %q returned %v, expected %v", deletedPrefix, err, expected)
+			}
 		}
 	})
 }

@@ -69,6 +69,7 @@ func (t *writeTarget) prepareWrite(ctx context.Context, tx *quire.Tx, metadata m
 	if marker != nil && t.request.isMarker(marker) && marker.ContentType == markerContentType {
 		tx.Delete(marker.Key)
 	}
+	tx.DependOnDestination(t.key)
 	recordReplacedTime(metadata, current)
 	return t.request.requireConditions(t.conditions, current)
 }

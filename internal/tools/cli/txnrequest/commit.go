@@ -1,6 +1,7 @@
 package txnrequest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,7 +15,11 @@ import (
 	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
 )
 
-const maxParallelUploads = 8
+const (
+	maxParallelUploads = 8
+	// maxWriteDependencyCount keeps the record small. A repeated command writes those keys too.
+	maxWriteDependencyCount = 1000
+)
 
 // Commit uploads the files that the request names, relative to the working directory, and then
 // commits it once.
@@ -38,6 +43,17 @@ func (r *Request) Commit(ctx context.Context, client *quire.Client) (quire.Resul
 		return quire.Result{}, err
 	}
 
+	if r.ID == "" && r.Snapshot == 0 && len(r.Reads) == 0 && len(r.Writes) > 0 {
+		// An interrupted command leaves no id to resolve, so its late request must conflict with a newer write.
+		return client.Transact(ctx, func(tx *quire.Tx) error {
+			for index, write := range r.Writes {
+				if write.addTo(tx, uploads[index]); index < maxWriteDependencyCount && !write.IsRecursive {
+					tx.DependOnDestination(cmp.Or(write.To, write.Key))
+				}
+			}
+			return nil
+		})
+	}
 	var options []quire.TxOption
 	if r.ID != "" {
 		options = append(options, quire.WithID(r.ID))

@@ -1,0 +1,43 @@
+package quire_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+func TestPutWithAnUnknownOutcomeIsResolvedBeforeANewerWriteOfItsKey(t *testing.T) {
+	for name, test := range map[string]struct {
+		write      func(*quire.Tx)
+		isResolved bool
+	}{
+		"put":              {func(tx *quire.Tx) { tx.Put("acme/key", nil) }, true},
+		"recursive delete": {func(tx *quire.Tx) { tx.DeletePrefix("acme/") }, true},
+		"copy":             {func(tx *quire.Tx) { tx.Copy("source", "acme/key", quire.Overwrite()) }, true},
+		"other key":        {func(tx *quire.Tx) { tx.Put("acme/other", nil) }, false},
+	} {
+		runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+			mock.scriptReplies("Commit", slices.Repeat([]interceptor{refuseWith(errcode.OutcomeUnknown)}, 10_000)...)
+			_, err := client.Put(t.Context(), "acme/key", []byte("late"))
+			lateID := extractError(t, err, quire.ErrOutcomeUnknown).ID
+			commitNewerWrite := func() error {
+				tx := client.Begin()
+				test.write(tx)
+				_, err := tx.Commit(t.Context())
+				return err
+			}
+			if mock.takeCalls(); test.isResolved {
+				mock.setInterceptor(refuseWith(errcode.OutcomeUnknown))
+				requireError(t, commitNewerWrite(), quire.ErrUnavailable)
+				requireEqual(t, name+": commit count", len(selectRequests[quirev1.CommitRequest](mock.takeCalls())), 0)
+			}
+			mock.setInterceptor(nil)
+			requireNoError(t, commitNewerWrite())
+			outcome, _ := client.GetOutcome(t.Context(), lateID)
+			requireEqual(t, name+": the abort of the late put", outcome.Reason == quire.ReasonResolved, test.isResolved)
+		})
+	}
+}
