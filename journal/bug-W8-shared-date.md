@@ -18,6 +18,25 @@ Rejected:
 The reproduction script `s3-date-conditions-miss-change` passes in both variants.
 
 Cost: one commit for the first read, listing or copy result of a new object at each gateway, and one read for a date condition that passes.
-Dates come from wall clocks, so a native write that is stamped over a second in the past, by a slow clock or a delayed commit, is detected only within the read window.
-`TestKnownIssueNativeWriteWithAnEarlierDate` shows that.
 Backups at first lacked the records: see [that bug](bug-restore-and-hidden-records.md).
+
+## Earlier dates
+
+A native write that a slow clock or a delayed commit stamped in the past matched a date that was too old for a record. Dates are now
+recorded for 15 minutes, the skew that S3 signatures allow, and the records stay a minute longer. `TestNativeWriteWithAnEarlierDateCountsAsModified` shows it.
+
+Still undetected after the read window: a stamp over 15 minutes in the past, and an earlier stamp after a record that could not be committed.
+`TestKnownIssueNativeWriteFromAClockThatIsAnHourSlow` shows the first. A record of every date would close it, and was rejected: each object
+that S3 has ever listed would have a second key for life.
+
+## Dropped versions
+
+A version that a restore or a forced recovery dropped could share its second with the surviving one. A backup's manifest (format 4) now has the time
+of its snapshot, and the restore records the dates that were current then. For an older or resumed backup, those are its last two seconds. After a forced recovery,
+a gateway takes the latest change among up to 100,000 surviving objects instead. Such a date counts as modified.
+Making the backup wait for the end of the second and look for overwrites was rejected: it helps neither older backups nor recoveries.
+
+Tests: `TestDateOfAVersionThatARestoreDroppedDoesNotMatch` and `TestOnlyTheLastDateBeforeAForcedRecoveryMayBeOfADroppedVersion`.
+
+Cost: until it is written again, an object from those seconds gets no 304 for its own date, and fails `If-Unmodified-Since` with it. A date condition
+that passes takes one more read.

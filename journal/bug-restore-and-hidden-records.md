@@ -13,7 +13,7 @@ Tests: `TestRestoreInPlaceHasOnlyTheBucketsAndCompletionsOfTheBackup`, `TestRest
 `TestBackupKeepsANativelyEmptiedBucket`. The reproduction scripts `outcomes-1-restore-keeps-s3-completion` and
 `connectors-1-restore-loses-date-records` pass.
 
-Open: if a key is written before and after the backup's snapshot within one second, the date of the dropped version matches the restored one.
-`TestKnownIssueDateOfAVersionThatARestoreDropped` shows it. ETags are not affected.
+The date of a dropped version is [handled separately](bug-W8-shared-date.md). A pack of records that is too large for a node is halved;
+that was found by reading.
 
 Cost: one more pin and scan in each backup, and a restore in place ends the multipart uploads in progress.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -39,6 +40,7 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 	}
 	isResumed := files.hasFile(files.getPath(checkpointName))
 	for snapshotCount := 1; ; snapshotCount++ {
+		startSecond := uint64(max(time.Now().Unix(), 0))
 		snapshot, err := openSnapshot(ctx, client, version, options.Warn)
 		if err != nil && snapshotCount == 1 {
 			return Summary{}, err
@@ -48,6 +50,9 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 		w := &writer{
 			store: files, options: options, clusterID: client.GetClusterID(), snapshot: snapshot,
 			streamLimit: options.newStreamLimit(), transferredBytes: &transferredBytes,
+		}
+		if snapshot.Version() != version {
+			w.snapshotSecond = startSecond
 		}
 		err = errors.Join(w.writeBackup(ctx, client), snapshot.Close())
 		if err == nil {

@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"iter"
 	"slices"
 	"strings"
@@ -43,11 +46,33 @@ func (r *restorer) restoreHiddenRecords(ctx context.Context) error {
 		if err != nil || !records.hasHiddenRecords() {
 			return err
 		}
-		if _, err := r.client.Transact(ctx, func(tx *quire.Tx) error { return r.putMissingRecords(ctx, tx, records) }); err != nil {
+		if err := r.writeRecords(ctx, records); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// recordDroppedDates records the dates that were still current at the backup's snapshot, if an object has one.
+func (r *restorer) recordDroppedDates(ctx context.Context) error {
+	snapshotSecond := cmp.Or(int64(r.manifest.snapshotSecond), r.latestSecond)
+	// A commit in flight has the second before.
+	if snapshotSecond == 0 || r.latestSecond < snapshotSecond-1 {
+		return nil
+	}
+	return r.writeRecords(ctx, table{{Key: keyspace.FormatDroppedDatesKey(snapshotSecond-1, r.latestSecond), SHA256: sha256.Sum256(nil)}})
+}
+
+// writeRecords halves records while they exceed a node's memory for one request.
+func (r *restorer) writeRecords(ctx context.Context, records table) error {
+	_, err := r.client.Transact(ctx, func(tx *quire.Tx) error { return r.putMissingRecords(ctx, tx, records) })
+	if !errors.Is(err, quire.ErrTooLarge) || len(records) == 1 {
+		return err
+	}
+	if err := r.writeRecords(ctx, records[:len(records)/2]); err != nil {
+		return err
+	}
+	return r.writeRecords(ctx, records[len(records)/2:])
 }
 
 func (r *restorer) putMissingRecords(ctx context.Context, tx *quire.Tx, records table) error {

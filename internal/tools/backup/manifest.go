@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -13,8 +14,9 @@ import (
 )
 
 // The format of the manifests and the checkpoint. Format 2 lacks the outcome pages and the cluster id at the end.
+// Formats 2 and 3 lack the snapshot time.
 const (
-	manifestFormat       = 3
+	manifestFormat       = 4
 	oldestManifestFormat = 2
 )
 
@@ -28,6 +30,8 @@ type manifest struct {
 	outcomePages []digest
 	// clusterID is empty if it is unknown.
 	clusterID string
+	// snapshotSecond is a Unix time, by the clock of the backup, at which no later version was committed, or 0.
+	snapshotSecond uint64
 }
 
 func (m *manifest) encodeManifest() []byte {
@@ -39,7 +43,13 @@ func (m *manifest) encodeManifest() []byte {
 		// A legacy marker key is a hash of this encoding, so that of format 2 must not change.
 		return buffer
 	}
-	return append(appendDigests(buffer, m.outcomePages), m.clusterID...)
+	return append(binary.AppendUvarint(appendDigests(buffer, m.outcomePages), m.snapshotSecond), m.clusterID...)
+}
+
+// hasSameContent ignores the snapshot time.
+func (m *manifest) hasSameContent(other manifest) bool {
+	other.snapshotSecond = m.snapshotSecond
+	return bytes.Equal(m.encodeManifest(), other.encodeManifest())
 }
 
 func appendDigests(buffer []byte, names []digest) []byte {
@@ -58,11 +68,13 @@ func readDigests(reader *codec.Reader) []digest {
 	return names
 }
 
-func decodeManifest(encoded []byte) (*manifest, error) {
+func decodeManifest(encoded []byte, hasSnapshotTime bool) (*manifest, error) {
 	reader := codec.NewReader(encoded)
 	m := &manifest{version: reader.ReadUvarint(), objectCount: int64(reader.ReadUvarint()), byteCount: int64(reader.ReadUvarint())}
 	if m.packs = readDigests(&reader); len(reader.GetRemaining()) > 0 {
-		m.outcomePages = readDigests(&reader)
+		if m.outcomePages = readDigests(&reader); hasSnapshotTime {
+			m.snapshotSecond = reader.ReadUvarint()
+		}
 	}
 	m.clusterID = string(reader.GetRemaining())
 	return m, reader.Err()
@@ -74,13 +86,13 @@ func (m *manifest) buildSummary() Summary {
 
 func (s store) readManifestFile(name string) (*manifest, error) {
 	path := s.getPath(name)
-	payload, _, err := durable.ReadFileSince(s.fs, path, oldestManifestFormat, manifestFormat)
+	payload, format, err := durable.ReadFileSince(s.fs, path, oldestManifestFormat, manifestFormat)
 	if errors.Is(err, durable.ErrCorrupt) {
 		return nil, newDamageError(path, "fails its checksum")
 	} else if err != nil {
 		return nil, err
 	}
-	m, err := decodeManifest(payload)
+	m, err := decodeManifest(payload, format == manifestFormat)
 	if err != nil {
 		return nil, newDamageError(path, "is invalid: %v", err)
 	}

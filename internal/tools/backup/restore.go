@@ -25,6 +25,8 @@ type restorer struct {
 	markerKey        string
 	streamLimit      *semaphore.Weighted
 	transferredBytes atomic.Int64
+	// latestSecond is the latest Unix change time of the objects, once restoreObjects has run.
+	latestSecond int64
 }
 
 // Restore writes every object of the backup to an empty cluster, or resumes an unfinished restore of
@@ -65,6 +67,9 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	}
 	if err == nil {
 		err = r.restoreHiddenRecords(ctx)
+	}
+	if err == nil {
+		err = r.recordDroppedDates(ctx)
 	}
 	if err == nil {
 		err = r.restoreOutcomes(ctx)
@@ -154,6 +159,7 @@ func (r *restorer) restoreObjects(ctx context.Context) error {
 			submit(func() error { return r.restorePack(ctx, name) })
 			for index := range objects {
 				info := &objects[index]
+				r.latestSecond = max(r.latestSecond, r.completeAttributes(*info).ChangeTime.Unix())
 				if isPacked(info) {
 					continue
 				}

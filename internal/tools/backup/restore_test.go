@@ -223,7 +223,8 @@ func FuzzDecodeTableAndManifest(f *testing.F) {
 	f.Add(table{{Key: "a", Size: 3, ContentType: "text/plain", Metadata: map[string]string{"name": "value"}}, {Key: "ab"}}.encodeTable())
 	f.Add((&manifest{version: 7, packs: []digest{{1}}}).encodeManifest())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		_, _ = decodeManifest(encoded)
+		_, _ = decodeManifest(encoded, false)
+		_, _ = decodeManifest(encoded, true)
 		objects, err := decodeTable(encoded)
 		if err != nil {
 			return

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -124,7 +123,7 @@ func (w *writer) publishManifest(ctx context.Context) error {
 		if err := w.writeManifestFile(formatEarlierManifestName(previous.version), previous); err != nil {
 			return err
 		}
-	case !bytes.Equal(previous.encodeManifest(), w.manifest.encodeManifest()):
+	case !previous.hasSameContent(w.manifest):
 		if isInUse, err := w.isInUseByRestore(ctx, previous); isInUse || err != nil {
 			return err
 		}

@@ -27,8 +27,9 @@ type writer struct {
 	transferredBytes *atomic.Int64
 
 	// Only the goroutine that lists the snapshot writes these.
-	manifest    manifest
-	largeBodies map[digest]bool
+	manifest       manifest
+	snapshotSecond uint64
+	largeBodies    map[digest]bool
 }
 
 func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
@@ -47,7 +48,7 @@ func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
 	if err != nil {
 		return err
 	}
-	w.manifest, w.largeBodies = manifest{version: w.snapshot.Version(), clusterID: w.clusterID}, make(map[digest]bool)
+	w.manifest, w.largeBodies = manifest{version: w.snapshot.Version(), clusterID: w.clusterID, snapshotSecond: w.snapshotSecond}, make(map[digest]bool)
 	return w.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		var objects table
 		var packBytes int64

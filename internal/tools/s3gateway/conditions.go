@@ -57,7 +57,7 @@ func (r *request) evaluateConditions(c conditions, info *quire.ObjectInfo) error
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
 	}
 	if c.ifMatch == "" && !c.ifUnmodifiedSince.IsZero() {
-		if isModified, err := r.isModifiedInAnyHistory(info, c.ifUnmodifiedSince); err != nil || isModified {
+		if isModified, err := r.isModifiedSince(info, c.ifUnmodifiedSince); err != nil || isModified {
 			return cmp.Or[error](err, s3err.GetPreconditionFailedErr(s3err.ConditionIfUnmodifiedSince))
 		}
 	}
@@ -65,7 +65,7 @@ func (r *request) evaluateConditions(c conditions, info *quire.ObjectInfo) error
 		return errNotModified
 	}
 	if c.ifNoneMatch == "" && !c.ifModifiedSince.IsZero() {
-		if isModified, err := r.isModifiedInAnyHistory(info, c.ifModifiedSince); err != nil || !isModified {
+		if isModified, err := r.isModifiedSince(info, c.ifModifiedSince); err != nil || !isModified {
 			return cmp.Or(err, errNotModified)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,9 +14,9 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
-// A caller can hold the date of a later version only if it got that date before its second was over.
+// A caller can hold the date of a later version only if it got that date while a write could still be stamped with it.
 // Deletes and native writes leave no trace of what they replace, so the gateway commits a date record
-// before it states such a date. The record is removed unless a later version has taken the same second.
+// before it states such a date. The record is removed unless a later version has the same date or an earlier one.
 const (
 	// dateRecordsPrefix is that of no bucket, because a name is not empty.
 	dateRecordsPrefix = keyspace.HiddenPrefix + "/dates/"
@@ -25,14 +24,17 @@ const (
 	dateVersionName   = internalNamePrefix + "version"
 	dateSecondName    = internalNamePrefix + "second"
 	dateIdentityName  = internalNamePrefix + "identity"
-	// openDateDuration is the second of a date, and one more for commits in flight and for clock skew.
-	openDateDuration = 2 * time.Second
+	// openDateDuration covers a commit that was delayed after its stamp, and a node with a slow clock.
+	openDateDuration = maxClockSkew
+	// currentDateDuration is the second of a date, and one more for ordinary commits in flight.
+	currentDateDuration = 2 * time.Second
 	// dateRecordTimeout bounds the delay of a read while commits are unavailable.
 	dateRecordTimeout = 2 * time.Second
 	// dateRecordRetention outlasts every commit that was stamped with the record's date.
-	dateRecordRetention     = time.Minute
+	dateRecordRetention     = openDateDuration + time.Minute
+	dateRemovalInterval     = time.Minute
 	maxDateRecordBatchCount = 500
-	maxCachedDateCount      = 10_000
+	maxCachedDateCount      = 100_000
 )
 
 // dateRecord states that a caller may have second as the Last-Modified of key at version.
@@ -77,32 +79,36 @@ func (d dateRecord) coversDate(current *quire.ObjectInfo, date time.Time) bool {
 	return d.version < current.Version && d.second >= date.Unix() && d.identity != getObjectIdentity(current)
 }
 
-// dateCache holds, by object key, the latest record that this gateway has committed.
+// dateCache holds the latest record of each object that this gateway has committed. Its entries have a fixed size.
 type dateCache struct {
-	mutex   sync.Mutex
-	records map[string]dateRecord
+	mutex            sync.Mutex
+	datesByKeyDigest map[[sha256.Size]byte]cachedDate
 }
 
-// impliesRecord reports whether a committed record has the second of record and no later version.
+type cachedDate struct {
+	version quire.Version
+	second  int64
+}
+
+// impliesRecord reports whether a committed record has the second of record and no later version of the same history.
 func (c *dateCache) impliesRecord(record dateRecord) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	cached := c.records[record.key]
-	return cached.second == record.second && cached.version <= record.version
+	cached := c.datesByKeyDigest[sha256.Sum256([]byte(record.key))]
+	return cached.second == record.second && cached.version <= record.version && keyspace.IsSameHistory(cached.version, record.version)
 }
 
 func (c *dateCache) addRecord(record dateRecord) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.records == nil || len(c.records) >= maxCachedDateCount {
-		c.records = map[string]dateRecord{}
+	if c.datesByKeyDigest == nil || len(c.datesByKeyDigest) >= maxCachedDateCount {
+		c.datesByKeyDigest = map[[sha256.Size]byte]cachedDate{}
 	}
-	record.key = strings.Clone(record.key)
-	c.records[record.key] = record
+	c.datesByKeyDigest[sha256.Sum256([]byte(record.key))] = cachedDate{record.version, record.second}
 }
 
 // recordOpenDates must precede a response with the dates of objects, whose keys lack keyPrefix. If it
-// cannot commit a record, as on full disks, it backdates that ChangeTime by a second, which no condition accepts.
+// cannot commit a record, as on full disks, it backdates a current ChangeTime by a second, which no condition accepts.
 func (r *request) recordOpenDates(keyPrefix string, objects ...*quire.ObjectInfo) {
 	records := map[*quire.ObjectInfo]dateRecord{}
 	for _, info := range objects {
@@ -126,10 +132,10 @@ func (r *request) recordOpenDates(keyPrefix string, objects ...*quire.ObjectInfo
 		return nil
 	})
 	for info, record := range records {
-		if err != nil {
-			info.ChangeTime = info.ChangeTime.Add(-time.Second)
-		} else {
+		if err == nil {
 			r.server.recordedDates.addRecord(record)
+		} else if r.startTime.Sub(getLastModified(info)) < currentDateDuration {
+			info.ChangeTime = info.ChangeTime.Add(-time.Second)
 		}
 	}
 }
@@ -145,7 +151,7 @@ func (r *request) isDateOfEarlierVersion(current *quire.ObjectInfo, date time.Ti
 }
 
 func (s *Server) removeDateRecordsPeriodically(ctx context.Context) {
-	for lifetime.Sleep(ctx, lifetime.AddJitter(dateRecordRetention)) {
+	for lifetime.Sleep(ctx, lifetime.AddJitter(dateRemovalInterval)) {
 		if err := s.removeDateRecords(ctx, time.Now().Add(-dateRecordRetention)); err != nil && ctx.Err() == nil {
 			s.logger.Warn("the removal of date records failed and will be repeated", "error", err)
 		}

@@ -51,7 +51,7 @@ func TestSharedDateIsDetectedAfterTheReadWindowByAnotherGateway(t *testing.T) {
 		second, tasks := newGatewayRequest(), lifetime.NewGroup()
 		defer tasks.Stop()
 		tasks.Start(second.server.removeDateRecordsPeriodically)
-		time.Sleep(4 * time.Minute)
+		time.Sleep(dateRecordRetention + 3*time.Minute)
 		for key, expected := range isModifiedByKey {
 			info := statObject(key)
 			if isModified, err := second.isModifiedSince(info, date); isModified != expected || err != nil || !getLastModified(info).Equal(date) {
@@ -96,7 +96,7 @@ func checkSharedDateAfterRestore(t *testing.T, savedBody string) {
 	requireSuccess(backup.Restore(ctx, destination.client, options))
 	info, err := destination.client.Stat(ctx, key)
 	requireSuccess(nil, err)
-	if isModified, err := destination.isModifiedInAnyHistory(&info, date); !isModified || err != nil || !getLastModified(&info).Equal(date) {
+	if isModified, err := destination.isModifiedSince(&info, date); !isModified || err != nil || !getLastModified(&info).Equal(date) {
 		t.Errorf("the object with change time %v is modified since %v: %v with error %v, expected true in the same second", info.ChangeTime, date, isModified, err)
 	}
 }
@@ -105,14 +105,22 @@ func TestRestoreKeepsTheDateOfAReplacedVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { checkSharedDateAfterRestore(t, "second") })
 }
 
-func TestKnownIssueDateOfAVersionThatARestoreDropped(t *testing.T) {
-	knownissue.ExpectFailure(t, "false with error <nil>")
+func TestDateOfAVersionThatARestoreDroppedDoesNotMatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { checkSharedDateAfterRestore(t, "first") })
 }
 
-// The stated change time stands for a node whose clock is 5 s slow.
-func TestKnownIssueNativeWriteWithAnEarlierDate(t *testing.T) {
+func TestNativeWriteWithAnEarlierDateCountsAsModified(t *testing.T) {
+	checkWriteWithAnEarlierDate(t, 5*time.Second)
+	checkWriteWithAnEarlierDate(t, 14*time.Minute)
+}
+
+func TestKnownIssueNativeWriteFromAClockThatIsAnHourSlow(t *testing.T) {
 	knownissue.ExpectFailure(t, "counts as unmodified")
+	checkWriteWithAnEarlierDate(t, time.Hour)
+}
+
+// checkWriteWithAnEarlierDate states a change time, which stands for a node whose clock is clockLag slow.
+func checkWriteWithAnEarlierDate(t *testing.T, clockLag time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1})
 		server, err := Connect(ctx, Config{Cluster: cluster.GetClientConfig()})
@@ -130,7 +138,7 @@ func TestKnownIssueNativeWriteWithAnEarlierDate(t *testing.T) {
 			return info
 		}
 		first := putObject("first")
-		time.Sleep(5 * time.Second)
+		time.Sleep(clockLag)
 		r.startTime = time.Now()
 		r.recordOpenDates("", &first)
 		second := putObject("second", quire.RestoreAttributes(first), quire.WithSHA256(sha256.Sum256([]byte("second"))))
@@ -139,6 +147,28 @@ func TestKnownIssueNativeWriteWithAnEarlierDate(t *testing.T) {
 			t.Fatal(err)
 		} else if !isModified {
 			t.Error("the second version counts as unmodified since the date of the first")
+		}
+	})
+}
+
+// The stored historyStart stands for a forced recovery after the last put.
+func TestOnlyTheLastDateBeforeAForcedRecoveryMayBeOfADroppedVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, client := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
+		r := &request{ctx: ctx, server: &Server{callers: &callerCache{root: client}}, client: client}
+		for _, key := range []string{"acme/first", "acme/last"} {
+			result, err := client.Put(ctx, key, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(5 * time.Second)
+			r.server.callers.historyStart.Store(&historyStart{version: result.Version, time: time.Now(), firstVersion: result.Version + 1})
+		}
+		for key, expected := range map[string]bool{"acme/first": true, "acme/last": false} {
+			info, statErr := client.Stat(ctx, key)
+			if isMatch, err := r.matchesDate(&info, getLastModified(&info)); isMatch != expected || statErr != nil || err != nil {
+				t.Errorf("the date of %q matches: %v with errors %v and %v, expected %v", key, isMatch, statErr, err, expected)
+			}
 		}
 	})
 }

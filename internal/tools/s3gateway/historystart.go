@@ -7,45 +7,82 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
-// historyStart is the time of the latest restore or forced recovery through version, or the zero time.
+// maxSurvivorScanCount bounds the search for the latest change that a forced recovery has kept.
+const maxSurvivorScanCount = 100_000
+
+// historyStart describes the latest restore or forced recovery through version. Without one, the other fields are zero.
 type historyStart struct {
 	version quire.Version
 	time    time.Time
+	// firstVersion follows the jump. survivorTime is a change time that an object with a lower version has.
+	firstVersion quire.Version
+	survivorTime time.Time
 }
 
-// isModifiedInAnyHistory is isModifiedSince for a date that need not equal the Last-Modified of info.
-func (r *request) isModifiedInAnyHistory(info *quire.ObjectInfo, date time.Time) (bool, error) {
-	if isModified, err := r.isModifiedSince(info, date); err != nil || isModified {
-		return isModified, err
-	}
-	return r.mayBeOfOtherHistory(info, date)
-}
-
-// mayBeOfOtherHistory reports whether date may be that of a later version of info, which a restore or
-// a forced recovery has dropped.
+// mayBeOfOtherHistory reports whether date, which is not before the Last-Modified of info, may be that of a
+// later version, which a restore or a forced recovery has dropped.
 func (r *request) mayBeOfOtherHistory(info *quire.ObjectInfo, date time.Time) (bool, error) {
-	if !date.After(getLastModified(info)) {
-		return false, nil
-	}
-	tx := r.client.Begin()
-	defer tx.Rollback()
-	version, err := tx.GetSnapshot(r.ctx)
+	restores, err := r.server.callers.root.List(r.ctx, keyspace.DroppedDatesPrefix, quire.Recursive())
 	if err != nil {
 		return false, err
 	}
-	start := r.server.callers.historyStart.Load()
-	if start == nil || !keyspace.IsSameHistory(min(start.version, version), max(start.version, version)) {
-		status, err := r.server.callers.root.GetClusterStatus(r.ctx)
-		if err != nil {
-			return false, err
+	for _, record := range restores.Entries {
+		if info.Version <= record.Version && keyspace.ContainsDroppedDate(record.Key, date.Unix()) {
+			return true, nil
 		}
-		start = &historyStart{version: status.Version}
-		if gaps := status.VersionGaps; len(gaps) > 0 {
-			start.time = gaps[len(gaps)-1].Time
-		}
-		r.server.callers.historyStart.Store(start)
 	}
-	// A status from a node without a leader may predate the jump.
-	isStale := start.version < version && !keyspace.IsSameHistory(start.version, version)
-	return isStale || !date.After(start.time), nil
+	start, err := r.readHistoryStart(restores.Version)
+	switch {
+	case err != nil:
+		return false, err
+	case start.version < restores.Version && !keyspace.IsSameHistory(start.version, restores.Version):
+		// A status from a node without a leader may predate the jump.
+		return true, nil
+	case date.After(getLastModified(info)):
+		return !date.After(start.time), nil
+	case info.Version >= start.firstVersion:
+		return false, nil
+	}
+	// Every dropped commit followed every surviving one.
+	survivorTime, err := r.findSurvivorTime(start, info)
+	return survivorTime.Sub(date) < currentDateDuration, err
+}
+
+func (r *request) readHistoryStart(version quire.Version) (*historyStart, error) {
+	start := r.server.callers.historyStart.Load()
+	if start != nil && keyspace.IsSameHistory(min(start.version, version), max(start.version, version)) {
+		return start, nil
+	}
+	status, err := r.server.callers.root.GetClusterStatus(r.ctx)
+	if err != nil {
+		return nil, err
+	}
+	start = &historyStart{version: status.Version}
+	if gaps := status.VersionGaps; len(gaps) > 0 {
+		start.time, start.firstVersion = gaps[len(gaps)-1].Time, gaps[len(gaps)-1].End
+	}
+	r.server.callers.historyStart.Store(start)
+	return start, nil
+}
+
+// findSurvivorTime returns a lower bound of the latest change time from before start, as is that of survivor.
+func (r *request) findSurvivorTime(start *historyStart, survivor *quire.ObjectInfo) (time.Time, error) {
+	if !start.survivorTime.IsZero() {
+		return start.survivorTime, nil
+	}
+	completed, itemCount := *start, 0
+	completed.survivorTime = survivor.ChangeTime
+	for item, err := range r.server.callers.root.Scan(r.ctx, "", quire.Recursive()) {
+		if err != nil {
+			return time.Time{}, err
+		}
+		if item.Version < start.firstVersion && item.ChangeTime.After(completed.survivorTime) {
+			completed.survivorTime = item.ChangeTime
+		}
+		if itemCount++; itemCount == maxSurvivorScanCount {
+			break
+		}
+	}
+	r.server.callers.historyStart.CompareAndSwap(start, &completed)
+	return completed.survivorTime, nil
 }

@@ -54,13 +54,16 @@ func recordReplacedTime(metadata map[string]string, replaced *quire.ObjectInfo) 
 }
 
 // isModifiedSince reports whether date is before the change that produced info, or may be that of
-// an earlier version. A native write records no replaced time, and a slow clock
+// an earlier or a dropped version. A native write records no replaced time, and a slow clock
 // may have prevented a date record, so it also reads the replaced version while the cluster retains it.
 func (r *request) isModifiedSince(info *quire.ObjectInfo, date time.Time) (bool, error) {
 	if getLastModified(info).After(date) || !getReplacedTime(info).Before(date) {
 		return true, nil
 	}
 	if isShared, err := r.isDateOfEarlierVersion(info, date); isShared || err != nil {
+		return isShared, err
+	}
+	if isShared, err := r.mayBeOfOtherHistory(info, date); isShared || err != nil {
 		return isShared, err
 	}
 	tx := r.client.Begin(quire.AtSnapshot(info.Version - 1))
