@@ -15,25 +15,34 @@ into a new store, and deletes its voter state, journal and indexes. It keeps its
 Refusing the recovery while all holders of some data are silent was rejected: once started, they make it be refused too. Handing over only the blobs leaves the shards
 unreadable, because their log entries may be reclaimed.
 
-A node that ran for longer than the read window after the first dropped commit has reclaimed the values that this commit overwrote. No rewind can restore
-them, so it stops as before, with its data unchanged.
+Model-made tests of that fix found more cases.
 
-A model-made test of the fix found two more cases:
+**The last retained commits.** The rewind went to the version that a reachable voter had applied. It so discarded the rest of the retained log, whose bundles the dropped
+history had reclaimed. No replica could advance, and the status was healthy. A first proof, by the term in which a node had seen its newest commit, failed after any election.
+The watermarks now list the last version of each recent term, nodes store that list, and the version gap has that of the retained log. Two histories are equal through
+the lower end of any term that both have. Comparing bundle hashes was rejected, because a replica stores only its own ranges of a bundle.
 
-- The rewind went to the version that a reachable voter had applied, and so discarded the last commits of the retained log, whose bundles the dropped history had reclaimed.
-  No replica could advance. A node now keeps them if all that it has seen was committed no later than the retained log's last term
-  (`TestRewindKeepsUnappliedCommitsOfTheRetainedLog`). **Open:** after an election in the dropped history that proof fails, so the case remains there, and the status
-  does not report the stuck replicas (`TestKnownIssueRewindAfterElectionDiscardsRetainedCommits`, which passes if its election is omitted).
-  In that test, one dropped put and 55 s of dropped history suffice. A comparison of bundle hashes with the new log could decide it, and was not attempted.
-  Until then such a rewind deletes no shard file: it leaves them in `shard.before-rewind-VERSION` (`TestRewindPreservesAReplicaThatMayHaveRetainedCommits`).
-- **Open:** if the dropped history moved data to nodes that had joined in it, those nodes are no members and stop with the only copies
-  (`TestKnownIssueDroppedJoinStrandsRetainedData`). They would have to join under new ids with their data, which was not attempted.
+A replica below the last retained version no longer counts as serving, and copies its ranges from a peer after 10 s without progress. If no proof covers that
+version, the replaced files stay in `shard.before-rewind-VERSION`.
+
+**Dropped joins.** If the dropped history had moved data to nodes that joined in it, those were no members, and stopped with the only copies. They now rewind and join under new
+ids, and the members take their data as that of former holders. A rewound member reports the addresses of such nodes until they are members, if they were a write quorum of a blob group.
+
+**A long dropped history.** A node that ran for longer than the read window after the first dropped commit has reclaimed the values that later commits overwrote, and the
+traces of deletes. No rewind can restore them. It used to stop, with its chunks. It now rejoins without those ranges, keeps their files, and is a problem in the status.
+
+## What remains
+
+If the retained log ends with a commit that the dropped history never had, that history may have reclaimed its bundle, so no disk has it. By reading, its shards then stay
+unavailable, which the status reports. Skipping the commit would contradict its stored outcome.
 
 ## Evidence
 
-`TestRetainedDataOfFencedNodesStaysReadable` and `TestVoterWithoutDroppedCommitRejoins`. `TestRandomForcedRecoveries` has no early end any more, requires that every
+`TestRetainedDataOfFencedNodesStaysReadable`, `TestVoterWithoutDroppedCommitRejoins`, `TestRewindAfterElectionKeepsRetainedCommits`, `TestReplicaCopiesRetainedCommitsWithoutBundles`,
+`TestNodesWithDroppedJoinsReturnWithRetainedData` and `TestNodeWithReclaimedVersionsRejoinsAndReportsThem`. The fourth first passed without its fix: a few bundles are reclaimed only once a
+restart has ended their log segment. `TestRandomForcedRecoveries` has no early end any more, requires that every
 node rejoins, and passed 300 seeds. The reproduction scripts `recover-fences-all-holders` and `recovery-stops-node-without-dropped-commit` pass.
 
 ## Cost
 
-The node copies its shard store once, and keeps the old one only in that open case. Watches cannot resume before the recovery if all replicas were rewound.
+The node copies its shard store once. Under load, each node rewrites its identity once in each conflict window. Watches cannot resume before the recovery if all replicas were rewound.

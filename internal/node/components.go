@@ -139,11 +139,13 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	if err != nil {
 		return err
 	}
+	reportRewind := n.newRewindReporter()
 	heartbeats := heartbeat.StartSender(env, func(report *topologypb.NodeReport) {
 		holder.FillReport(report)
 		replica.FillReport(report)
 		indexes.FillReport(report)
 		n.fillResourceUsage(report)
+		reportRewind(report)
 	}, n.member.SaveMap)
 	n.deferClose(heartbeats.Close)
 	n.discovery.Start(n.isLeader, heartbeats.HasHeardLeader, heartbeats.FetchMapFrom)

@@ -1,22 +1,16 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire/internal/cluster/environment"
-	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/shard"
-	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 // journalsPerDisk bounds the change journal on a small disk.
@@ -60,26 +54,4 @@ func (n *Node) recoverStorage(env environment.Environment) (holder *blob.Holder,
 
 func (n *Node) getShardOptions() shard.Options {
 	return shard.Options{JournalMaxBytes: min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk)), HistoryID: n.getHistoryID()}
-}
-
-// rewindStorage carries out identity.Rewind before any component runs, and returns the new identity. The
-// voter copies its state from the leader again. The blobs of dropped commits are left to the collection.
-func (n *Node) rewindStorage(ctx context.Context, identity *membershippb.Identity) (*membershippb.Identity, error) {
-	env := environment.Environment{
-		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: topology.NewView(topology.NewMap(identity.Map)),
-		Logger: n.config.Logger, MemoryBytes: n.config.MemoryBytes, OnFatal: n.recordError,
-	}
-	// The replica may have the only copy of the retained commits above the version of the rewind.
-	shouldPreserve := slices.ContainsFunc(identity.Rewind.Answer.GetMap().GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
-		return gap.LastAssigned > identity.Rewind.Version
-	})
-	if err := shard.RewindReplica(ctx, env, n.getPath(shardDirectory), n.getShardOptions(), identity.Rewind.Version, shouldPreserve); err != nil {
-		return nil, fmt.Errorf("discard the commits that `quire cluster recover` dropped: %w; if that lasts, empty %s to join as a new member, "+
-			"once `quire cluster status` reports no unavailable data", err, n.config.DataDirectory)
-	}
-	if err := errors.Join(env.FS.RemoveAll(n.getPath(voterDirectory)), env.FS.RemoveAll(n.getPath(indexDirectory)), durable.SyncDirectory(env.FS, n.config.DataDirectory)); err != nil {
-		return nil, err
-	}
-	env.Logger.Warn("discarded what a forced recovery dropped", "version", identity.Rewind.Version)
-	return n.member.FinishRewind()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
+	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -28,7 +29,7 @@ func (c *Controller) admitNode(ctx context.Context, request *controllerpb.AdmitR
 		}
 		return placement.AdmitNode(input.Map, request.Node)
 	})
-	return &controllerpb.AdmitResponse{Map: clusterMap}, err
+	return &controllerpb.AdmitResponse{Map: clusterMap, Position: heartbeat.GetAppliedPosition(c.config.Machine, c.config.Log).Encode()}, err
 }
 
 // sequenceCommand returns the map to propose for an operator's request that turns current into next, and

@@ -44,10 +44,10 @@ func callLeader[Request, Response any](ctx context.Context, c *Client, hasEffect
 	})
 }
 
-// AdmitNode makes node a member unless its disk id is one already, and returns a map that has it.
-func (c *Client) AdmitNode(ctx context.Context, node *topologypb.Node) (*topologypb.ClusterMap, error) {
+// AdmitNode makes node a member unless its disk id is one already, and returns a map that has it, with its position.
+func (c *Client) AdmitNode(ctx context.Context, node *topologypb.Node) (*topologypb.ClusterMap, *topologypb.CommitPosition, error) {
 	response, err := callLeader(ctx, c, false, admitMethod.Call, &controllerpb.AdmitRequest{Node: node})
-	return response.GetMap(), err
+	return response.GetMap(), response.GetPosition(), err
 }
 
 // GetClusterStatus returns the leader's view of the cluster.

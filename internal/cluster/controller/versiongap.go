@@ -75,6 +75,9 @@ func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
 		input, err := c.readInput(ctx)
 		// An entry of an earlier leader may have added the gap meanwhile.
 		if gap := c.config.GapGate.findMissingGap(); err == nil && gap != nil {
+			if gap.Id != initialGapID {
+				gap.TermEnds, gap.NextNodeId = topology.ListTermEnds(input.Watermarks), input.Map.NextNodeId
+			}
 			err = c.proposeMap(ctx, input.Map, appendVersionGap(input, gap, gap.LastShared))
 		}
 		if err != nil {

@@ -86,6 +86,7 @@ func (f *Fence) Start(observer Observer) {
 	f.observer = observer
 	exchangeMethod.Handle(f.env.Server, f.answerExchange)
 	decideMethod.Handle(f.env.Server, f.decideRecovery)
+	f.tasks.StartPeriodic(recoveryPollInterval, f.saveTermEnds)
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) {
 		if !observer.HasHeardLeader() {
 			// exchangeTimeout bounds the number of concurrent polls.

@@ -78,13 +78,14 @@ func Open(config Config) (*Member, error) {
 		return nil, err
 	}
 	m := &Member{config: config, IsFirstStart: identity == nil, adopted: make(chan struct{}), updateSlot: make(chan struct{}, 1)}
-	if identity == nil {
-		m.config.Node = config.Node.CloneVT()
+	if m.config.Node = config.Node.CloneVT(); identity == nil {
 		m.config.Node.DiskId = rand.Text()
 	} else {
 		if node := findNode(identity); node != nil && node.Address != config.Node.Address {
 			return nil, fmt.Errorf("data directory %s belongs to node %d at %s, but this node advertises %s",
 				config.Directory, identity.NodeId, node.Address, config.Node.Address)
+		} else if node != nil {
+			m.config.Node.DiskId = node.DiskId
 		}
 		if err := m.repairIdentity(identity); err != nil {
 			return nil, err
@@ -93,7 +94,9 @@ func Open(config Config) (*Member, error) {
 	}
 	describeMethod.Handle(config.Server, func(_ context.Context, request *membershippb.DescribeRequest) (*membershippb.DescribeResponse, error) {
 		identity := m.getIdentity()
-		response := &membershippb.DescribeResponse{Node: m.config.Node, ClusterId: identity.GetMap().GetClusterId(), NodeId: identity.GetNodeId(), Lineage: m.describeLineage()}
+		response := &membershippb.DescribeResponse{
+			Node: m.config.Node, ClusterId: identity.GetMap().GetClusterId(), NodeId: identity.GetNodeId(), Lineage: m.describeLineage(), IsRejoining: isRejoining(identity),
+		}
 		return response, m.observeLineage(request.Lineage.CloneVT())
 	})
 	adoptMethod.Handle(config.Server, func(_ context.Context, identity *membershippb.Identity) (*membershippb.Empty, error) {
@@ -155,7 +158,7 @@ func (m *Member) adoptIdentity(offer *membershippb.Identity) error {
 	if node == nil || offer.InitialMap == nil {
 		return errcode.New(errcode.InvalidArgument, "node %s restarted during the initialization", m.config.Node.Address)
 	}
-	if err := m.storeIdentity(&membershippb.Identity{NodeId: node.Id, InitialMap: offer.InitialMap, Map: offer.Map, Recoveries: offer.Recoveries}); err != nil {
+	if err := m.storeIdentity(&membershippb.Identity{NodeId: node.Id, InitialMap: offer.InitialMap, Map: offer.Map, MapPosition: offer.MapPosition, Recoveries: offer.Recoveries}); err != nil {
 		return err
 	}
 	close(m.adopted)
@@ -168,17 +171,8 @@ func (m *Member) WaitForIdentity(ctx context.Context) (*membershippb.Identity, e
 	tasks := lifetime.NewGroup()
 	defer tasks.Stop()
 	if m.IsFirstStart && len(m.config.Seeds) > 0 {
-		attemptCount, lastMessage := 0, ""
-		tasks.StartPeriodic(joinInterval, func(ctx context.Context) {
-			seed := m.config.Seeds[attemptCount%len(m.config.Seeds)]
-			attemptCount++
-			// A seed that is down or has no cluster yet is normal while a cluster forms.
-			err := errcode.From(m.requestAdmission(ctx, seed))
-			if err != nil && err.Code != errcode.Unavailable && err.Code != errcode.UnknownEndpoint && err.Message != lastMessage {
-				lastMessage = err.Message
-				m.config.Logger.Warn("the seed refused to admit this node", "seed", seed, "error", err)
-			}
-		})
+		requester := admissionRequester{member: m, seeds: m.config.Seeds}
+		tasks.StartPeriodic(joinInterval, func(ctx context.Context) { requester.askNextSeed(ctx, m.adoptIdentity) })
 	}
 	select {
 	case <-m.adopted:
@@ -188,46 +182,9 @@ func (m *Member) WaitForIdentity(ctx context.Context) (*membershippb.Identity, e
 	}
 }
 
-func (m *Member) requestAdmission(ctx context.Context, seed string) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	offer, err := joinMethod.Call(ctx, m.config.Pool.GetPeer(transport.Target{Address: seed}), &membershippb.JoinRequest{Node: m.config.Node})
-	if err != nil {
-		return err
-	}
-	return m.adoptIdentity(offer)
-}
-
-// ServeJoins lets other nodes use this one as a seed. admit adds a node to the cluster map.
-func (m *Member) ServeJoins(admit func(context.Context, *topologypb.Node) (*topologypb.ClusterMap, error)) {
-	joinMethod.Handle(m.config.Server, func(ctx context.Context, request *membershippb.JoinRequest) (*membershippb.Identity, error) {
-		if request.Node.GetDiskId() == "" {
-			return nil, errcode.New(errcode.InvalidArgument, "the joining node has no disk id")
-		}
-		clusterMap, err := admit(ctx, request.Node)
-		own := m.getIdentity()
-		return &membershippb.Identity{InitialMap: own.InitialMap, Map: clusterMap, Recoveries: own.Recoveries}, err
-	})
-}
-
-// VerifyAddress returns an error unless the process at the address of node, which asks for admission, is that node.
-func (m *Member) VerifyAddress(ctx context.Context, node *topologypb.Node) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	response, err := describeMethod.Call(ctx, m.config.Pool.GetPeer(transport.Target{Address: node.GetAddress()}), &membershippb.DescribeRequest{})
-	switch {
-	case err != nil:
-		return errcode.New(errcode.InvalidArgument, "cannot admit %s: the leader cannot reach that address (%s); check --advertise and the network",
-			node.GetAddress(), errcode.From(err).Message)
-	case response.Node.GetDiskId() != node.GetDiskId() || response.ClusterId != "":
-		return errcode.New(errcode.InvalidArgument, "cannot admit %s: another node serves that address; check --advertise", node.GetAddress())
-	}
-	return nil
-}
-
 // SaveMap makes clusterMap durable as the newest map that this node has seen, with a position that covers it.
 func (m *Member) SaveMap(clusterMap *topologypb.ClusterMap, position topology.CommitPosition) error {
-	return m.updateIdentity(func(next *membershippb.Identity) { next.Map, next.MapPosition = clusterMap, position.Encode() })
+	return m.updateIdentity(func(next *membershippb.Identity) { setMap(next, clusterMap, position.Encode()) })
 }
 
 // updateIdentity does not hold the mutex while it writes, since the disk may be stalled.
@@ -238,6 +195,7 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 	next := &membershippb.Identity{
 		NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: previous.Map, MapPosition: previous.MapPosition, Recoveries: previous.Recoveries, Rewind: previous.Rewind,
 		ForcedRecoveryIds: previous.ForcedRecoveryIds, RevokedRecoveryIds: previous.RevokedRecoveryIds, DiscardedRecoveryIds: previous.DiscardedRecoveryIds,
+		TermEnds: previous.TermEnds, DroppedHolderAddresses: previous.DroppedHolderAddresses,
 	}
 	change(next)
 	if err := writeIdentity(m.config.FS, m.config.Directory, next); err != nil {

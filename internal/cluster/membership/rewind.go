@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
@@ -23,14 +24,16 @@ func (f *Fence) requestRewind(ctx context.Context, answer *membershippb.Recoveri
 	if err != nil {
 		return // The next poll retries.
 	}
+	identity := f.member.getIdentity()
+	termEnds := slices.Concat(identity.TermEnds, topology.ListTermEnds(f.env.View.GetState().Watermarks))
 	rewind := &membershippb.Rewind{Version: math.MaxUint64, Answer: answer.CloneVT()}
 	for _, recovery := range disputed {
 		if recovery.NeedsVersionGap && hasRecovery(answer, recovery.Id) && !topology.HasVersionGap(answer.Map, recovery.Id) {
 			return // The peer's map may precede one that this node has acted on. The next poll retries.
 		}
-		rewind.Version = min(rewind.Version, findSharedVersion(seen, recovery, answer.Map))
+		rewind.Version = min(rewind.Version, findSharedVersion(seen, termEnds, recovery, answer.Map))
 	}
-	if placement.FindNodeByDisk(answer.Map, findNode(f.member.getIdentity()).GetDiskId()).GetId() != f.env.NodeID {
+	if self := findNode(identity); placement.FindNodeByDisk(answer.Map, self.GetDiskId()) == nil && (self == nil || !isJoinDropped(self, identity.Map, answer.Map)) {
 		f.env.OnFatal(fmt.Errorf("%w; it is no longer a member, so empty %s to join as a new one, "+
 			"once `quire cluster status` reports no unavailable data", cause, f.member.config.Directory))
 		return
@@ -39,28 +42,56 @@ func (f *Fence) requestRewind(ctx context.Context, answer *membershippb.Recoveri
 	f.env.OnFatal(fmt.Errorf("%w; %w", cause, cmp.Or(err, ErrRestartRequired)))
 }
 
-// findSharedVersion returns the newest version through which seen is known to equal the history of recovery,
-// whose map is clusterMap. The node must keep those commits, since the dropped history may have reclaimed their bundles.
-func findSharedVersion(seen SeenState, recovery *membershippb.Recovery, clusterMap *topologypb.ClusterMap) uint64 {
+// findSharedVersion returns the newest version through which the history of seen and termEnds is known to equal that of
+// recovery, whose map is clusterMap. The node must keep those commits, since the dropped history may have reclaimed their bundles.
+func findSharedVersion(seen SeenState, termEnds []*topologypb.TermEnd, recovery *membershippb.Recovery, clusterMap *topologypb.ClusterMap) uint64 {
 	version := recovery.Retained.GetVersion()
-	// The retained log is a prefix of its last leader's, which had each entry that was committed in that term or an earlier one.
-	if seen.Position.Term <= recovery.Retained.GetTerm() {
-		for _, gap := range clusterMap.VersionGaps {
-			if gap.Id == recovery.Id {
-				version = max(version, min(gap.LastAssigned, seen.Position.Version))
-			}
+	for _, gap := range clusterMap.VersionGaps {
+		if gap.Id != recovery.Id {
+			continue
+		}
+		version = max(version, topology.FindSharedVersion(termEnds, gap.TermEnds))
+		// The retained log is a prefix of its last leader's, which had each entry that was committed in that term or an earlier one.
+		if seen.Position.Term <= recovery.Retained.GetTerm() {
+			version = max(version, min(gap.LastAssigned, seen.Position.Version))
 		}
 	}
 	return version
 }
 
+// saveTermEnds stores the terms of the node's history after an election, and once the stored ones do not cover
+// the bundles that may be reclaimed.
+func (f *Fence) saveTermEnds(context.Context) {
+	marks := f.env.View.GetState().Watermarks
+	ends := topology.ListTermEnds(marks)
+	requiredVersion := marks.ConflictFloor
+	if count := len(marks.TermEnds); count > 0 {
+		requiredVersion = max(requiredVersion, marks.TermEnds[count-1].Version)
+	}
+	if len(ends) == 0 || topology.FindSharedVersion(f.member.getIdentity().TermEnds, ends) >= requiredVersion {
+		return
+	}
+	if err := f.member.updateIdentity(func(next *membershippb.Identity) { next.TermEnds = ends }); err != nil {
+		f.env.Logger.Debug("storing the term ends failed", "error", err)
+	}
+}
+
 // FinishRewind adopts the recoveries and the map of the identity's Rewind, and returns the new identity. The
-// caller has discarded the node's state above the version of the Rewind.
-func (m *Member) FinishRewind() (*membershippb.Identity, error) {
+// caller has discarded the node's state above the version of the Rewind. A node whose join was dropped first joins under a new id.
+func (m *Member) FinishRewind(ctx context.Context) (*membershippb.Identity, error) {
+	previous := m.getIdentity()
+	answer, diskID := previous.Rewind.Answer, findNode(previous).DiskId
+	if isRejoining(previous) {
+		var err error
+		if answer, err = m.rejoinCluster(ctx, answer); err != nil {
+			return nil, err
+		}
+	}
 	err := m.updateIdentity(func(next *membershippb.Identity) {
-		answer := next.Rewind.Answer
 		setRecoveries(next, answer)
-		next.Map, next.MapPosition, next.Rewind = answer.Map, answer.MapPosition, nil
+		next.NodeId, next.Rewind, next.TermEnds = placement.FindNodeByDisk(answer.Map, diskID).Id, nil, nil
+		next.DroppedHolderAddresses = slices.Concat(next.DroppedHolderAddresses, listDroppedHolders(previous.Map, answer.Map))
+		setMap(next, answer.Map, answer.MapPosition)
 	})
 	return m.getIdentity(), err
 }

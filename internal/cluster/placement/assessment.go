@@ -141,6 +141,9 @@ func (p *planner) assessNodes(a *Assessment) {
 		case len(m.Report.UnverifiedGroups) > 0:
 			problems = append(problems, fmt.Sprintf("%s has yet to compare %d blob groups with members that do not answer; start those members", name, len(m.Report.UnverifiedGroups)))
 		}
+		for _, problem := range m.Report.GetRewindProblems() {
+			problems = append(problems, name+" "+problem)
+		}
 		if evidence := m.SlowEvidence; m.IsUp && evidence != nil {
 			notices = append(notices, fmt.Sprintf("%s is slow, so traffic avoids it: %s; %s, or run `quire cluster drain %d`", name, evidence.DescribeReason(), evidence.DescribeNextStep(), m.Id))
 		}

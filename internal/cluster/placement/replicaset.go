@@ -29,8 +29,9 @@ type replicaSet struct {
 }
 
 func (p *planner) newShardSet(shard *topologypb.Shard) *replicaSet {
+	feedFloor := max(p.Watermarks.GetFeedFloor(), topology.GetLastRetainedVersion(p.Map))
 	return &replicaSet{
-		shard: shard, keyRange: topology.DecodeRange(shard.Range), feedFloor: p.Watermarks.GetFeedFloor(), id: shard.Id, pool: p.shardPool, weight: 1,
+		shard: shard, keyRange: topology.DecodeRange(shard.Range), feedFloor: feedFloor, id: shard.Id, pool: p.shardPool, weight: 1,
 		members: p.getMembers(shard.Replicas), joining: p.getMembers(shard.Joining), leaving: p.getMembers(shard.Leaving),
 	}
 }

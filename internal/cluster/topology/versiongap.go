@@ -72,3 +72,14 @@ func CountCommits(clusterMap *topologypb.ClusterMap, after, through keyspace.Ver
 
 // GetRecoveryDigest returns a digest of the forced recoveries that the node has adopted, or 0 for none.
 func (m *Map) GetRecoveryDigest() uint64 { return m.recoveryDigest }
+
+// GetLastRetainedVersion returns the newest version that a forced recovery retained, or 0.
+// The dropped history may have reclaimed the bundles through it.
+func GetLastRetainedVersion(clusterMap *topologypb.ClusterMap) keyspace.Version {
+	for _, gap := range slices.Backward(clusterMap.GetVersionGaps()) {
+		if gap.LastShared != 0 && gap.LastAssigned > keyspace.InitialVersion {
+			return gap.LastAssigned
+		}
+	}
+	return 0
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 )
@@ -45,26 +46,37 @@ type sourceError struct{ error }
 func (r *Replica) followFeed(ctx context.Context) error {
 	var stalledDuration time.Duration
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		startTime := time.Now()
 		err := r.pollAndApply(ctx)
 		failure, isSourceError := errors.AsType[sourceError](err)
 		switch {
 		case errors.Is(err, errPollSuperseded):
 		case err == nil:
 			r.isStalled.Store(false)
+			r.feedFloor.Store(0)
 			retryDelay, stalledDuration = minRetryDelay, 0
 		case isSourceError:
 			r.isStalled.Store(true)
-			if stalledDuration < stallWarningDelay && stalledDuration+retryDelay >= stallWarningDelay {
+			attemptDuration := time.Since(startTime) + retryDelay
+			if stalledDuration < stallWarningDelay && stalledDuration+attemptDuration >= stallWarningDelay {
 				r.env.Logger.Warn("shard replica cannot advance", "applied_version", r.progress.getApplied(), "error", failure.error)
 			}
+			// A history that a forced recovery dropped may have reclaimed the bundles, so that only a peer has their commits.
+			if version := r.getLastRetainedVersion(); stalledDuration >= stallWarningDelay && r.progress.getApplied() < version && r.feedFloor.CompareAndSwap(0, version) {
+				r.reconcileSignal.Send()
+			}
 			lifetime.Sleep(ctx, retryDelay)
-			stalledDuration += retryDelay
+			stalledDuration += attemptDuration
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		default:
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *Replica) getLastRetainedVersion() keyspace.Version {
+	return topology.GetLastRetainedVersion(r.env.View.GetState().Map.ClusterMap)
 }
 
 // pollAndApply applies one page of the feed.
@@ -104,7 +116,9 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 	page, err := r.feed.Fetch(pollContext, block.Ranges, block.After, awaitedVersion, idlePollTimeout)
 	switch {
 	case err == nil:
-		r.feedFloor.Store(0)
+		if r.feedFloor.Load() != r.getLastRetainedVersion() {
+			r.feedFloor.Store(0)
+		}
 		// A long page means that the replica is catching up.
 		if len(page.Commits) <= minApplyCommitCount && !block.Ranges.Covers(keyspace.FullRange) {
 			r.progress.nextPollTime = pollTime.Add(minPollInterval)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -19,16 +20,11 @@ const (
 	preservedSuffix = ".before-rewind-"
 )
 
-// RewindReplica replaces the closed replica in directory by its state at version, without a change journal.
-// It changes nothing if the replica no longer has that state. The caller repeats it after a crash. With
-// shouldPreserve, the replaced files stay beside directory.
+// RewindReplica replaces the closed replica in directory by its state at version, without a change journal and
+// without the ranges that no longer have that state. The caller repeats it after a crash. With shouldPreserve, or
+// if a range is omitted, the replaced files stay beside directory.
 func RewindReplica(ctx context.Context, env environment.Environment, directory string, options Options, version keyspace.Version, shouldPreserve bool) error {
 	rewound, dropped := directory+rewoundSuffix, directory+droppedSuffix
-	replaced, preserved := dropped, fmt.Sprint(directory, preservedSuffix, version)
-	// A repetition must not replace the original files by rewound ones.
-	if _, err := env.FS.Stat(preserved); shouldPreserve && err != nil {
-		replaced = preserved
-	}
 	// The directory is missing only between the two renames.
 	if _, err := env.FS.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		if err := errors.Join(env.FS.RemoveAll(rewound), env.FS.RemoveAll(dropped)); err != nil {
@@ -39,8 +35,20 @@ func RewindReplica(ctx context.Context, env environment.Environment, directory s
 			return err
 		}
 		source.tasks.Stop()
-		if err := errors.Join(source.copyStore(ctx, rewound, version), source.closeFiles()); err != nil {
+		state, reachedVersion := source.ranges.Load(), min(version, source.GetAppliedVersion())
+		kept := slices.DeleteFunc(slices.Clone(state.held), func(keyRange keyspace.Range) bool { return state.floors.GetMax(keyRange) > reachedVersion })
+		if err := errors.Join(source.copyStore(ctx, rewound, kept, reachedVersion), source.closeFiles()); err != nil {
 			return err
+		}
+		replaced := dropped
+		if len(kept) < len(state.held) {
+			replaced = GetUnrewoundDirectory(directory)
+		} else if shouldPreserve {
+			replaced = fmt.Sprint(directory, preservedSuffix, version)
+		}
+		// A repetition must not replace the original files by rewound ones.
+		if _, err := env.FS.Stat(replaced); err == nil {
+			replaced = dropped
 		}
 		if err := store.RenameDirectory(env.FS, directory, replaced); err != nil {
 			return err
@@ -52,15 +60,13 @@ func RewindReplica(ctx context.Context, env environment.Environment, directory s
 	return env.FS.RemoveAll(dropped)
 }
 
-// copyStore writes the held ranges through version to a new replica in directory.
-func (r *Replica) copyStore(ctx context.Context, directory string, version keyspace.Version) (err error) {
+// GetUnrewoundDirectory returns where RewindReplica leaves the replica of directory if it has omitted a range.
+func GetUnrewoundDirectory(directory string) string { return directory + ".unrewound" }
+
+// copyStore writes ranges through version to a new replica in directory.
+func (r *Replica) copyStore(ctx context.Context, directory string, ranges keyspace.RangeSet, version keyspace.Version) (err error) {
 	if r.incompleteRecovery != nil {
 		return errors.New("some files of the shard replica are damaged or unreadable")
-	}
-	state, version := r.ranges.Load(), min(version, r.GetAppliedVersion())
-	floors := state.floors.Restrict(state.held)
-	if floor := floors.GetMax(keyspace.FullRange); floor > version {
-		return fmt.Errorf("the shard replica has reclaimed the versions below %d, and cannot return to version %d", floor, version)
 	}
 	if err := durable.MakeDirectory(r.env.FS, directory); err != nil {
 		return err
@@ -70,15 +76,15 @@ func (r *Replica) copyStore(ctx context.Context, directory string, version keysp
 		return err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
-	for _, keyRange := range state.held {
+	for _, keyRange := range ranges {
 		if err := r.copyRange(ctx, target, keyRange, version); err != nil {
 			return err
 		}
 	}
-	if err := target.RaiseFloors(floors); err != nil {
+	if err := target.RaiseFloors(r.ranges.Load().floors.Restrict(ranges)); err != nil {
 		return err
 	}
-	metadata, err := encodeCheckpoint(version, state.held)
+	metadata, err := encodeCheckpoint(version, ranges)
 	if err != nil {
 		return err
 	}

@@ -140,5 +140,6 @@ func (s *state) copyWatermarks() *topologypb.Watermarks {
 		ConflictFloor: marks.ConflictFloor, ReadFloor: marks.ReadFloor, FeedFloor: marks.FeedFloor,
 		BundleFloor: marks.BundleFloor, LeaseFloor: marks.LeaseFloor, OutcomeFloor: marks.OutcomeFloor,
 		JournalFloor: marks.JournalFloor, Pins: marks.Pins, LastGapEnd: marks.LastGapEnd,
+		EntryTerm: marks.EntryTerm, TermEnds: marks.TermEnds,
 	}
 }

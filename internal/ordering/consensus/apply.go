@@ -42,6 +42,7 @@ func (n *Node) applyCommitted() error {
 				return err
 			}
 			startTime := time.Now()
+			n.config.Machine.SetEntryTerm(entry.GetTerm())
 			if result, err = n.config.Machine.Apply(index, data); err != nil {
 				return fmt.Errorf("apply entry %d: %w", index, err)
 			}

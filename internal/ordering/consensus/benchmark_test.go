@@ -18,6 +18,7 @@ import (
 // discardMachine keeps no state and never takes a checkpoint.
 type discardMachine struct{}
 
+func (discardMachine) SetEntryTerm(uint64)                          {}
 func (discardMachine) Prepare(uint64, []byte)                       {}
 func (discardMachine) Apply(uint64, []byte) (any, error)            { return nil, nil }
 func (discardMachine) GetCheckpointIndex() uint64                   { return 1 }

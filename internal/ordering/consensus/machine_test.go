@@ -50,6 +50,8 @@ func openListMachine(fileSystem vfs.FS) (*listMachine, error) {
 
 func (m *listMachine) Prepare(uint64, []byte) {}
 
+func (m *listMachine) SetEntryTerm(uint64) {}
+
 func (m *listMachine) Apply(index uint64, data []byte) (any, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

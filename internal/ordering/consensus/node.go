@@ -48,6 +48,8 @@ var errStopped = errcode.New(errcode.NotLeader, "the consensus node has stopped"
 type StateMachine interface {
 	// Prepare gets each proposal when it enters the log, which may later replace it. It must not block.
 	Prepare(index uint64, data []byte)
+	// SetEntryTerm precedes each Apply, with the term of its entry.
+	SetEntryTerm(term uint64)
 	// Apply gets each committed proposal in log order from one goroutine. data is immutable and may be
 	// retained. The result goes to the local proposer, if any. An error is fatal.
 	Apply(index uint64, data []byte) (result any, err error)

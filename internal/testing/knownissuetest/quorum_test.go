@@ -100,44 +100,6 @@ func TestKnownIssueDamageToDifferentRecordsOfTwoVotersStopsCommits(t *testing.T)
 	})
 }
 
-func TestKnownIssueRecoveryIsRefusedAfterAPowerCutDuringAJoin(t *testing.T) {
-	knownissue.ExpectFailure(t, "the recovery with two intact voters of three is refused")
-	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
-		f.putObjects(1, 10)
-		time.Sleep(time.Second)
-		leader := f.FindLeader()
-		followers := []int{(leader + 1) % 3, (leader + 2) % 3}
-		// The delay lets the joining node store the new map before the followers do.
-		for _, index := range followers {
-			f.faults.GetDisk(index).SetSyncDelay(100 * time.Millisecond)
-		}
-		joiner := f.AddNode()
-		for deadline := time.Now().Add(recoveryTimeout); ; time.Sleep(time.Millisecond) {
-			if _, err := f.CopyDisk(joiner).Stat(path.Join(testcluster.DataDirectory, "identity")); err == nil || time.Now().After(deadline) {
-				f.requireNoError(err)
-				break
-			}
-		}
-		f.CutPower(0, 1, 2, joiner)
-		for _, index := range append(followers, joiner) {
-			f.faults.GetDisk(index).SetSyncDelay(0)
-			f.Restart(index)
-		}
-		time.Sleep(4 * time.Second)
-		err := retryUntilSuccess(func() error {
-			plan, err := f.client.PlanRecovery(t.Context())
-			if err != nil || plan.Leader != 0 {
-				return err
-			}
-			return f.client.ForceRecovery(t.Context(), plan)
-		})
-		if err != nil {
-			t.Fatalf("the recovery with two intact voters of three is refused: %v", err)
-		}
-		f.requireCommit()
-	})
-}
-
 // partitionLeader blocks the leader's links to every node without a vote, and to voterCount voters.
 func (f *fixture) partitionLeader(voterCount int) {
 	f.t.Helper()

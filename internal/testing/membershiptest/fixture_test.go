@@ -12,21 +12,39 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
-// settleTimeout is in simulated time.
-const settleTimeout = 3 * time.Minute
+// The timeouts are in simulated time.
+const (
+	settleTimeout   = 3 * time.Minute
+	recoveryTimeout = 45 * time.Second
+)
 
 // fixture is a simulated cluster and the objects that it has acknowledged.
 type fixture struct {
 	*testcluster.Cluster
 	t      *testing.T
 	bodies map[string][]byte
+	// faults is nil outside runClusterWithDiskFaults.
+	faults *scenario.Cluster
 }
 
 // runCluster runs test in a bubble. Nodes may stop only because they were removed.
 func runCluster(t *testing.T, options testcluster.Options, test func(*testing.T, *fixture)) {
+	runFixture(t, options, test, func(f *fixture, options testcluster.Options) { f.Cluster = testcluster.Start(f.t, options) })
+}
+
+// runClusterWithDiskFaults is runCluster on disks of diskBytes, or of unlimited size for 0.
+func runClusterWithDiskFaults(t *testing.T, diskBytes int64, options testcluster.Options, test func(*testing.T, *fixture)) {
+	runFixture(t, options, test, func(f *fixture, options testcluster.Options) {
+		f.faults = scenario.StartCluster(f.t, diskBytes, options)
+		f.Cluster = f.faults.Cluster
+	})
+}
+
+func runFixture(t *testing.T, options testcluster.Options, test func(*testing.T, *fixture), startCluster func(*fixture, testcluster.Options)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options.LogLevel = slog.LevelInfo
@@ -35,7 +53,8 @@ func runCluster(t *testing.T, options testcluster.Options, test func(*testing.T,
 				t.Errorf("node %d failed: %v", index, err)
 			}
 		}
-		f := &fixture{Cluster: testcluster.Start(t, options), t: t, bodies: map[string][]byte{}}
+		f := &fixture{t: t, bodies: map[string][]byte{}}
+		startCluster(f, options)
 		f.Network.SetDelay(200*time.Microsecond, time.Millisecond)
 		f.putObjects(20)
 		test(t, f)
@@ -118,4 +137,21 @@ func (f *fixture) forceRecovery(indexes ...int) {
 	plan, err := admin.PlanRecovery(f.t.Context())
 	f.requireNoError(err)
 	f.requireNoError(admin.ForceRecovery(f.t.Context(), plan))
+}
+
+// retryUntilSuccess repeats operation every second, and fails the test unless it succeeds within recoveryTimeout.
+func (f *fixture) retryUntilSuccess(operation func() error) {
+	f.t.Helper()
+	for deadline := time.Now().Add(recoveryTimeout); ; time.Sleep(time.Second) {
+		if err := operation(); err == nil || time.Now().After(deadline) {
+			f.requireNoError(err)
+			return
+		}
+	}
+}
+
+// requireCommit requires that a put through client succeeds within recoveryTimeout.
+func (f *fixture) requireCommit(client *quire.Client) {
+	f.t.Helper()
+	f.retryUntilSuccess(func() error { return f.putObject(client) })
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -236,35 +235,6 @@ func TestEmptiedSeedDoesNotAdmitOldImage(t *testing.T) {
 		if _, err := f.Connect(0).Stat(t.Context(), "absent"); !errors.Is(err, quire.ErrUnavailable) {
 			t.Errorf("a read returned %v, expected unavailable", err)
 		}
-	})
-}
-
-func TestKnownIssueDroppedJoinStrandsRetainedData(t *testing.T) {
-	knownissue.ExpectFailure(t, "has a wrong body, or error")
-	roles := append(slices.Repeat([]string{"voter"}, 3), slices.Repeat([]string{"storage"}, 6)...)
-	options := testcluster.Options{NodeCount: 6, Init: quire.InitOptions{FaultTolerance: new(1)}, ConfigureNode: assignRoles(roles...)}
-	runCluster(t, options, func(t *testing.T, f *fixture) {
-		time.Sleep(5 * time.Second)
-		f.CutPower(laggingIndex)
-		image, admin := f.CopyDisk(revertedIndex), f.Connect(holderIndex)
-		for range 3 {
-			f.AddNode()
-		}
-		time.Sleep(10 * time.Second)
-		for id := uint64(4); id <= 6; id++ {
-			f.requireNoError(admin.DrainNode(t.Context(), id))
-		}
-		time.Sleep(30 * time.Second)
-		f.CutPower(holderIndex, 3, 4, 5, 6, 7, 8)
-		f.ReplaceDisk(revertedIndex, image)
-		f.Restart(revertedIndex)
-		f.Restart(laggingIndex)
-		f.forceRecovery(laggingIndex)
-		for _, index := range []int{holderIndex, 3, 4, 5, 6, 7, 8} {
-			f.Restart(index)
-		}
-		time.Sleep(30 * time.Second)
-		f.requireObjects()
 	})
 }
 

@@ -1,23 +1,22 @@
 package membershiptest
 
 import (
+	"path"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 // The retained log ends with a commit that its voter has not applied. The dropped history has an election, and
 // reclaims the bundle of that commit. Every storage node misses the recovery.
-func runRewindAfterElection(t *testing.T, check func(*testing.T, *fixture)) {
-	options := testcluster.Options{
-		NodeCount: 6, Init: quire.InitOptions{FaultTolerance: new(1)}, ConfigureNode: assignRoles("voter", "voter", "voter", "storage", "storage", "storage"),
-	}
-	runCluster(t, options, func(t *testing.T, f *fixture) {
+func TestRewindAfterElectionKeepsRetainedCommits(t *testing.T) {
+	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
 		time.Sleep(5 * time.Second)
 		f.CutPower(laggingIndex)
 		time.Sleep(5 * time.Second)
@@ -36,31 +35,158 @@ func runRewindAfterElection(t *testing.T, check func(*testing.T, *fixture)) {
 		// The dropped history lasts longer than the conflict window, and less than the read window.
 		time.Sleep(45 * time.Second)
 
-		f.CutPower(holderIndex, 3, 4, 5)
-		f.ReplaceDisk(revertedIndex, image)
-		f.Restart(revertedIndex)
-		f.Restart(laggingIndex)
-		f.forceRecovery(laggingIndex)
-		for _, index := range []int{holderIndex, 3, 4, 5} {
-			f.Restart(index)
-		}
+		f.recoverFromImage(image)
+		f.restartNodes(holderIndex, 3, 4, 5)
 		time.Sleep(30 * time.Second)
-		check(t, f)
+		f.requireObjects()
+		f.waitUntilSettled(6)
 	})
 }
 
-func TestKnownIssueRewindAfterElectionDiscardsRetainedCommits(t *testing.T) {
-	knownissue.ExpectFailure(t, "bundles are missing")
-	runRewindAfterElection(t, func(_ *testing.T, f *fixture) { f.requireObjects() })
+// newSeparatedOptions describes the voters 0 to 2, followed by storage nodes.
+func newSeparatedOptions(nodeCount int) testcluster.Options {
+	roles := append(slices.Repeat([]string{"voter"}, 3), slices.Repeat([]string{"storage"}, 6)...)
+	return testcluster.Options{NodeCount: nodeCount, Init: quire.InitOptions{FaultTolerance: new(1)}, ConfigureNode: assignRoles(roles...)}
 }
 
-func TestRewindPreservesAReplicaThatMayHaveRetainedCommits(t *testing.T) {
-	runRewindAfterElection(t, func(t *testing.T, f *fixture) {
-		for _, index := range []int{3, 4, 5} {
-			names, err := f.GetFS(index).List(testcluster.DataDirectory)
-			if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "shard.before-rewind-") }) {
-				t.Errorf("node %d has the files %q (error %v), expected its previous replica too", index, names, err)
+// recoverFromImage stops all nodes, and forces a recovery of laggingIndex and of revertedIndex on image.
+func (f *fixture) recoverFromImage(image *vfs.MemFS) {
+	f.t.Helper()
+	for index := range f.GetNodeCount() {
+		f.CutPower(index)
+	}
+	f.ReplaceDisk(revertedIndex, image)
+	f.restartNodes(revertedIndex, laggingIndex)
+	f.forceRecovery(laggingIndex)
+}
+
+func (f *fixture) restartNodes(indexes ...int) {
+	for _, index := range indexes {
+		f.Restart(index)
+	}
+}
+
+func (f *fixture) requireProblem(expected string) {
+	f.t.Helper()
+	if status := f.getStatus(); status.Healthy || !strings.Contains(strings.Join(status.Problems, "\n"), expected) {
+		f.t.Fatalf("the status has the problems %q, expected one with %q", status.Problems, expected)
+	}
+}
+
+// One replica was down before the last retained commit, whose bundle the dropped history has reclaimed.
+func TestReplicaCopiesRetainedCommitsWithoutBundles(t *testing.T) {
+	options := newSeparatedOptions(6)
+	options.Init.ConflictWindow, options.Init.JournalRetention = 10*time.Second, 5*time.Second
+	runCluster(t, options, func(_ *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		f.CutPower(laggingIndex, 5)
+		time.Sleep(5 * time.Second)
+		f.requireNoError(f.putObject(f.Connect(3)))
+		image := f.CopyDisk(revertedIndex)
+		time.Sleep(2 * time.Second)
+		// A start begins a new segment of the bundle log, so the previous one can be reclaimed.
+		f.restartNodes(3, 4)
+		time.Sleep(5 * time.Second)
+		_, err := f.Connect(3).Put(f.t.Context(), "dropped", nil)
+		f.requireNoError(err)
+		time.Sleep(45 * time.Second)
+		f.recoverFromImage(image)
+		f.restartNodes(holderIndex, 5)
+		time.Sleep(15 * time.Second)
+		if status := f.getStatus(); status.Repair.UnavailableShardCount == 0 {
+			f.t.Errorf("the status has no unavailable shard, but only the problems %q", status.Problems)
+		}
+		f.Restart(3)
+		time.Sleep(30 * time.Second)
+		f.Stop(3)
+		client := f.Connect(5)
+		for key := range f.bodies {
+			_, err := client.Stat(f.t.Context(), key)
+			f.requireNoError(err)
+		}
+	})
+}
+
+func TestNodesWithDroppedJoinsReturnWithRetainedData(t *testing.T) {
+	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		f.CutPower(laggingIndex)
+		image, admin := f.CopyDisk(revertedIndex), f.Connect(holderIndex)
+		for range 3 {
+			f.AddNode()
+		}
+		time.Sleep(10 * time.Second)
+		for id := uint64(4); id <= 6; id++ {
+			f.requireNoError(admin.DrainNode(t.Context(), id))
+		}
+		time.Sleep(30 * time.Second)
+		f.recoverFromImage(image)
+		f.restartNodes(holderIndex, 3, 4, 5)
+		time.Sleep(30 * time.Second)
+		f.requireProblem("whose joins `quire cluster recover` dropped")
+		f.restartNodes(8, 7, 6)
+		time.Sleep(30 * time.Second)
+		f.requireObjects()
+		f.waitUntilSettled(9)
+		f.requireObjects()
+	})
+}
+
+// The dropped history outlasts the read window, so its replica cannot return to the retained version.
+func TestNodeWithReclaimedVersionsRejoinsAndReportsThem(t *testing.T) {
+	options := testcluster.Options{NodeCount: 3, Init: quire.InitOptions{ConflictWindow: 2 * time.Second, ReadWindow: 2 * time.Second}}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		f.CutPower(laggingIndex)
+		image, client := f.CopyDisk(revertedIndex), f.Connect(holderIndex)
+		for key := range f.bodies {
+			_, err := client.Delete(t.Context(), key)
+			f.requireNoError(err)
+		}
+		time.Sleep(30 * time.Second)
+		f.Stop(holderIndex)
+		f.recoverFromImage(image)
+		f.Restart(holderIndex)
+		time.Sleep(30 * time.Second)
+		f.requireProblem("ran for over a read window")
+		f.Stop(holderIndex)
+		f.requireNoError(f.GetFS(holderIndex).RemoveAll(path.Join(testcluster.DataDirectory, "shard.unrewound")))
+		f.Restart(holderIndex)
+		f.waitUntilSettled(3)
+		f.Stop(revertedIndex)
+		f.requireObjects()
+	})
+}
+
+func TestRecoveryAfterAPowerCutDuringAJoin(t *testing.T) {
+	runClusterWithDiskFaults(t, 0, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Second)
+		client, leader := f.Connect(), f.FindLeader()
+		followers := []int{(leader + 1) % 3, (leader + 2) % 3}
+		// The delay lets the joining node store the new map before the followers do.
+		for _, index := range followers {
+			f.faults.GetDisk(index).SetSyncDelay(100 * time.Millisecond)
+		}
+		joiner := f.AddNode()
+		for deadline := time.Now().Add(recoveryTimeout); ; time.Sleep(time.Millisecond) {
+			if _, err := f.CopyDisk(joiner).Stat(path.Join(testcluster.DataDirectory, "identity")); err == nil || time.Now().After(deadline) {
+				f.requireNoError(err)
+				break
 			}
 		}
+		f.CutPower(0, 1, 2, joiner)
+		for _, index := range append(followers, joiner) {
+			f.faults.GetDisk(index).SetSyncDelay(0)
+			f.Restart(index)
+		}
+		time.Sleep(4 * time.Second)
+		f.retryUntilSuccess(func() error {
+			plan, err := client.PlanRecovery(t.Context())
+			if err != nil || plan.Leader != 0 {
+				return err
+			}
+			return client.ForceRecovery(t.Context(), plan)
+		})
+		f.requireCommit(client)
 	})
 }

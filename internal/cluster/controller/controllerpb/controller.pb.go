@@ -70,7 +70,9 @@ func (x *AdmitRequest) GetNode() *topologypb.Node {
 type AdmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Contains the node's disk id.
-	Map           *topologypb.ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Map *topologypb.ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// Covers the epoch of map.
+	Position      *topologypb.CommitPosition `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (*AdmitResponse) Descriptor() ([]byte, []int) {
 func (x *AdmitResponse) GetMap() *topologypb.ClusterMap {
 	if x != nil {
 		return x.Map
+	}
+	return nil
+}
+
+func (x *AdmitResponse) GetPosition() *topologypb.CommitPosition {
+	if x != nil {
+		return x.Position
 	}
 	return nil
 }
@@ -583,9 +592,10 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\n" +
 	"9internal/cluster/controller/controllerpb/controller.proto\x12\x19quire.internal.controller\x1a3internal/cluster/topology/topologypb/topology.proto\"A\n" +
 	"\fAdmitRequest\x121\n" +
-	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"F\n" +
+	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\x8b\x01\n" +
 	"\rAdmitResponse\x125\n" +
-	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\"|\n" +
+	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12C\n" +
+	"\bposition\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"|\n" +
 	"\x14DescribeVoterRequest\x12C\n" +
 	"\bretained\x18\x01 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12\x1f\n" +
 	"\vlost_voters\x18\x02 \x03(\x04R\n" +
@@ -651,14 +661,15 @@ var file_internal_cluster_controller_controllerpb_controller_proto_goTypes = []a
 var file_internal_cluster_controller_controllerpb_controller_proto_depIdxs = []int32{
 	9,  // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
 	10, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
-	11, // 2: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
-	11, // 3: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
-	11, // 4: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 2: quire.internal.controller.AdmitResponse.position:type_name -> quire.internal.topology.CommitPosition
+	11, // 3: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
+	11, // 4: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
+	11, // 5: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_controller_controllerpb_controller_proto_init() }

@@ -32,7 +32,7 @@ type Identity struct {
 	Map *topologypb.ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
 	// The set of forced recoveries that the node has adopted.
 	Recoveries []*Recovery `protobuf:"bytes,4,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
-	// Covers the epoch of map. Unset for the map with which the node joined.
+	// Covers the epoch of map. Unset for the initial map.
 	MapPosition *topologypb.CommitPosition `protobuf:"bytes,5,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// The recoveries by which the node's voter may have been forced, and those by which it will never be.
 	ForcedRecoveryIds  []uint64 `protobuf:"fixed64,6,rep,packed,name=forced_recovery_ids,json=forcedRecoveryIds,proto3" json:"forced_recovery_ids,omitempty"`
@@ -40,9 +40,13 @@ type Identity struct {
 	// The recoveries that all of their voters have revoked. The node never adopts them again.
 	DiscardedRecoveryIds []uint64 `protobuf:"fixed64,8,rep,packed,name=discarded_recovery_ids,json=discardedRecoveryIds,proto3" json:"discarded_recovery_ids,omitempty"`
 	// Set until the next start has carried it out.
-	Rewind        *Rewind `protobuf:"bytes,9,opt,name=rewind,proto3" json:"rewind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rewind *Rewind `protobuf:"bytes,9,opt,name=rewind,proto3" json:"rewind,omitempty"`
+	// The terms of the history that the node has followed, for a later Rewind.
+	TermEnds []*topologypb.TermEnd `protobuf:"bytes,10,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
+	// The addresses of the nodes whose joins a recovery dropped, and that may have the only copies of retained chunks.
+	DroppedHolderAddresses []string `protobuf:"bytes,11,rep,name=dropped_holder_addresses,json=droppedHolderAddresses,proto3" json:"dropped_holder_addresses,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -134,6 +138,20 @@ func (x *Identity) GetDiscardedRecoveryIds() []uint64 {
 func (x *Identity) GetRewind() *Rewind {
 	if x != nil {
 		return x.Rewind
+	}
+	return nil
+}
+
+func (x *Identity) GetTermEnds() []*topologypb.TermEnd {
+	if x != nil {
+		return x.TermEnds
+	}
+	return nil
+}
+
+func (x *Identity) GetDroppedHolderAddresses() []string {
+	if x != nil {
+		return x.DroppedHolderAddresses
 	}
 	return nil
 }
@@ -377,9 +395,11 @@ type DescribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *topologypb.Node       `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Empty while the node belongs to no cluster.
-	ClusterId     string   `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId        uint64   `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Lineage       *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	ClusterId string   `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId    uint64   `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Lineage   *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// A forced recovery dropped the node's join, and it asks for a new id.
+	IsRejoining   bool `protobuf:"varint,5,opt,name=is_rejoining,json=isRejoining,proto3" json:"is_rejoining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +460,13 @@ func (x *DescribeResponse) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *DescribeResponse) GetIsRejoining() bool {
+	if x != nil {
+		return x.IsRejoining
+	}
+	return false
 }
 
 type JoinRequest struct {
@@ -674,7 +701,7 @@ var File_internal_cluster_membership_membershippb_membership_proto protoreflect.
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\x84\x04\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xfd\x04\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
@@ -687,7 +714,10 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\x13forced_recovery_ids\x18\x06 \x03(\x06R\x11forcedRecoveryIds\x120\n" +
 	"\x14revoked_recovery_ids\x18\a \x03(\x06R\x12revokedRecoveryIds\x124\n" +
 	"\x16discarded_recovery_ids\x18\b \x03(\x06R\x14discardedRecoveryIds\x129\n" +
-	"\x06rewind\x18\t \x01(\v2!.quire.internal.membership.RewindR\x06rewind\"a\n" +
+	"\x06rewind\x18\t \x01(\v2!.quire.internal.membership.RewindR\x06rewind\x12=\n" +
+	"\tterm_ends\x18\n" +
+	" \x03(\v2 .quire.internal.topology.TermEndR\btermEnds\x128\n" +
+	"\x18dropped_holder_addresses\x18\v \x03(\tR\x16droppedHolderAddresses\"a\n" +
 	"\x06Rewind\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12=\n" +
 	"\x06answer\x18\x02 \x01(\v2%.quire.internal.membership.RecoveriesR\x06answer\"\xa8\x01\n" +
@@ -701,13 +731,14 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\x03map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12'\n" +
 	"\x0frecovery_digest\x18\x03 \x01(\x06R\x0erecoveryDigest\"O\n" +
 	"\x0fDescribeRequest\x12<\n" +
-	"\alineage\x18\x01 \x01(\v2\".quire.internal.membership.LineageR\alineage\"\xbb\x01\n" +
+	"\alineage\x18\x01 \x01(\v2\".quire.internal.membership.LineageR\alineage\"\xde\x01\n" +
 	"\x10DescribeResponse\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12<\n" +
-	"\alineage\x18\x04 \x01(\v2\".quire.internal.membership.LineageR\alineage\"@\n" +
+	"\alineage\x18\x04 \x01(\v2\".quire.internal.membership.LineageR\alineage\x12!\n" +
+	"\fis_rejoining\x18\x05 \x01(\bR\visRejoining\"@\n" +
 	"\vJoinRequest\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\xbb\x02\n" +
 	"\n" +
@@ -755,7 +786,8 @@ var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []a
 	(*Empty)(nil),                     // 9: quire.internal.membership.Empty
 	(*topologypb.ClusterMap)(nil),     // 10: quire.internal.topology.ClusterMap
 	(*topologypb.CommitPosition)(nil), // 11: quire.internal.topology.CommitPosition
-	(*topologypb.Node)(nil),           // 12: quire.internal.topology.Node
+	(*topologypb.TermEnd)(nil),        // 12: quire.internal.topology.TermEnd
+	(*topologypb.Node)(nil),           // 13: quire.internal.topology.Node
 }
 var file_internal_cluster_membership_membershippb_membership_proto_depIdxs = []int32{
 	10, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
@@ -763,22 +795,23 @@ var file_internal_cluster_membership_membershippb_membership_proto_depIdxs = []i
 	2,  // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
 	11, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
 	1,  // 4: quire.internal.membership.Identity.rewind:type_name -> quire.internal.membership.Rewind
-	7,  // 5: quire.internal.membership.Rewind.answer:type_name -> quire.internal.membership.Recoveries
-	11, // 6: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
-	10, // 7: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
-	3,  // 8: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
-	12, // 9: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
-	3,  // 10: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
-	12, // 11: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
-	2,  // 12: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
-	10, // 13: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
-	11, // 14: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
-	2,  // 15: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 5: quire.internal.membership.Identity.term_ends:type_name -> quire.internal.topology.TermEnd
+	7,  // 6: quire.internal.membership.Rewind.answer:type_name -> quire.internal.membership.Recoveries
+	11, // 7: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
+	10, // 8: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
+	3,  // 9: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
+	13, // 10: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
+	3,  // 11: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
+	13, // 12: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
+	2,  // 13: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
+	10, // 14: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
+	11, // 15: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
+	2,  // 16: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_membership_membershippb_membership_proto_init() }

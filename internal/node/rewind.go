@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+// rewindStorage carries out identity.Rewind before any component runs, and returns the new identity. The
+// voter copies its state from the leader again. The blobs of dropped commits are left to the collection.
+func (n *Node) rewindStorage(ctx context.Context, identity *membershippb.Identity) (*membershippb.Identity, error) {
+	env := environment.Environment{
+		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: topology.NewView(topology.NewMap(identity.Map)),
+		Logger: n.config.Logger, MemoryBytes: n.config.MemoryBytes, OnFatal: n.recordError,
+	}
+	// The replica may have the only copy of the retained commits above the version of the rewind.
+	shouldPreserve := slices.ContainsFunc(identity.Rewind.Answer.GetMap().GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
+		return gap.LastAssigned > identity.Rewind.Version
+	})
+	if err := shard.RewindReplica(ctx, env, n.getPath(shardDirectory), n.getShardOptions(), identity.Rewind.Version, shouldPreserve); err != nil {
+		return nil, fmt.Errorf("discard the commits that `quire cluster recover` dropped: %w; if that lasts, empty %s to join as a new member, "+
+			"once `quire cluster status` reports no unavailable data", err, n.config.DataDirectory)
+	}
+	if err := errors.Join(env.FS.RemoveAll(n.getPath(voterDirectory)), env.FS.RemoveAll(n.getPath(indexDirectory)), durable.SyncDirectory(env.FS, n.config.DataDirectory)); err != nil {
+		return nil, err
+	}
+	env.Logger.Warn("discarded what a forced recovery dropped", "version", identity.Rewind.Version)
+	return n.member.FinishRewind(ctx)
+}
+
+// newRewindReporter returns a function that sets NodeReport.RewindProblems without any disk access.
+func (n *Node) newRewindReporter() func(*topologypb.NodeReport) {
+	unrewound := shard.GetUnrewoundDirectory(shardDirectory)
+	hasUnrewoundReplica := n.hasPath(unrewound)
+	return func(report *topologypb.NodeReport) {
+		if hasUnrewoundReplica {
+			report.RewindProblems = append(report.RewindProblems, fmt.Sprintf("ran for over a read window in a history that `quire cluster recover` dropped, so objects "+
+				"that were overwritten or deleted there may be unreadable; check with a backup, then delete %s and restart the node", n.getPath(unrewound)))
+		}
+		if addresses := n.member.GetDroppedHolders(); len(addresses) > 0 {
+			report.RewindProblems = append(report.RewindProblems, fmt.Sprintf("has seen data move to %d nodes whose joins `quire cluster recover` dropped, such as %s; "+
+				"start each at its address, on an empty directory only if its disk is gone", len(addresses), addresses[0]))
+		}
+	}
+}
