@@ -9,17 +9,18 @@ its last part, so no stored position skips changes. The Go client joins the part
 
 The tests are in `publicapi/grpclimit_test.go`. The reproduction script `watch-stuck-at-maximal-transaction` passes.
 
-## Still open
+## Calls without a size
 
-A gRPC watch that does not set `max_response_bytes` gets whole transactions, which its library may refuse. So the reproduction script
-`grpc-replies-exceed-default-limit` still fails for `Watch`; a copy that sets the field passes. Splitting by default was rejected:
-an existing caller would take a part for the whole transaction, and receive it for ever, where today it gets the event or a clear error.
-`TestKnownIssueUnboundedWatchExceedsTheDefaultGRPCLimit` shows the case. Search responses, and the metadata of up to 1,000 gets, are not trimmed.
+A gRPC `Watch` without `max_response_bytes`, and a `ReadBody` without `length`, are now shortened if, and only if, their response would exceed 4 MiB.
+So every response that a default client accepted is unchanged. A lower default for all had [truncated bodies](bug-transfers-4-grpc-read-body-is-short.md).
+`TestUnboundedWatchFitsTheDefaultGRPCLimit` and `TestGRPCReadBodyIsShortenedOnlyIfItsDefaultLengthExceedsTheLimit` show it, and the reproduction script
+`grpc-replies-exceed-default-limit` passes.
 
-A `ReadBody` without `length` returns up to 4 MiB of data, which with the other fields exceeds the limit. A default of 2 MiB
-[truncated the bodies of existing callers](bug-transfers-4-grpc-read-body-is-short.md), and was undone.
-`TestKnownIssueDefaultReadBodyExceedsTheDefaultGRPCLimit` shows the case.
+Search responses, and the metadata of up to 1,000 gets, are not trimmed; their callers choose the counts.
 
 ## Costs
 
 Each part reads the rest of its transaction from the journal.
+
+A node cannot see a client's limit, so this breaks gRPC clients that raised theirs and state no size. One that takes a short `data` for the end of a body of about 4 MiB or more
+truncates it, and one that ignores `next_start_key` gets the first part of a large transaction repeatedly. They must set `length` and `max_response_bytes`.

@@ -1,16 +1,52 @@
 package publicapi
 
-import quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+import (
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
 
 // maxGRPCResponseBytes is the largest message that gRPC clients accept by default.
 const maxGRPCResponseBytes = 4 << 20
 
-// trimGRPCResponse omits optional bodies and ends pages early while a response exceeds maxGRPCResponseBytes.
-func trimGRPCResponse(response any) {
-	read, isRead := response.(*quirev1.ReadResponse)
-	if !isRead {
+// trimGRPCResponse shortens a response only if it exceeds maxGRPCResponseBytes.
+func trimGRPCResponse(request, response any) {
+	switch response := response.(type) {
+	case *quirev1.ReadResponse:
+		trimReadResponse(response)
+	case *quirev1.ReadBodyResponse:
+		if request.(*quirev1.ReadBodyRequest).Length == 0 && response.SizeVT() > maxGRPCResponseBytes {
+			response.Data = response.Data[:min(len(response.Data), maxGRPCResponseBytes/2)]
+			response.Crc32C = codec.ComputeChecksum(response.Data)
+		}
+	case *quirev1.WatchResponse:
+		if request.(*quirev1.WatchRequest).MaxResponseBytes == 0 && response.SizeVT() > maxGRPCResponseBytes {
+			trimWatchResponse(response)
+		}
+	}
+}
+
+// trimWatchResponse leaves the later transactions to the next call, and splits only the first.
+func trimWatchResponse(watch *quirev1.WatchResponse) {
+	for len(watch.Transactions) > 1 && watch.SizeVT() > maxGRPCResponseBytes {
+		keptCount := len(watch.Transactions) / 2
+		watch.Through, watch.Transactions = watch.Transactions[keptCount].Version-1, watch.Transactions[:keptCount]
+	}
+	if watch.SizeVT() <= maxGRPCResponseBytes {
 		return
 	}
+	const changeFramingBytes, trailerBytes = 4, keyspace.MaxKeyBytes + 64
+	transaction, remainingBytes := watch.Transactions[0], maxGRPCResponseBytes-trailerBytes
+	for index, change := range transaction.Changes {
+		if remainingBytes -= change.SizeVT() + changeFramingBytes; remainingBytes < 0 {
+			transaction.Changes, watch.Through, watch.NextStartKey = transaction.Changes[:index], transaction.Version-1, change.Key
+			return
+		}
+	}
+}
+
+// trimReadResponse omits optional bodies and ends pages early.
+func trimReadResponse(read *quirev1.ReadResponse) {
 	excessBytes := read.SizeVT() - maxGRPCResponseBytes
 	for index := len(read.Gets) - 1; index >= 0 && excessBytes > 0; index-- {
 		excessBytes -= len(read.Gets[index].Body)

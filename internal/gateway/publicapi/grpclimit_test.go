@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 	"github.com/palisade-docs/quire/proto/quire/v1/quirev1connect"
@@ -66,7 +66,11 @@ func TestReadsFitTheDefaultGRPCLimit(t *testing.T) {
 	})
 }
 
-func TestWatchReturnsALargeTransactionInParts(t *testing.T) {
+func TestWatchReturnsALargeTransactionInParts(t *testing.T) { checkWatchInParts(t, 4<<20) }
+
+func TestUnboundedWatchFitsTheDefaultGRPCLimit(t *testing.T) { checkWatchInParts(t, 0) }
+
+func checkWatchInParts(t *testing.T, maxResponseBytes uint32) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		search := quirev1connect.NewSearchServiceClient(f.http, "http://"+f.cluster.GetAddress(0), defaultGRPCOptions)
 		var keys, expectedKeys []string
@@ -76,7 +80,7 @@ func TestWatchReturnsALargeTransactionInParts(t *testing.T) {
 			expectedKeys = append(expectedKeys, keys...)
 		}
 		keys = nil
-		for request := (&quirev1.WatchRequest{Prefix: "long/", After: 1, MaxWaitMs: 1000, MaxResponseBytes: 4 << 20}); request.After < version; {
+		for request := (&quirev1.WatchRequest{Prefix: "long/", After: 1, MaxWaitMs: 1000, MaxResponseBytes: maxResponseBytes}); request.After < version; {
 			response, err := search.Watch(f.Context(), request)
 			f.requireNoError(err)
 			for _, transaction := range response.Transactions {
@@ -117,37 +121,25 @@ func TestWatchPassesATransactionAboveTheMessageLimit(t *testing.T) {
 	})
 }
 
-func TestKnownIssueUnboundedWatchExceedsTheDefaultGRPCLimit(t *testing.T) {
-	knownissue.ExpectFailure(t, "resource_exhausted")
+func TestGRPCReadBodyIsShortenedOnlyIfItsDefaultLengthExceedsTheLimit(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
-		search := quirev1connect.NewSearchServiceClient(f.http, "http://"+f.cluster.GetAddress(0), defaultGRPCOptions)
-		f.putLongKeys(2500)
-		_, err := search.Watch(f.Context(), &quirev1.WatchRequest{Prefix: "long/", After: 1, MaxWaitMs: 1000})
-		f.requireNoError(err)
-	})
-}
-
-func TestGRPCReadBodyLengthDefaultsToFourMiB(t *testing.T) {
-	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
-		store := quirev1connect.NewStoreServiceClient(f.http, "http://"+f.cluster.GetAddress(0), connect.WithGRPCWeb())
-		for _, bodyBytes := range []int{3 << 20, 5 << 20} {
-			body := generateBody(bodyBytes)
+		for _, test := range []struct {
+			bodyBytes, length, expectedBytes int
+			options                          connect.ClientOption
+		}{
+			{3 << 20, 0, 3 << 20, defaultGRPCOptions},
+			{4<<20 - 10_000, 0, 4<<20 - 10_000, defaultGRPCOptions},
+			{5 << 20, 0, 2 << 20, defaultGRPCOptions},
+			{5 << 20, 4 << 20, 4 << 20, connect.WithGRPCWeb()},
+		} {
+			body := generateBody(test.bodyBytes)
 			f.putText("video", body)
-			response, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video"})
+			store := quirev1connect.NewStoreServiceClient(f.http, "http://"+f.cluster.GetAddress(0), test.options)
+			response, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video", Length: uint64(test.length)})
 			f.requireNoError(err)
-			if expected := body[:min(bodyBytes, 4<<20)]; string(response.Data) != expected {
-				f.Errorf("ReadBody returned %d bytes, expected the first %d of %d", len(response.Data), len(expected), bodyBytes)
+			if string(response.Data) != body[:test.expectedBytes] || response.Crc32C != codec.ComputeChecksum(response.Data) {
+				f.Errorf("ReadBody returned %d bytes, expected the first %d of %d with their checksum", len(response.Data), test.expectedBytes, test.bodyBytes)
 			}
 		}
-	})
-}
-
-func TestKnownIssueDefaultReadBodyExceedsTheDefaultGRPCLimit(t *testing.T) {
-	knownissue.ExpectFailure(t, "resource_exhausted")
-	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
-		store := quirev1connect.NewStoreServiceClient(f.http, "http://"+f.cluster.GetAddress(0), defaultGRPCOptions)
-		f.putText("video", generateBody(5<<20))
-		_, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video"})
-		f.requireNoError(err)
 	})
 }

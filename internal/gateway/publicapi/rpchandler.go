@@ -70,7 +70,7 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 			return nil, err
 		}
 		if call.body.hasEnvelope {
-			trimGRPCResponse(response)
+			trimGRPCResponse(request, response)
 		}
 		return response, call.admitResponse(ResponsePointer(response).SizeVT())
 	}
