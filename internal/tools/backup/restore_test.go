@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -174,6 +175,29 @@ func TestRestoreSplitsAPackThatExceedsTheMemoryOfARequest(t *testing.T) {
 		requireNoError(t, err)
 		_, err = Restore(t.Context(), destination, newOptions(fs))
 		requireNoError(t, err)
+	})
+}
+
+func TestRestoreSplitsHiddenRecordsThatExceedTheMemoryOfARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const prefix, recordCount = keyspace.HiddenPrefix + "acme/", 200
+		source, fs, metadata := startEmptyCluster(t, 1), vfs.NewMem(), map[string]string{}
+		for index := range 2000 {
+			metadata[strconv.FormatInt(int64(index), 36)] = ""
+		}
+		for index := range recordCount {
+			_, err := source.Put(t.Context(), prefix+strconv.Itoa(index), nil, quire.WithMetadata(metadata))
+			requireNoError(t, err)
+		}
+		_, err := Create(t.Context(), source, newOptions(fs))
+		requireNoError(t, err)
+		destination := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = 256 << 20 }}).Connect()
+		_, err = Restore(t.Context(), destination, newOptions(fs))
+		requireNoError(t, err)
+		for index := range recordCount {
+			_, err := destination.Stat(t.Context(), prefix+strconv.Itoa(index))
+			requireNoError(t, err)
+		}
 	})
 }
 

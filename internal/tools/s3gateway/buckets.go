@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/xml"
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -182,6 +183,9 @@ func (r *request) validateBucketConfiguration() error {
 	if err = r.readDocument(source, &document); err == nil && len(document.UnknownElements) > 0 {
 		return newNotImplementedError("the element %s of a bucket configuration", document.UnknownElements[0].XMLName.Local)
 	}
+	if source.isChunked && source.readBytes == 0 && errors.Is(r.wire.err, io.EOF) {
+		return nil
+	}
 	return err
 }
 
@@ -212,31 +216,38 @@ func (r *request) createBucket() error {
 // deleteBucket also aborts the bucket's multipart uploads.
 func (r *request) deleteBucket() error {
 	r.exchange.Status(http.StatusNoContent)
-	var bucketID string
-	err := r.commitBucketDeletion(func(currentID string) bool {
-		bucketID = currentID
-		return true
+	var expectedID string
+	_, err := r.commitBucketDeletion(func(_ context.Context, tx *quire.Tx, bucketID string) error {
+		expectedID = bucketID
+		tx.DeletePrefix(r.getBucketRecordKey())
+		return nil
 	})
 	if !errors.Is(err, quire.ErrTooLarge) {
 		return err
 	}
 	// The bucket is empty, but has more hidden keys than one transaction can delete.
-	version, err := r.deleteReceipts()
+	// Its scan needs no guard against a stall, because the id protects a newer bucket of the same name.
+	r.guard = latewrite.NewGuard(r.wire.connection, transactionTimeout, time.Now(), 0)
+	version, err := r.commitBucketDeletion(func(ctx context.Context, tx *quire.Tx, bucketID string) error {
+		if bucketID != expectedID {
+			return r.newNoSuchBucketError()
+		}
+		return r.deleteAllButReceipts(ctx, tx)
+	})
 	if err != nil {
 		return err
 	}
-	// That delay is no stall, because the id protects a newer bucket of the same name.
-	r.guard = latewrite.NewGuard(r.wire.connection, r.server.stallThreshold, time.Now(), version)
-	return r.commitBucketDeletion(func(currentID string) bool { return currentID == bucketID })
+	if err := r.deleteReceipts(version); err != nil {
+		r.server.logger.Warn("the receipts of a deleted bucket stay until they expire", "bucket", r.bucket, "error", err)
+	}
+	return nil
 }
 
-// commitBucketDeletion returns NoSuchBucket unless acceptID returns true for the id of the bucket.
-func (r *request) commitBucketDeletion(acceptID func(bucketID string) bool) error {
-	return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
-		if bucketID, err := r.readBucket(ctx, tx); err != nil {
+func (r *request) commitBucketDeletion(deleteHiddenKeys func(ctx context.Context, tx *quire.Tx, bucketID string) error) (quire.Version, error) {
+	return r.commitTransaction(func(ctx context.Context, tx *quire.Tx) error {
+		bucketID, err := r.readBucket(ctx, tx)
+		if err != nil {
 			return err
-		} else if !acceptID(bucketID) {
-			return r.newNoSuchBucketError()
 		}
 		for item, err := range tx.Scan(ctx, r.getBucketPrefix(), quire.Recursive()) {
 			if err != nil {
@@ -249,8 +260,7 @@ func (r *request) commitBucketDeletion(acceptID func(bucketID string) bool) erro
 		// Writes in flight depend on the marker's key, also if it is absent.
 		tx.Delete(r.getBucketPrefix())
 		tx.DeletePrefix(r.getBucketPrefix())
-		tx.DeletePrefix(keyspace.HiddenPrefix + r.getBucketPrefix())
-		return nil
+		return deleteHiddenKeys(ctx, tx, bucketID)
 	})
 }
 

@@ -28,12 +28,15 @@ const (
 	// maxReadBytes keeps the bytes of one read in the CPU cache while they are hashed.
 	maxReadBytes     = 256 << 10
 	maxDocumentBytes = 8 << 20
+	maxPayloadBytes  = 5 << 30
 )
 
-// payload reads a body of a known size, and computes its digests.
+// payload reads a body, and computes its digests.
 type payload struct {
 	source          io.Reader
 	size, readBytes int64
+	// isChunked makes size an upper bound.
+	isChunked bool
 	// md5Input is md5, or a writer that feeds it.
 	md5       hash.Hash
 	md5Input  io.Writer
@@ -75,8 +78,13 @@ func (r *request) openPayload() (*payload, error) {
 	case !utils.IsSpecialPayload(payloadHash):
 		body.expectedSHA256 = payloadHash
 	}
-	if body.size < 0 {
+	switch {
+	case body.size < 0 && r.decoder == nil:
+		body.size, body.isChunked = maxPayloadBytes, true
+	case body.size < 0:
 		return nil, s3err.GetAPIError(s3err.ErrMissingContentLength)
+	case body.size > maxPayloadBytes:
+		return nil, s3err.GetEntityTooLargeErr(body.size, maxPayloadBytes)
 	}
 	hasMD5 := len(r.exchange.Request().Header.PeekAll("Content-Md5")) > 0
 	if body.expectedMD5 = r.getHeader("Content-Md5"); hasMD5 && !utils.IsValidChecksum(body.expectedMD5, types.ChecksumAlgorithmMd5) {
@@ -129,11 +137,14 @@ func getHashType(algorithm types.ChecksumAlgorithm) utils.HashType {
 	return utils.HashType(strings.ToLower(string(algorithm)))
 }
 
-// Read returns io.EOF only after exactly p.size bytes.
+// Read returns io.EOF only after exactly p.size bytes, or after the last chunk.
 func (p *payload) Read(buffer []byte) (int, error) {
 	count, err := p.source.Read(buffer[:min(len(buffer), maxReadBytes)])
 	_, _ = p.md5Input.Write(buffer[:count])
-	if p.readBytes += int64(count); p.readBytes > p.size || errors.Is(err, io.EOF) && p.readBytes < p.size {
+	if p.readBytes += int64(count); p.readBytes > p.size && p.isChunked {
+		return 0, s3err.GetEntityTooLargeErr(p.readBytes, p.size)
+	}
+	if p.readBytes > p.size || errors.Is(err, io.EOF) && p.readBytes < p.size && !p.isChunked {
 		return 0, errIncompleteBody
 	}
 	return count, err
@@ -163,7 +174,10 @@ func (p *payload) verifyDigests(bodySHA256 [sha256.Size]byte) (digests, error) {
 
 // readContent returns the whole verified body in memory.
 func (p *payload) readContent() (*receivedBody, error) {
-	buffer := bytes.NewBuffer(make([]byte, 0, p.size+bytes.MinRead))
+	var buffer bytes.Buffer
+	if !p.isChunked {
+		buffer.Grow(int(p.size) + bytes.MinRead)
+	}
 	_, err := buffer.ReadFrom(p)
 	if err != nil {
 		return nil, err
@@ -197,6 +211,9 @@ func (r *request) uploadPayload(source *payload) (*quire.Upload, error) {
 		defer background.finishHashing()
 		source.md5Input = background
 	}
+	if source.isChunked {
+		return r.client.Upload(r.ctx, source)
+	}
 	return r.client.Upload(r.ctx, source, quire.ExpectSize(source.size))
 }
 
@@ -213,7 +230,9 @@ func (b *receivedBody) addPut(tx *quire.Tx, key string, stored attributes) {
 
 // readDocument decodes an XML body.
 func (r *request) readDocument(source *payload, document any) error {
-	if source.size > maxDocumentBytes {
+	if source.isChunked {
+		source.size = maxDocumentBytes
+	} else if source.size > maxDocumentBytes {
 		return s3err.GetMaxMessageLengthExceeded(maxDocumentBytes)
 	}
 	if err := r.resources.reserveBuffers(r.ctx, getDocumentBytes(source.size)); err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"strconv"
+	"strings"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -83,25 +84,46 @@ func (p expiryPass) examineReceipts(ctx context.Context, keys []string) error {
 	return err
 }
 
-// deleteReceipts deletes the receipts of the bucket in batches, and returns the version of the last.
-func (r *request) deleteReceipts() (version quire.Version, err error) {
+func isReceiptKey(key string) bool {
+	_, _, isReceipt := parseStateKey(key, receiptsDirectory)
+	return isReceipt
+}
+
+// deleteAllButReceipts deletes the other hidden keys of the bucket.
+func (r *request) deleteAllButReceipts(ctx context.Context, tx *quire.Tx) error {
+	var keys []string
+	for item, err := range tx.Scan(ctx, r.getBucketRecordKey(), quire.Recursive()) {
+		if err != nil {
+			return err
+		}
+		if !isReceiptKey(item.Key) && len(keys) <= quire.MaxWriteCount {
+			keys = append(keys, strings.Clone(item.Key))
+		}
+	}
+	for _, key := range keys {
+		tx.Delete(key)
+	}
+	return nil
+}
+
+// deleteReceipts deletes, in batches, the receipts that the bucket had when it was deleted at version.
+func (r *request) deleteReceipts(version quire.Version) error {
 	for start := r.getBucketRecordKey(); start != ""; {
 		page, err := r.client.List(r.ctx, r.getBucketRecordKey(), quire.Recursive(), quire.StartingAt(start), quire.WithLimit(maxReceiptBatchCount))
 		if err != nil {
-			return 0, err
+			return err
 		}
-		result, err := r.client.Transact(r.ctx, func(tx *quire.Tx) error {
+		if _, err := r.client.Transact(r.ctx, func(tx *quire.Tx) error {
 			for _, entry := range page.Entries {
-				if _, _, isReceipt := parseStateKey(entry.Key, receiptsDirectory); isReceipt {
+				if isReceiptKey(entry.Key) && entry.Version < version {
 					tx.Delete(entry.Key)
 				}
 			}
 			return nil
-		})
-		if err != nil {
-			return 0, err
+		}); err != nil {
+			return err
 		}
-		start, version = page.NextStart, max(version, result.Version)
+		start = page.NextStart
 	}
-	return version, nil
+	return nil
 }
