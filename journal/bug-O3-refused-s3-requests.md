@@ -10,10 +10,12 @@ Found by model-made tests of the connectors.
 The reproduction scripts `s3-uploads-never-expire-on-full-disks` and `s3-refuses-minio-go-signed-trailer` pass. A restart of the gateway on full disks restarts
 the idle time of an unstamped upload.
 
-Still open, so the reproduction script `s3-refuses-valid-requests` fails. Each request is refused without effect:
+Three more forms were refused. The reproduction script `s3-refuses-valid-requests` now passes.
 
-- boto3's default presigned URL has Signature Version 2, and the manual requires version 4. Set `signature_version="s3v4"`.
-- A signature with only an HTTP `Date` header, which the signature library cannot parse. Send `x-amz-date`, as the SDKs do.
-- A put with `Transfer-Encoding: chunked` and no length, since buffers are reserved by size. Send `Content-Length`, or use `aws-chunked`.
+| Request | Cause | Fix | Test |
+|---|---|---|---|
+| boto3's default presigned URL | The signature library lacks version 2 | The gateway verifies it, with every `x-amz-` header and parameter, and an expiry of at most 7 days | `TestPresignedURLOfSignatureVersion2IsAccepted`, `TestSignatureVersion2GrantsOnlyItsRequestForAtMostAWeek` |
+| A signature with only `Date` | The library parses only the form of `x-amz-date` | It gets the date in that form, and applies its limit of 15 minutes | `TestSignatureWithOnlyADateHeaderIsAccepted` |
+| A chunked put without a length | Buffers were reserved by size | It reserves those of a large put, and ends at 5 GiB | `TestChunkedPutWithoutALengthIsAccepted`, `TestChunkedPutCommitsOnlyAfterItsLastChunk` |
 
-`TestKnownIssuePresignedURLOfSignatureVersion2`, `TestKnownIssueSignatureWithOnlyADateHeader` and `TestKnownIssueChunkedPutWithoutALength` show them.
+The HTTP library reports a connection that ends between two chunks like the last chunk. So the gateway also checks that the connection is still open.

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/connectionlimit"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/tools/console"
@@ -41,9 +42,9 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	mux.Handle("/debug/pprof/profile", requireRights(auth.RightPprof, pprof.Profile))
 	mux.Handle("/debug/pprof/trace", requireRights(auth.RightPprof, pprof.Trace))
 
-	getLimit := func() int64 { return cmp.Or(n.config.OpenFileLimit, getOpenFileLimit()) }
-	listener := &limitedListener{Listener: n.config.Listener, getOpenFileLimit: getLimit}
-	n.anonymous.listener = listener
+	getLimit := func() int64 { return cmp.Or(n.config.OpenFileLimit, connectionlimit.GetOpenFileLimit()) }
+	listener := &connectionlimit.Listener{Listener: n.config.Listener, GetOpenFileLimit: getLimit}
+	n.anonymous.Listener = listener
 	// Each request holds a read lock, so that stop can wait for all of them.
 	var requests sync.RWMutex
 	server := &http.Server{
@@ -59,9 +60,9 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 			n.serveRequest(writer, request, mux)
 		}),
 	}
-	server.ConnState = n.anonymous.recordState
+	server.ConnState = n.anonymous.RecordState
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
-		return listener.markConnection(latewrite.WithConnection(ctx, connection))
+		return listener.MarkConnection(latewrite.WithConnection(ctx, connection))
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
@@ -142,13 +143,13 @@ func (n *Node) logOtherRelease(request *http.Request) {
 
 // serveClient passes request to handler with its principal, or returns why it has none.
 func (n *Node) serveClient(writer http.ResponseWriter, request *http.Request, handler http.Handler) error {
-	if err := getClientRefusal(request.Context()); err != nil {
+	if err := connectionlimit.GetClientRefusal(request.Context()); err != nil {
 		writer.Header().Set("Connection", "close")
 		return err
 	}
 	principal, err := n.public.Authenticate(request, n.config.ClusterKey)
 	if err == nil {
-		n.anonymous.removeConnection(latewrite.GetConnection(request.Context()))
+		n.anonymous.RemoveConnection(latewrite.GetConnection(request.Context()))
 		serveUntilRevoked(principal.Validity, writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)), handler)
 	}
 	return err

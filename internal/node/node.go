@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
+	"github.com/palisade-docs/quire/internal/rpc/connectionlimit"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -57,7 +58,7 @@ type Node struct {
 	replicaGate        replicaGate
 	// otherReleaseLogTime is nil until a peer of another release has been reported.
 	otherReleaseLogTime atomic.Pointer[time.Time]
-	anonymous           anonymousConnections
+	anonymous           connectionlimit.AnonymousConnections
 	// disk is config.FS.
 	disk *disk.Guard
 	// tasks holds the goroutine that starts the components and then follows the map.

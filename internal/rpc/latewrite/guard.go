@@ -53,7 +53,7 @@ func (g *Guard) ConfirmVersion(version uint64) { g.knownVersion = max(g.knownVer
 // CheckAttempt returns Unavailable if an attempt that has taken snapshot must not commit. Otherwise the
 // attempt may commit at snapshot if GetKnownVersion has reached it.
 func (g *Guard) CheckAttempt(ctx context.Context, snapshot uint64) error {
-	if ctx.Err() != nil || isDisconnected(g.connection) {
+	if ctx.Err() != nil || IsDisconnected(g.connection) {
 		return errcode.New(errcode.Unavailable, "the write was not committed, because the caller has closed the connection or the request has timed out")
 	}
 	// The wait for the key and all attempts are one step, because a lost conflict is no progress.
@@ -61,12 +61,12 @@ func (g *Guard) CheckAttempt(ctx context.Context, snapshot uint64) error {
 	return nil
 }
 
-// isDisconnected asks the kernel whether the peer has closed connection. Unlike a read, that also works
+// IsDisconnected asks the kernel whether the peer has closed connection. Unlike a read, that also works
 // behind unread bytes, such as a TLS alert, and does not depend on when another goroutine runs.
-func isDisconnected(connection net.Conn) (isClosed bool) {
+func IsDisconnected(connection net.Conn) (isClosed bool) {
 	switch connection := connection.(type) {
 	case interface{ NetConn() net.Conn }:
-		return isDisconnected(connection.NetConn())
+		return IsDisconnected(connection.NetConn())
 	case syscall.Conn:
 		socket, err := connection.SyscallConn()
 		if err == nil {

@@ -3,9 +3,12 @@ package s3gateway
 import (
 	"cmp"
 	"net/http"
+	"net/mail"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
@@ -13,8 +16,9 @@ import (
 )
 
 const (
-	signingTimeLayout = "20060102T150405Z"
-	defaultRegion     = "us-east-1"
+	signingTimeLayout    = "20060102T150405Z"
+	maxPresignedDuration = 7 * 24 * time.Hour
+	defaultRegion        = "us-east-1"
 	// emptyCRC32 is the CRC-32 of no bytes.
 	emptyCRC32 = "AAAAAA=="
 )
@@ -37,21 +41,40 @@ func (a accountSource) GetUserAccount(accessKeyID string) (auth.Account, error) 
 	return auth.Account{Access: accessKeyID, Secret: acquired.token.Secret, Role: auth.RoleUser}, nil
 }
 
+// signedExchange gives versitygw two headers in the only forms that it accepts. The signature covers them as they were sent.
+type signedExchange struct{ fiber.Ctx }
+
+// Get implements fiber.Ctx.
+func (s signedExchange) Get(name string, defaultValue ...string) string {
+	value := s.Ctx.Get(name, defaultValue...)
+	switch name {
+	case "Content-Length":
+		return cmp.Or(value, "0")
+	case "Date":
+		if date, err := mail.ParseDate(value); err == nil {
+			return date.UTC().Format(signingTimeLayout)
+		}
+	}
+	return value
+}
+
 // authenticateCaller verifies the signature, and sets r.client and r.tokenPrefix. It reads none of
 // the body.
-func (r *request) authenticateCaller() (err error) {
+func (r *request) authenticateCaller(encodedPath string) (err error) {
 	accounts, root, hasBody := accountSource{request: r}, r.server.unusedRoot, r.wire.remainingBytes != 0
 	isStreaming := utils.IsStreamingPayload(r.getHeader(payloadHashHeader))
 	switch authorization := r.getHeader("Authorization"); {
+	case r.hasQuery("AWSAccessKeyId"):
+		r.region, err = defaultRegion, r.verifyPresignedV2(accounts, encodedPath)
 	case utils.IsPresignedURLAuth(r.exchange):
 		r.region = parseRegion(r.getQuery("X-Amz-Credential"))
-		err = middlewares.VerifyPresignedV4Signature(root, accounts, r.region, hasBody)(r.exchange)
+		err = middlewares.VerifyPresignedV4Signature(root, accounts, r.region, hasBody)(signedExchange{r.exchange})
 		err = cmp.Or(err, validateSigningTime(r.getQuery("X-Amz-Date")))
 	case authorization != "":
 		r.region = parseRegion(authorization)
 		r.framing = framingReader{wire: &r.wire, hasSignedTrailer: r.getHeader(payloadHashHeader) == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"}
 		utils.ContextKeyBodyReader.Set(r.exchange, &r.framing)
-		err = middlewares.VerifyV4Signature(root, accounts, r.region, hasBody, true, false)(r.exchange)
+		err = middlewares.VerifyV4Signature(root, accounts, r.region, hasBody, true, false)(signedExchange{r.exchange})
 		if err == nil && isStreaming {
 			r.decoder, _ = utils.ContextKeyBodyReader.Get(r.exchange).(middlewares.ChecksumReader)
 		}
@@ -61,6 +84,7 @@ func (r *request) authenticateCaller() (err error) {
 	if err != nil {
 		return err
 	}
+	r.server.anonymous.RemoveConnection(r.wire.connection)
 	r.tokenPrefix = r.resources.caller.token.Prefix
 	r.client, err = r.server.callers.getClient(r.ctx, r.resources.caller)
 	return err
@@ -70,6 +94,17 @@ func (r *request) authenticateCaller() (err error) {
 func validateSigningTime(text string) error {
 	if signingTime, err := time.Parse(signingTimeLayout, text); err != nil || time.Until(signingTime) > maxClockSkew {
 		return newError(http.StatusForbidden, "AccessDenied", "The request is not yet valid: X-Amz-Date %q is over %v ahead of the gateway's clock.", text, maxClockSkew)
+	}
+	return nil
+}
+
+// validateExpiryTime gives the Unix time in text the limits of a presigned URL of Signature Version 4.
+func validateExpiryTime(text string) error {
+	switch second, err := strconv.ParseInt(text, 10, 64); {
+	case err != nil || second > time.Now().Add(maxPresignedDuration+maxClockSkew).Unix():
+		return newError(http.StatusForbidden, "AccessDenied", "Expires is %q; expected a Unix time at most 7 days ahead of the gateway's clock.", text)
+	case second < time.Now().Unix():
+		return newError(http.StatusForbidden, "AccessDenied", "Request has expired")
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package s3gateway_test
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -57,7 +56,7 @@ type fixtureOption func(*fixture)
 // withTLS serves HTTPS, over which the SDKs send streaming payloads with trailers.
 func withTLS(f *fixture) {
 	f.certificateSource = httptest.NewTLSServer(http.NotFoundHandler())
-	f.httpClient = f.certificateSource.Client()
+	f.httpClient, f.config.TLS = f.certificateSource.Client(), f.certificateSource.TLS
 	f.Cleanup(f.certificateSource.Close)
 }
 
@@ -111,7 +110,7 @@ func (f *fixture) startGateway() {
 	listener := f.listenOnLoopback()
 	f.address = listener.Addr().String()
 	if f.url = "http://" + f.address; f.certificateSource != nil {
-		listener, f.url = tls.NewListener(listener, f.certificateSource.TLS), "https://"+f.address
+		f.url = "https://" + f.address
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)

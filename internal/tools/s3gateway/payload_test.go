@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
@@ -24,8 +25,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 const (
@@ -162,8 +161,7 @@ func TestSignedTrailerMayEndWithALineFeed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueChunkedPutWithoutALength(t *testing.T) {
-	knownissue.ExpectFailure(t, "the status of the chunked put")
+func TestChunkedPutWithoutALengthIsAccepted(t *testing.T) {
 	f := startFixture(t)
 	request := f.signPut(unsignedPayload, http.Header{})
 	request.Body, request.ContentLength = io.NopCloser(strings.NewReader("body")), -1
@@ -180,8 +178,7 @@ func (f *fixture) requireAcceptedSignature(request *http.Request) {
 	f.requireEqual("the status of the signed request", response.StatusCode, http.StatusOK)
 }
 
-func TestKnownIssuePresignedURLOfSignatureVersion2(t *testing.T) {
-	knownissue.ExpectFailure(t, "the status of the signed request")
+func TestPresignedURLOfSignatureVersion2IsAccepted(t *testing.T) {
 	f := startFixture(t)
 	f.putObject("key", nil)
 	expiry, signature := fmt.Sprint(time.Now().Add(time.Hour).Unix()), hmac.New(sha1.New, []byte(f.token.Secret))
@@ -192,8 +189,7 @@ func TestKnownIssuePresignedURLOfSignatureVersion2(t *testing.T) {
 	f.requireAcceptedSignature(request)
 }
 
-func TestKnownIssueSignatureWithOnlyADateHeader(t *testing.T) {
-	knownissue.ExpectFailure(t, "the status of the signed request")
+func TestSignatureWithOnlyADateHeaderIsAccepted(t *testing.T) {
 	f := startFixture(t)
 	f.putObject("key", nil)
 	now := time.Now().UTC()
@@ -210,4 +206,54 @@ func TestKnownIssueSignatureWithOnlyADateHeader(t *testing.T) {
 	request.Header = http.Header{"Date": {date}, "X-Amz-Content-Sha256": {unsignedPayload}}
 	request.Header.Set("Authorization", fmt.Sprintf("AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature=%x", f.token.AccessKeyID, scope, names, signature))
 	f.requireAcceptedSignature(request)
+}
+
+func TestSignatureVersion2GrantsOnlyItsRequestForAtMostAWeek(t *testing.T) {
+	f := startFixture(t)
+	for _, test := range []struct {
+		validity       time.Duration
+		method, target string
+		expected       int
+	}{
+		{7 * 24 * time.Hour, http.MethodPut, "key?x-amz-meta-a=b", http.StatusOK},
+		{8 * 24 * time.Hour, http.MethodPut, "key?x-amz-meta-a=b", http.StatusForbidden},
+		{-time.Hour, http.MethodPut, "key?x-amz-meta-a=b", http.StatusForbidden},
+		{time.Hour, http.MethodDelete, "key?x-amz-meta-a=b", http.StatusForbidden},
+		{time.Hour, http.MethodPut, "key/?x-amz-meta-a=b", http.StatusForbidden},
+		{time.Hour, http.MethodPut, "key?x-amz-meta-a=c", http.StatusForbidden},
+		{time.Hour, http.MethodPut, "key?x-amz-meta-a=b&X-Amz-Copy-Source=acme/other", http.StatusForbidden},
+		{time.Hour, http.MethodPut, "key?x-amz-meta-a=b&uploadId=1&partNumber=1", http.StatusForbidden},
+	} {
+		expiry, signature := fmt.Sprint(time.Now().Add(test.validity).Unix()), hmac.New(sha1.New, []byte(f.token.Secret))
+		signature.Write([]byte("PUT\n\n\n" + expiry + "\nx-amz-meta-a:b\n/acme/key"))
+		query := url.Values{"AWSAccessKeyId": {f.token.AccessKeyID}, "Expires": {expiry}, "Signature": {base64.StdEncoding.EncodeToString(signature.Sum(nil))}}
+		request, err := http.NewRequest(test.method, f.url+"/acme/"+test.target+"&"+query.Encode(), nil)
+		f.requireNoError(err)
+		response, err := f.httpClient.Do(request)
+		f.requireNoError(err)
+		f.requireNoError(response.Body.Close())
+		f.requireEqual(fmt.Sprint("the status of ", test), response.StatusCode, test.expected)
+	}
+}
+
+// Only the TLS layer is closed, so the socket shows no disconnect.
+func TestChunkedPutCommitsOnlyAfterItsLastChunk(t *testing.T) {
+	f := startFixture(t, withTLS)
+	for _, test := range []struct{ chunks, expected string }{
+		{"0\r\n\r\n", ""},
+		{"2\r\nbo\r\n2\r\ndy\r\n0\r\n\r\n", "body"},
+		{"5\r\nshort\r\n", "body"},
+		{"6\r\nshort", "body"},
+		{"", "body"},
+	} {
+		var encoded bytes.Buffer
+		f.requireNoError(f.signPut(unsignedPayload, http.Header{}).Header.Write(&encoded))
+		connection, err := tls.Dial("tcp", f.address, f.httpClient.Transport.(*http.Transport).TLSClientConfig)
+		f.requireNoError(err)
+		f.requireNoError(discardResult(fmt.Fprintf(connection, "PUT /acme/key HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n%s\r\n%s", f.address, &encoded, test.chunks)))
+		f.requireNoError(connection.CloseWrite())
+		_, _ = io.Copy(io.Discard, connection)
+		_ = connection.Close()
+		f.requireBody(newGetInput("key"), []byte(test.expected))
+	}
 }

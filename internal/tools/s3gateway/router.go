@@ -67,14 +67,15 @@ var (
 
 func (r *request) runOperation() error {
 	uri := r.exchange.Request().URI()
-	path, err := url.PathUnescape(string(uri.PathOriginal()))
+	encodedPath := string(uri.PathOriginal())
+	path, err := url.PathUnescape(encodedPath)
 	if err != nil || !utf8.ValidString(path) {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
 	// versitygw encodes this path again for the canonical request.
 	uri.SetPath(path)
 	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	if err := r.authenticateCaller(); err != nil {
+	if err := r.authenticateCaller(encodedPath); err != nil {
 		return err
 	}
 	routes := serviceRoutes

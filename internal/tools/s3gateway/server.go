@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/connectionlimit"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 )
 
@@ -48,6 +50,10 @@ type Config struct {
 	BufferTimeout time.Duration
 	// StallThreshold is the delay after which a write gives way to a concurrent one. The default is 1 s.
 	StallThreshold time.Duration
+	// TLS, if set, makes the server use HTTPS.
+	TLS *tls.Config
+	// OpenFileLimit bounds the connections. The default is the limit of the process.
+	OpenFileLimit int64
 	// Logger receives internal errors. The default discards them.
 	Logger *slog.Logger
 }
@@ -60,6 +66,9 @@ type Server struct {
 	stallThreshold    time.Duration
 	callers           *callerCache
 	recordedDates     dateCache
+	tlsConfig         *tls.Config
+	openFileLimit     int64
+	anonymous         connectionlimit.AnonymousConnections
 	// knownVersion is a committed version that the gateway has seen recently.
 	knownVersion atomic.Uint64
 	// versionSamples is in the order of time. needsSample requests the next one early.
@@ -95,6 +104,8 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		uploadExpiry:      cmp.Or(config.UploadExpiry, DefaultUploadExpiry),
 		stallThreshold:    cmp.Or(config.StallThreshold, latewrite.DefaultStallThreshold),
 		callers:           callers,
+		tlsConfig:         config.TLS,
+		openFileLimit:     config.OpenFileLimit,
 		queues:            newQueues(bufferBytes, cmp.Or(config.BufferTimeout, defaultBufferTimeout)),
 		unusedRoot:        middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()},
 	}, nil
@@ -106,6 +117,8 @@ func (s *Server) Close() { s.callers.closeClients() }
 // Serve answers requests until ctx ends, and then gives those in flight 10 s to finish. It closes
 // listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	requestsCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
 	tasks := lifetime.NewGroup()
@@ -113,19 +126,27 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	tasks.Start(s.expireUploadsPeriodically)
 	tasks.Start(s.refreshKnownVersionPeriodically)
 	tasks.Start(s.removeDateRecordsPeriodically)
+	tasks.Start(func(ctx context.Context) {
+		if s.callers.waitForReplacement(ctx) {
+			stop(ErrClusterReplaced)
+			cancelRequests()
+		}
+	})
 	app := fiber.New(fiber.Config{
 		ServerHeader: "Quire", Immutable: true, StreamRequestBody: true, DisablePreParseMultipartForm: true,
-		Concurrency: s.maxConnectionCount, ReadBufferSize: maxHeaderBytes,
+		Concurrency: s.getMaxOpenFileCount(), ReadBufferSize: maxHeaderBytes,
 		ReadTimeout: idleTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout,
 		ErrorHandler: sendProtocolError,
 	})
-	app.Server().HeaderReceived = s.recordArrival
+	app.Server().HeaderReceived, app.Server().ConnState = s.recordArrival, s.recordConnectionState
 	app.Use(func(exchange fiber.Ctx) error {
 		s.serveRequest(requestsCtx, exchange)
 		return nil
 	})
 	served := make(chan error, 1)
-	go func() { served <- app.Listener(listener, fiber.ListenConfig{DisableStartupMessage: true}) }()
+	go func() {
+		served <- app.Listener(s.wrapListener(listener), fiber.ListenConfig{DisableStartupMessage: true})
+	}()
 	for sweeps := time.Tick(callerIdleTimeout); ; {
 		select {
 		case <-sweeps:
@@ -138,6 +159,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			_ = listener.Close()
 			if err = errors.Join(err, <-served); errors.Is(err, context.DeadlineExceeded) {
 				s.logger.Warn("interrupted the requests that outlasted the shutdown timeout", "timeout", shutdownTimeout)
+			}
+			if errors.Is(context.Cause(ctx), ErrClusterReplaced) {
+				return ErrClusterReplaced
 			}
 			return nil
 		}

@@ -59,7 +59,7 @@ func (w *wireReader) Read(buffer []byte) (int, error) {
 	_ = w.connection.SetReadDeadline(deadline)
 	count, err := w.stream.Read(buffer)
 	switch w.remainingBytes -= int64(count); {
-	case w.remainingBytes == 0, err == io.EOF && w.remainingBytes < 0:
+	case w.remainingBytes == 0, err == io.EOF && w.remainingBytes < 0 && !hasInputEnded(w.connection):
 		w.err = io.EOF
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		w.err = newError(http.StatusBadRequest, "RequestTimeout", "No byte of the body arrived for %v.", idleTimeout)

@@ -90,13 +90,24 @@ func (o *options) runGateway(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	var certificate tls.Certificate
+	config := s3gateway.Config{Cluster: cluster, BufferBytes: int64(o.bufferMiB) << 20, UploadExpiry: o.uploadExpiry, Logger: logger}
 	if o.certificateFile != "" {
-		if certificate, err = tls.LoadX509KeyPair(o.certificateFile, o.keyFile); err != nil {
+		certificate, err := tls.LoadX509KeyPair(o.certificateFile, o.keyFile)
+		if err != nil {
 			return fmt.Errorf("load --tls-cert and --tls-key: %w", err)
 		}
+		config.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
 	}
-	server, err := s3gateway.Connect(ctx, s3gateway.Config{Cluster: cluster, BufferBytes: int64(o.bufferMiB) << 20, UploadExpiry: o.uploadExpiry, Logger: logger})
+	for {
+		if err := serveCluster(ctx, config, address); !errors.Is(err, s3gateway.ErrClusterReplaced) {
+			return err
+		}
+		logger.Warn("another cluster serves the endpoints; connecting to it", "endpoints", cluster.Endpoints)
+	}
+}
+
+func serveCluster(ctx context.Context, config s3gateway.Config, address *net.TCPAddr) error {
+	server, err := s3gateway.Connect(ctx, config)
 	if err != nil && ctx.Err() != nil {
 		return nil // A signal ended the wait for the cluster.
 	} else if err != nil {
@@ -108,11 +119,11 @@ func (o *options) runGateway(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	scheme := "http"
-	if o.certificateFile != "" {
-		listener, scheme = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}), "https"
+	if config.TLS != nil {
+		scheme = "https"
 	}
 	defer heapsize.StartTuning()()
-	logger.Info("serving S3", "url", scheme+"://"+listener.Addr().String())
+	config.Logger.Info("serving S3", "url", scheme+"://"+listener.Addr().String())
 	return server.Serve(ctx, listener)
 }
 

@@ -1,4 +1,4 @@
-package node
+package connectionlimit
 
 import (
 	"context"
@@ -19,15 +19,16 @@ const (
 	maxOpenPercent      = 80
 )
 
-// limitedListener keeps file descriptors free for the node's files and its own dials, since a node that
+// Listener keeps file descriptors free for the node's files and its own dials, since a node that
 // cannot open a file stops. It closes a TCP connection beyond maxOpenPercent at once.
-type limitedListener struct {
+type Listener struct {
 	net.Listener
-	getOpenFileLimit func() int64
+	GetOpenFileLimit func() int64
 	openCount        atomic.Int64
 }
 
-func (l *limitedListener) Accept() (net.Conn, error) {
+// Accept implements net.Listener.
+func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		socket, err := l.Listener.Accept()
 		tcpSocket, isTCP := socket.(*net.TCPConn)
@@ -35,15 +36,15 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return socket, err
 		}
 		counted := &countedSocket{TCPConn: tcpSocket, releaseSlot: sync.OnceFunc(func() { l.openCount.Add(-1) })}
-		if l.openCount.Add(1) <= l.getOpenFileLimit()*maxOpenPercent/100 {
+		if l.openCount.Add(1) <= l.GetOpenFileLimit()*maxOpenPercent/100 {
 			return counted, nil
 		}
 		_ = counted.Close()
 	}
 }
 
-func (l *limitedListener) getMaxAnonymousCount() int64 {
-	limit := l.getOpenFileLimit()
+func (l *Listener) getMaxAnonymousCount() int64 {
+	limit := l.GetOpenFileLimit()
 	if l.openCount.Load() > limit*evictionPercent/100 {
 		return limit * minAnonymousPercent / 100
 	}
@@ -52,9 +53,9 @@ func (l *limitedListener) getMaxAnonymousCount() int64 {
 
 type clientRefusalKey struct{}
 
-// markConnection returns the context of a connection that l has just accepted.
-func (l *limitedListener) markConnection(ctx context.Context) context.Context {
-	maxClientCount := l.getOpenFileLimit() * maxClientPercent / 100
+// MarkConnection returns the context of a connection that l has just accepted.
+func (l *Listener) MarkConnection(ctx context.Context) context.Context {
+	maxClientCount := l.GetOpenFileLimit() * maxClientPercent / 100
 	if l.openCount.Load() <= maxClientCount {
 		return ctx
 	}
@@ -62,8 +63,8 @@ func (l *limitedListener) markConnection(ctx context.Context) context.Context {
 		errcode.New(errcode.Unavailable, "the node has reached its limit of %d connections; raise its limit of open files", maxClientCount))
 }
 
-// getClientRefusal returns nil if a client may use the connection of the request with ctx.
-func getClientRefusal(ctx context.Context) error {
+// GetClientRefusal returns nil if a client may use the connection of the request with ctx.
+func GetClientRefusal(ctx context.Context) error {
 	err, _ := ctx.Value(clientRefusalKey{}).(error)
 	return err
 }

@@ -1,29 +1,28 @@
-package node
+package connectionlimit
 
 import (
 	"container/list"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
 )
 
-// anonymousConnections holds the connections that have presented no credential. It closes the oldest when
+// AnonymousConnections holds the connections that have presented no credential. It closes the oldest when
 // they exceed their share of the open files, so that they cannot exclude a caller that has one.
-type anonymousConnections struct {
-	listener *limitedListener
+type AnonymousConnections struct {
+	Listener *Listener
 
 	mutex    sync.Mutex
 	byAge    list.List
 	elements map[net.Conn]*list.Element
 }
 
-// recordState is the ConnState of an http.Server.
-func (a *anonymousConnections) recordState(connection net.Conn, state http.ConnState) {
+// RecordState is the ConnState of an http.Server.
+func (a *AnonymousConnections) RecordState(connection net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		evicted := a.addConnection(connection)
-		if secured, isTLS := evicted.(*tls.Conn); isTLS {
+		if secured, isTLS := evicted.(interface{ NetConn() net.Conn }); isTLS {
 			// Closing the TLS layer would wait for the peer to read an alert.
 			evicted = secured.NetConn()
 		}
@@ -31,26 +30,27 @@ func (a *anonymousConnections) recordState(connection net.Conn, state http.ConnS
 			_ = evicted.Close()
 		}
 	case http.StateClosed, http.StateHijacked:
-		a.removeConnection(connection)
+		a.RemoveConnection(connection)
 	}
 }
 
 // addConnection returns the connection that must close, or nil.
-func (a *anonymousConnections) addConnection(connection net.Conn) (evicted net.Conn) {
+func (a *AnonymousConnections) addConnection(connection net.Conn) (evicted net.Conn) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.elements == nil {
 		a.elements = map[net.Conn]*list.Element{}
 	}
 	a.elements[connection] = a.byAge.PushBack(connection)
-	if int64(a.byAge.Len()) > a.listener.getMaxAnonymousCount() {
+	if int64(a.byAge.Len()) > a.Listener.getMaxAnonymousCount() {
 		evicted, _ = a.byAge.Remove(a.byAge.Front()).(net.Conn)
 		delete(a.elements, evicted)
 	}
 	return evicted
 }
 
-func (a *anonymousConnections) removeConnection(connection net.Conn) {
+// RemoveConnection is called once connection has presented a valid credential.
+func (a *AnonymousConnections) RemoveConnection(connection net.Conn) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if element := a.elements[connection]; element != nil {

@@ -1,13 +1,14 @@
 //go:build unix
 
-package node
+package connectionlimit
 
 import (
 	"math"
 	"syscall"
 )
 
-func getOpenFileLimit() int64 {
+// GetOpenFileLimit returns that of the process.
+func GetOpenFileLimit() int64 {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return math.MaxInt32

@@ -1,7 +1,0 @@
-//go:build !unix
-
-package node
-
-import "math"
-
-func getOpenFileLimit() int64 { return math.MaxInt32 }
