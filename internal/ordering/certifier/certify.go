@@ -127,6 +127,9 @@ func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict
 		return verdict{status: StatusExpired, reason: reasonExpired}, nil
 	case record.isResolve:
 		return verdict{status: StatusAborted, reason: ReasonResolved}, nil
+	case record.isImported && record.snapshot < marks.ConflictFloor:
+		// An abort would contradict the imported commit for good.
+		return verdict{status: StatusExpired}, nil
 	case isForeign || record.snapshot < marks.ConflictFloor:
 		return verdict{status: StatusAborted, reason: ReasonSnapshotTooOld}, nil
 	case record.hasUploads && record.oldestLeaseEpoch < marks.LeaseFloor:

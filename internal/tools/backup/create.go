@@ -23,6 +23,9 @@ const maxSnapshotCount = 4
 // Create writes one version of every object to the directory, or resumes an unfinished backup there.
 // It resumes at the same version if that is still readable and CanReplace is not set, and otherwise at the latest one.
 func Create(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
+	if err := checkOutcomeExport(ctx, client); err != nil {
+		return Summary{}, err
+	}
 	files := store{options.FS, options.Directory}
 	lock, err := files.lockForWriting(options.CanReplace)
 	if err != nil {
