@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
@@ -19,7 +18,7 @@ import (
 func checkOutcomeExport(ctx context.Context, client *quire.Client) error {
 	// A node that has the method refuses version 0 without further work.
 	for _, err := range client.ExportOutcomes(ctx, 0) {
-		if errcode.Has(err, errcode.UnknownEndpoint) {
+		if coded, ok := errors.AsType[*quire.Error](err); ok && coded.Code == quire.CodeUnknownEndpoint {
 			return fmt.Errorf("%w: the cluster runs release 0.2.0 or earlier; back it up with the programs of its release", quire.ErrInvalidArgument)
 		} else if !errors.Is(err, quire.ErrInvalidArgument) {
 			return err
