@@ -10,12 +10,13 @@ out that both hide the same item.
 
 | Proof | Condition | Takes |
 |---|---|---|
-| Matching | For each range that the replay skipped, the node has stored an intact record of exactly that length, with the same item header or the same record checksum | One comparison |
+| Matching | For each range that the replay skipped, the node has stored an intact record of exactly that length, with the same item header or the same record checksum. For an item that the node lacked and has copied, the same second half suffices, unless the file returns EIO | One comparison |
 | Sweep | A collection whose lease floor is above every epoch in the file lists no live chunk that the node lacks, in any of its groups. The node schedules that collection | One upload lease |
 
-Matching fails if both headers of a record are gone, as with a zeroed sector. The sweep also ends the report of a chunk that is really lost, once
+Matching fails if one damaged range covers several records. The sweep also ends the report of a chunk that is really lost, once
 its object is deleted. Releasing every file whose damage is permanent was rejected, because a lost chunk would then have a healthy status.
-Matching by content was rejected, because two objects may have the same body.
+The first version did not match by content, since two objects may have the same body, and the script, which zeroes both headers, still failed. A
+false match needs a missed write with that body, and the same header destroyed on every holder; it would hide the loss, not cause it.
 
 **Tests.** `TestDifferentDamagedRecordHeadersOnTwoMembersAreRepaired`, `TestSweepReleasesPacksWithUnidentifiableRecords` and
 `TestChunkWithOnlyDamagedHeadersIsReportedWhileItIsLive`. The reproduction script `last-2-two-damaged-headers-never-heal` passes.

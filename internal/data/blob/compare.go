@@ -245,7 +245,7 @@ func (c inventoryCopier) storeCopies(ctx context.Context, response *blobpb.Fetch
 	if err := verifyItems(response.Items); err != nil || len(response.Items) == 0 {
 		return err
 	}
-	if err := h.useInventory(c.kind, func(store inventory) error { return store.storeItems(c.group.Id, response.Items) }); err != nil {
+	if err := h.useInventory(c.kind, func(store inventory) error { return storeMissingItems(store, c.group.Id, response.Items) }); err != nil {
 		return err
 	}
 	h.metrics.copiedItems.Add(float64(len(response.Items)))

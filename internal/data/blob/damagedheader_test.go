@@ -46,13 +46,13 @@ func (f *fixture) requireUnindexedPacks() {
 }
 
 func TestDifferentDamagedRecordHeadersOnTwoMembersAreRepaired(t *testing.T) {
-	for name, offset := range map[string]int64{"item id": itemIDOffset, "record length": 0, "record checksum": 8} {
+	for name, offsets := range map[string][]int64{"item id": {itemIDOffset}, "length and data": {0, 1000}, "checksum and item id": {8, itemIDOffset}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(t, 3, newGroup(1, 2, 1, 2, 3))
 				chunks := f.putChunks(1, 1, 5, 1000)
 				time.Sleep(2 * comparisonInterval)
-				f.damageRecords(1, 2, offset)
+				f.damageRecords(1, 2, offsets...)
 				f.waitForUnreadableReports(false)
 				f.waitForLocalChunks(1, chunks)
 				f.waitForLocalChunks(2, chunks)
@@ -66,7 +66,7 @@ func TestSweepReleasesPacksWithUnidentifiableRecords(t *testing.T) {
 		f := newFixture(t, 3, newGroup(1, 2, 1, 2, 3))
 		chunks := f.putChunks(1, 1, 5, 1000)
 		time.Sleep(2 * comparisonInterval)
-		f.damageRecords(1, 2, 8, itemIDOffset)
+		f.damageRecords(1, 2, 8, itemIDOffset, 1000)
 		time.Sleep(time.Minute)
 		f.sweepWithProof(4, chunks)
 		f.requireUnindexedPacks()

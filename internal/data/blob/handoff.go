@@ -164,7 +164,7 @@ func (h *Holder) handleHandOff(ctx context.Context, request *blobpb.HandOffReque
 	response := &blobpb.HandOffResponse{}
 	return response, h.useInventoryAt(ctx, request.GroupId, request.GroupEpoch, request.Kind, func(store inventory) error {
 		if len(request.Items) > 0 {
-			if err := store.storeItems(request.GroupId, request.Items); err != nil {
+			if err := storeMissingItems(store, request.GroupId, request.Items); err != nil {
 				return err
 			}
 			h.metrics.copiedItems.Add(float64(len(request.Items)))

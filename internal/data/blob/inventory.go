@@ -33,6 +33,15 @@ type inventory interface {
 	dropGroup(groupID uint64) error
 }
 
+// storeMissingItems stores items that a comparison of inventories has found missing.
+func storeMissingItems(store inventory, groupID uint64, items []*blobpb.Item) error {
+	err := store.storeItems(groupID, items)
+	if err == nil {
+		store.getUnindexedSegments().matchCopiedItems(groupID, items)
+	}
+	return err
+}
+
 // containsItems lists the buckets, because their digests also count batches below the bundle floor.
 func containsItems(store inventory, groupID uint64) (bool, error) {
 	digests, err := store.getDigests(groupID)

@@ -17,7 +17,7 @@ import (
 // An unindexed segment may be removed once one of these holds:
 //
 //   - It has been read completely (rescanSegments).
-//   - The node has an intact copy of each record that the replay skipped (matchSkippedRecords).
+//   - The node has an intact copy of each record that the replay skipped (matchSkippedRecords, matchCopiedItems).
 //   - The node has every live item that is as old as the segment (sweepproof.go, and the bundle floor).
 //
 // Counting the holders (replacement.go) assumes that none has lost data unnoticed. It therefore ends the report of
@@ -31,6 +31,8 @@ type unindexedSegment struct {
 	isMatched bool
 	// skippedRecords has, by payload length, the damaged ranges for which no intact copy is known.
 	skippedRecords map[int][]wal.SkippedRecord
+	// matchedIDs are the items that have replaced a skipped record.
+	matchedIDs map[itemID]bool
 }
 
 // unindexedSegments is the set of the unindexed segments of one log. The zero value is empty.
@@ -45,7 +47,7 @@ func (u *unindexedSegments) obtainSegment(number uint64) *unindexedSegment {
 		u.segments = map[uint64]*unindexedSegment{}
 	}
 	if u.segments[number] == nil {
-		u.segments[number] = &unindexedSegment{skippedRecords: map[int][]wal.SkippedRecord{}}
+		u.segments[number] = &unindexedSegment{skippedRecords: map[int][]wal.SkippedRecord{}, matchedIDs: map[itemID]bool{}}
 	}
 	return u.segments[number]
 }
@@ -83,25 +85,48 @@ func (u *unindexedSegments) markReplaced() {
 	})
 }
 
-// matchSkippedRecords takes an intact item in the durable record at position. It replaces each skipped record of
+// matchSkippedRecords takes an intact item in the durable record at position. It replaces a skipped record of
 // an earlier segment that has its length, and either its item header or its record checksum.
 func (u *unindexedSegments) matchSkippedRecords(groupID uint64, item *blobpb.Item, position wal.Position) {
+	u.removeSkippedRecord(groupID, item, func(skipped wal.SkippedRecord, _ *unindexedSegment, checksums itemChecksums) bool {
+		return skipped.Position.Segment < position.Segment &&
+			(bytes.HasPrefix(skipped.PayloadPrefix, appendRecordHeader(nil, groupID, item)) || skipped.PayloadChecksum == checksums.record && checksums.record != 0)
+	})
+}
+
+// matchCopiedItems takes durable items that the node lacked. Each replaces a skipped record that has its length
+// and its second half. Two items may have the same content, so that does not apply to bytes that may become readable.
+func (u *unindexedSegments) matchCopiedItems(groupID uint64, items []*blobpb.Item) {
+	for _, item := range items {
+		u.removeSkippedRecord(groupID, item, func(skipped wal.SkippedRecord, segment *unindexedSegment, checksums itemChecksums) bool {
+			return !segment.hasReadError && skipped.TailChecksum == checksums.tail
+		})
+	}
+}
+
+// itemChecksums are the PayloadChecksum and the TailChecksum of an item's record, as in wal.SkippedRecord.
+type itemChecksums struct{ record, tail uint32 }
+
+// removeSkippedRecord removes one skipped record with the length of item from each segment in which item has replaced none.
+func (u *unindexedSegments) removeSkippedRecord(groupID uint64, item *blobpb.Item, isMatch func(wal.SkippedRecord, *unindexedSegment, itemChecksums) bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	length := int(position.Length)
-	for number, segment := range u.segments {
-		if number >= position.Segment || len(segment.skippedRecords[length]) == 0 {
+	length := recordHeaderBytes + len(item.Data)
+	for _, segment := range u.segments {
+		records := segment.skippedRecords[length]
+		if len(records) == 0 || segment.matchedIDs[getItemID(item)] {
 			continue
 		}
-		header := appendRecordHeader(nil, groupID, item)
-		checksum := codec.UpdateChecksum(codec.ComputeChecksum(header), item.Data)
-		segment.skippedRecords[length] = slices.DeleteFunc(segment.skippedRecords[length], func(skipped wal.SkippedRecord) bool {
-			return bytes.HasPrefix(skipped.PayloadPrefix, header) || skipped.PayloadChecksum == checksum && checksum != 0
-		})
-		if len(segment.skippedRecords[length]) == 0 {
+		record := append(appendRecordHeader(nil, groupID, item), item.Data...)
+		checksums := itemChecksums{codec.ComputeChecksum(record), codec.ComputeChecksum(record[length-length/2:])}
+		index := slices.IndexFunc(records, func(skipped wal.SkippedRecord) bool { return isMatch(skipped, segment, checksums) })
+		if index < 0 {
+			continue
+		}
+		if segment.skippedRecords[length] = slices.Delete(records, index, index+1); len(records) == 1 {
 			delete(segment.skippedRecords, length)
 		}
-		segment.isMatched = len(segment.skippedRecords) == 0
+		segment.matchedIDs[getItemID(item)], segment.isMatched = true, len(segment.skippedRecords) == 0
 	}
 }
 

@@ -28,6 +28,8 @@ type SkippedRecord struct {
 	PayloadChecksum uint32
 	// PayloadPrefix is nil if the start of the range is unreadable.
 	PayloadPrefix []byte
+	// TailChecksum is that of the last Position.Length/2 bytes, or 0 if they are unreadable or too many for a record.
+	TailChecksum uint32
 }
 
 // Read returns the payload at position in a new buffer, after verifying its checksum.
@@ -213,6 +215,9 @@ func (s *scanner) decodeSkippedRange(start, end uint32) SkippedRecord {
 	if encoded := s.readBytes(start, RecordOverheadBytes+min(skipped.Position.Length, skippedPrefixBytes)); encoded != nil {
 		header, _ := decodeRecordHeader(encoded, s.seed, start)
 		skipped.PayloadChecksum, skipped.PayloadPrefix = header.payloadChecksum, slices.Clone(encoded[RecordOverheadBytes:])
+	}
+	if tailLength := skipped.Position.Length / 2; tailLength <= MaxRecordBytes/2 {
+		skipped.TailChecksum = codec.ComputeChecksum(s.readBytes(end-tailLength, tailLength))
 	}
 	return skipped
 }
