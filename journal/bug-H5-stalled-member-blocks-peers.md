@@ -13,7 +13,12 @@ The reproduction scripts `stalled-disk-fills-other-disks` and `stalled-disk-free
 The cost is that a replica copies its ranges after a stall that
 outlasts the read window.
 
-The stalled node still adopts no map. It cannot read data that has moved wholly to other holders, or to nodes that it does not know.
-That part is **open**: after four nodes have joined three, gets at the stalled node fail with `unavailable` while its `/readyz` returns 200.
-A node adopts a map only once it has stored it. The fix to try is to route reads by the newest map in memory, and otherwise to fail `/readyz`.
-`TestKnownIssueStalledNodeIsReadyButCannotReadMovedData` shows it.
+That left the stalled node without data that had moved wholly to nodes that it did not know. After four nodes had joined three, its gets
+failed with `unavailable` while its `/readyz` returned 200, because a node adopted a map only once it had stored it.
+
+A node now has a second view for routing. While its disk is stalled, it fetches new maps into that view without storing them. The gateway, the
+clients of other nodes and the choice of the heartbeats' recipients use it. They keep nothing on the disk, and were always allowed to
+run on any older map, so a crash that takes them back is harmless. The holder, the replica, the voter and the reported epoch keep the stored map.
+Adopting the map everywhere was rejected: after a crash, a holder could acknowledge a write at an epoch whose inventory it had already given away.
+Failing `/readyz` would not have helped clients that name the node. `TestStalledNodeServesMovedData` shows the fix. It costs one more copy of
+the map during a stall. A stalled node that builds an index partition still follows the stored map for that.

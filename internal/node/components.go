@@ -124,14 +124,15 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		return err
 	}
 	n.closers = append(n.closers, holder.Close)
-	blobs := blob.NewClient(env, holder)
+	routingEnv := env.WithRoutingView()
+	blobs := blob.NewClient(routingEnv, holder)
 	n.deferClose(blobs.Close)
 
 	replica.Start(feed.NewClient(env), blobs)
 	n.closers = append(n.closers, replica.Close)
-	shards := shard.NewRouter(env, replica)
+	shards := shard.NewRouter(routingEnv, replica)
 
-	leader := sequencer.NewClient(env)
+	leader := sequencer.NewClient(routingEnv)
 	n.deferClose(leader.Close)
 	extractor := subprocess.NewExtractor(n.config.ExtractorCommand)
 	n.closers = append(n.closers, extractor.Close)
@@ -162,16 +163,16 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	if isBusy == nil {
 		isBusy = heartbeats.IsBusy
 	}
-	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: env, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
-	tokens := tokenregistry.Start(env.View, env.Clock, leader, n.deriveSecret(env, "access tokens"), n.config.Logger)
+	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: routingEnv, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
+	tokens := tokenregistry.Start(routingEnv.View, env.Clock, leader, n.deriveSecret(env, "access tokens"), n.config.Logger)
 	n.deferClose(tokens.Close)
 	aggregator := statistics.Start(env, &commitGateway.Statistics)
 	n.deferClose(aggregator.Close)
 	n.aggregator.Store(aggregator)
 	env.Metrics.MustRegister(clusterCollector{isLeader: n.isLeader, controller: controllerClient})
 	n.public.SetBackend(&publicapi.Backend{
-		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: env.View,
-		Searcher: query.NewCoordinator(env, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
+		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: routingEnv.View,
+		Searcher: query.NewCoordinator(routingEnv, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})
 	return nil
 }

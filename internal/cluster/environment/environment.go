@@ -41,3 +41,10 @@ type Environment struct {
 
 // GetMemoryBytes returns the memory of which a component's budget is a fraction.
 func (e *Environment) GetMemoryBytes() int64 { return cmp.Or(e.MemoryBytes, heapsize.GetMemoryLimit()) }
+
+// WithRoutingView returns the Environment of a component that must follow the map while the disk is stalled.
+func (e *Environment) WithRoutingView() Environment {
+	routing := *e
+	routing.View, routing.Peers = e.View.Routing, e.Peers.WithView(e.View.Routing)
+	return routing
+}

@@ -32,13 +32,16 @@ const (
 
 // Sender is every node's side of the heartbeats.
 type Sender struct {
-	env        environment.Environment
+	env environment.Environment
+	// routingEnv selects the recipients, so that a stalled node follows a change of the voters.
+	routingEnv environment.Environment
 	fillReport func(*topologypb.NodeReport)
 	saveMap    func(*topologypb.ClusterMap, topology.CommitPosition) error
 	tasks      *lifetime.Group
 	meter      *signalMeter
 	// mapFetchSlot admits one fetch from a member at a time, and mapSaveSlot one call of saveMap.
-	mapFetchSlot, mapSaveSlot chan struct{}
+	// routingFetchSlot replaces mapFetchSlot while the disk is stalled.
+	mapFetchSlot, mapSaveSlot, routingFetchSlot chan struct{}
 	// incarnation is NodeReport.Incarnation.
 	incarnation atomic.Uint64
 	isBusy      atomic.Bool
@@ -56,8 +59,9 @@ type Sender struct {
 // StartSender starts reporting. saveMap must make a map and its position durable before it returns.
 func StartSender(env environment.Environment, fillReport func(*topologypb.NodeReport), saveMap func(*topologypb.ClusterMap, topology.CommitPosition) error) *Sender {
 	s := &Sender{
-		env: env, fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(), meter: newSignalMeter(),
-		mapFetchSlot: make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
+		env: env, routingEnv: env.WithRoutingView(), fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(), meter: newSignalMeter(),
+		routingFetchSlot: make(chan struct{}, 1),
+		mapFetchSlot:     make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
 	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
 	getIncarnationMethod.Handle(env.Server, func(context.Context, *heartbeatpb.GetIncarnationRequest) (*heartbeatpb.GetIncarnationResponse, error) {
@@ -100,8 +104,8 @@ func (s *Sender) HasHeardLeader() bool {
 func (s *Sender) Close() { s.tasks.Stop() }
 
 func (s *Sender) sendRound() (memberCount int) {
-	state := s.env.View.GetState()
-	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: state.Map.Epoch, Incarnation: s.updateIncarnation(state.Map.Epoch)}
+	storedEpoch, state := s.env.View.GetState().Map.Epoch, s.routingEnv.View.GetState()
+	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: storedEpoch, Incarnation: s.updateIncarnation(storedEpoch)}
 	s.fillReport(report)
 	if s.env.Disk.IsStalled() {
 		s.stalledAt = cmp.Or(s.stalledAt, time.Now())
@@ -150,7 +154,7 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	start := time.Now()
-	response, err := beatMethod.Call(ctx, s.env.Peers.GetPeer(voter), request)
+	response, err := beatMethod.Call(ctx, s.routingEnv.Peers.GetPeer(voter), request)
 	if now := time.Now(); err == nil && voter != s.env.NodeID {
 		s.meter.recordRoundTrip(voter, now.Sub(start), now)
 	}
@@ -181,41 +185,52 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 }
 
 func (s *Sender) startMapFetch(method mapMethod, source topology.NodeID) {
+	slot, shouldStore := s.mapFetchSlot, !s.env.Disk.IsStalled()
+	if !shouldStore {
+		slot = s.routingFetchSlot
+	}
 	select {
-	case s.mapFetchSlot <- struct{}{}:
+	case slot <- struct{}{}:
 	default:
 		return
 	}
 	s.tasks.Start(func(ctx context.Context) {
-		defer func() { <-s.mapFetchSlot }()
-		s.fetchMap(ctx, method, s.env.Peers.GetPeer(source))
+		defer func() { <-slot }()
+		s.fetchMap(ctx, method, s.routingEnv.Peers.GetPeer(source), shouldStore)
 	})
 }
 
 // FetchMapFrom adopts the map of the node at address, if it is newer. That node need not be a known member.
 func (s *Sender) FetchMapFrom(ctx context.Context, address string) {
-	s.fetchMap(ctx, getMapMethod, s.env.Peers.GetPeerAt(address))
+	s.fetchMap(ctx, getMapMethod, s.env.Peers.GetPeerAt(address), !s.env.Disk.IsStalled())
 }
 
-func (s *Sender) fetchMap(ctx context.Context, method mapMethod, source *transport.Peer) {
+// fetchMap adopts a newer map of source. Without shouldStore, it does so only for routing.
+func (s *Sender) fetchMap(ctx context.Context, method mapMethod, source *transport.Peer, shouldStore bool) {
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	known := s.env.View.GetState().Map
+	view := s.env.View
+	if !shouldStore {
+		view = s.routingEnv.View
+	}
+	known := view.GetState().Map
 	response, err := method.Call(callContext, source, &heartbeatpb.GetMapRequest{KnownEpoch: known.Epoch})
 	if err != nil || response.Map == nil {
 		return
 	}
-	select {
-	case s.mapSaveSlot <- struct{}{}:
-		defer func() { <-s.mapSaveSlot }()
-	case <-ctx.Done():
-		return
+	if shouldStore {
+		select {
+		case s.mapSaveSlot <- struct{}{}:
+			defer func() { <-s.mapSaveSlot }()
+		case <-ctx.Done():
+			return
+		}
 	}
-	if current := s.env.View.GetState().Map; response.Map.Epoch <= current.Epoch || topology.CompareLineages(current.ClusterMap, response.Map) != 0 {
+	if current := view.GetState().Map; response.Map.Epoch <= current.Epoch || topology.CompareLineages(current.ClusterMap, response.Map) != 0 {
 		return
 	}
 	next, err := topology.ApplyMapEdits(known.ClusterMap, response.Map, response.Edits)
-	if err == nil {
+	if err == nil && shouldStore {
 		s.env.View.Observed.Observe(topology.DecodeCommitPosition(response.Position))
 		err = s.saveMap(next, s.env.View.Observed.GetPosition())
 	}
@@ -223,7 +238,7 @@ func (s *Sender) fetchMap(ctx context.Context, method mapMethod, source *transpo
 		s.env.OnFatal(err)
 		return
 	}
-	s.env.View.SetMap(topology.NewMap(next))
+	view.SetMap(topology.NewMap(next))
 }
 
 // minBusyUtilization is low, because the kernel's network stack may take half of a saturated machine.

@@ -13,6 +13,9 @@ func NewPeers(view *View, pool *transport.Pool) *Peers {
 	return &Peers{view: view, pool: pool}
 }
 
+// WithView returns a resolver that shares the connections of p, and takes addresses from view.
+func (p *Peers) WithView(view *View) *Peers { return NewPeers(view, p.pool) }
+
 // GetPeer returns the peer with the given id. Calls to an id that is not a member fail with
 // transport.ErrNotSent.
 func (p *Peers) GetPeer(id NodeID) *transport.Peer {

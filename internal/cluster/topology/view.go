@@ -57,7 +57,10 @@ func (s *State) GetReadFloor(r keyspace.Range) keyspace.Version {
 // the node never acts on an older map than one that it has acted on.
 type View struct {
 	// Observed changes too often to be part of State.
-	Observed PositionTracker
+	Observed *PositionTracker
+	// Routing has the same State, except that its map may be newer and not yet stored. It is for components
+	// that only send requests, and keep nothing on the disk. It has no Routing itself.
+	Routing *View
 
 	updateMutex sync.Mutex
 	state       atomic.Pointer[State]
@@ -65,7 +68,13 @@ type View struct {
 
 // NewView returns a View of initialMap.
 func NewView(initialMap *Map) *View {
-	view := &View{}
+	view := newSingleView(initialMap, new(PositionTracker))
+	view.Routing = newSingleView(initialMap, view.Observed)
+	return view
+}
+
+func newSingleView(initialMap *Map, observed *PositionTracker) *View {
+	view := &View{Observed: observed}
 	view.state.Store(&State{Map: initialMap, Watermarks: &topologypb.Watermarks{}, Superseded: make(chan struct{})})
 	return view
 }
@@ -140,6 +149,9 @@ func (v *View) SetFullNodes(levels map[NodeID]disk.SpaceLevel) {
 func (v *View) update(change func(*State) bool) {
 	v.updateMutex.Lock()
 	defer v.updateMutex.Unlock()
+	if v.Routing != nil {
+		v.Routing.update(change)
+	}
 	previous := v.state.Load()
 	next := *previous
 	if change(&next) {

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net/http"
 	"testing"
 	"time"
 
@@ -97,27 +96,3 @@ func TestKnownIssueDeleteFailsOnADiskThatMetadataHasFilled(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStalledNodeIsReadyButCannotReadMovedData(t *testing.T) {
-	knownissue.ExpectFailure(t, "/readyz has status 200, but a get fails")
-	options := testcluster.Options{NodeCount: 3, Init: quire.InitOptions{FaultTolerance: new(1), RepairDelay: 5 * time.Second}}
-	runCluster(t, options, func(t *testing.T, f *fixture) {
-		const stallDuration = 150 * time.Second
-		f.putObjects(10, 2000)
-		stalled := (f.FindLeader() + 1) % 3
-		stalledClient := f.Connect(stalled)
-		f.faults.GetDisk(stalled).Stall(stallDuration)
-		f.putObjects(10, 2000)
-		time.Sleep(5 * time.Second)
-		for range 4 {
-			f.AddNode()
-		}
-		time.Sleep(time.Minute)
-		const objectCount = 40
-		f.putObjects(objectCount, 2000)
-		for index := range objectCount {
-			if _, err := stalledClient.Get(t.Context(), fmt.Sprint("objects/", index)); err != nil && f.probeReadiness(stalled) == http.StatusOK {
-				t.Fatalf("/readyz has status 200, but a get fails at node %d: %v", stalled, err)
-			}
-		}
-	})
-}
