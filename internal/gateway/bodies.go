@@ -73,6 +73,7 @@ func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, writt
 
 func encodeBodies(attempt *commitAttempt, written []keyState) error {
 	record, encodedBytes := &attempt.record, 0
+	var leaseEpochs []uint64
 	for _, state := range written {
 		body := state.body
 		if body == nil || body.encoded != nil {
@@ -91,10 +92,13 @@ func encodeBodies(attempt *commitAttempt, written []keyState) error {
 			}
 		}
 		for _, chunk := range body.descriptor.Chunks {
-			if !record.HasUploads || chunk.ID.LeaseEpoch < record.OldestLeaseEpoch {
-				record.HasUploads, record.OldestLeaseEpoch = true, chunk.ID.LeaseEpoch
+			if count := len(leaseEpochs); count == 0 || leaseEpochs[count-1] != chunk.ID.LeaseEpoch {
+				leaseEpochs = append(leaseEpochs, chunk.ID.LeaseEpoch)
 			}
 		}
+	}
+	if slices.Sort(leaseEpochs); len(leaseEpochs) > 0 {
+		record.HasUploads, record.OldestLeaseEpoch, record.LaterLeaseEpochs = true, leaseEpochs[0], slices.Compact(leaseEpochs)[1:]
 	}
 	return nil
 }

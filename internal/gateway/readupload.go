@@ -6,6 +6,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -25,7 +26,7 @@ func (g *Gateway) readUpload(ctx context.Context, request *quirev1.ReadBodyReque
 		return nil, errcode.New(errcode.InvalidArgument, "upload_handle is a part; pass the parts to FinishUpload first")
 	case request.Offset > descriptor.Size:
 		return nil, errcode.New(errcode.InvalidArgument, "offset %d is past the end of the upload, which has %d bytes", request.Offset, descriptor.Size)
-	case descriptor.Size > 0 && handle.LeaseEpoch < g.config.View.GetState().Watermarks.LeaseFloor:
+	case descriptor.Size > 0 && topology.IsLeaseExpired(g.config.View.GetState().Watermarks, handle.LeaseEpoch):
 		return nil, errcode.New(errcode.UploadExpired, "the upload was not renewed for %d ms; upload the body again", g.getLeaseMs())
 	}
 	if err := reserveBodyMemory(ctx, "", descriptor.Size, length); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/gateway/writedigest"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
@@ -45,7 +46,7 @@ func (g *Gateway) getLeaseMs() uint64 {
 
 // holdLease renews the lease of the uploads of epoch, and returns its duration.
 func (g *Gateway) holdLease(ctx context.Context, epoch uint64) (leaseMs uint64, err error) {
-	hold := &certifierpb.HoldLease{Epoch: epoch, TtlMs: g.getLeaseMs()}
+	hold := &certifierpb.HoldLease{Epoch: epoch, TtlMs: g.getLeaseMs(), IsExact: true}
 	return hold.TtlMs, g.applyLeaseCommand(ctx, "uploads", &certifierpb.Command{Kind: &certifierpb.Command_HoldLease{HoldLease: hold}})
 }
 
@@ -118,7 +119,7 @@ func (g *Gateway) beginPart(ctx context.Context, request *quirev1.UploadPartRequ
 	if err != nil {
 		return nil, err
 	}
-	if previous.LeaseEpoch < g.config.View.GetState().Watermarks.LeaseFloor {
+	if topology.IsLeaseExpired(g.config.View.GetState().Watermarks, previous.LeaseEpoch) {
 		return nil, errcode.New(errcode.UploadExpired, "the upload was not renewed for %d ms; upload the body again", g.getLeaseMs())
 	}
 	part := &gatewaypb.UploadToken{LeaseEpoch: previous.LeaseEpoch, StartState: previous.EndState}
@@ -197,7 +198,7 @@ func checkExpectedHash(expected, actual []byte) error {
 	return nil
 }
 
-// RenewUpload holds the lease floor at or below the upload's epoch for another lease period.
+// RenewUpload holds the upload's epoch for another lease period.
 func (g *Gateway) RenewUpload(ctx context.Context, request *quirev1.RenewUploadRequest) (*quirev1.RenewUploadResponse, error) {
 	token, err := g.openToken(ctx, "handle_or_part", request.HandleOrPart)
 	if err != nil {

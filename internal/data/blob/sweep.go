@@ -108,14 +108,15 @@ func (h *Holder) handleSweep(ctx context.Context, request *blobpb.SweepRequest) 
 		return nil, errcode.New(errcode.Unavailable, "the disk of node %d is stalled", h.env.NodeID)
 	}
 	err = h.useChunks(func(chunks *chunkStore) error {
-		return chunks.extendSweepProof(request.GroupId, request.LeaseFloor, bounds[0], bounds[1], liveIDs)
+		// liveIDs lacks the uncommitted chunks of the held epochs.
+		return chunks.extendSweepProof(request.GroupId, slices.Min(append([]uint64{request.LeaseFloor}, request.HeldEpochs...)), bounds[0], bounds[1], liveIDs)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &blobpb.Empty{}, h.sweepRange(ctx, request.GroupId, request.LeaseFloor, bounds[0], bounds[1], func(id itemID) bool {
 		_, isLive := slices.BinarySearchFunc(liveIDs, id, compareItemIDs)
-		return isLive
+		return isLive || topology.EpochSet(request.HeldEpochs).ContainsEpoch(id.epoch)
 	})
 }
 
@@ -136,8 +137,8 @@ func (e *PartialSweepError) Error() string {
 }
 
 // Sweep is Holder.Sweep on every member and joining node of the group, except that they compact in
-// the background. liveIDs is sorted by CompareChunkIDs.
-func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs []object.ChunkID) error {
+// the background. liveIDs is sorted by CompareChunkIDs. The chunks of heldEpochs, a topology.EpochSet, stay too.
+func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs []object.ChunkID, heldEpochs ...uint64) error {
 	if !slices.IsSortedFunc(liveIDs, CompareChunkIDs) {
 		return errcode.New(errcode.InvalidArgument, "live ids of blob group %d are not in ascending order", groupID)
 	}
@@ -148,7 +149,7 @@ func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs 
 	errs := make([]error, len(holders))
 	var waitGroup sync.WaitGroup
 	for index, holder := range holders {
-		waitGroup.Go(func() { errs[index] = c.sweepHolder(ctx, holder, groupID, leaseFloor, liveIDs) })
+		waitGroup.Go(func() { errs[index] = c.sweepHolder(ctx, holder, groupID, leaseFloor, liveIDs, heldEpochs) })
 	}
 	waitGroup.Wait()
 	partial := &PartialSweepError{GroupID: groupID, Cause: errors.Join(errs...)}
@@ -163,7 +164,7 @@ func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs 
 	return partial
 }
 
-func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor uint64, liveIDs []object.ChunkID) error {
+func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor uint64, liveIDs []object.ChunkID, heldEpochs []uint64) error {
 	if c.env.View.GetState().IsDown(holder) {
 		return errcode.New(errcode.Unavailable, "node %d is down", holder)
 	}
@@ -172,7 +173,7 @@ func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor ui
 		if len(liveIDs) > sweepPageIDs {
 			page, end = liveIDs[:sweepPageIDs], convertChunkID(liveIDs[sweepPageIDs])
 		}
-		request := &blobpb.SweepRequest{GroupId: groupID, LeaseFloor: leaseFloor, Bounds: appendItemIDs(nil, start, end)}
+		request := &blobpb.SweepRequest{GroupId: groupID, LeaseFloor: leaseFloor, HeldEpochs: heldEpochs, Bounds: appendItemIDs(nil, start, end)}
 		for _, id := range page {
 			request.LiveIds = appendItemIDs(request.LiveIds, convertChunkID(id))
 		}

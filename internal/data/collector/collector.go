@@ -54,6 +54,9 @@ type Collector struct {
 	mutex sync.Mutex
 	// The hints that the leader has not received, as in collectorpb.HintRequest.
 	removalVersion, uploadEpochBound uint64
+	// uncheckedVersion is 0, or the newest replacement that has found the queue full since uncheckedSince.
+	uncheckedVersion uint64
+	uncheckedSince   time.Time
 	// schedule is nil unless the node leads.
 	schedule *schedule
 }

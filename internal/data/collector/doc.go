@@ -6,8 +6,8 @@
 // (sweep.go). The leader handles no chunk id, and nothing here is stored.
 //
 // Invariants:
-//   - A cycle takes its version S and its lease floor from one log position. After that position, a
-//     chunk below that floor can enter a commit only as a copy of a descriptor that exists at S.
+//   - A cycle takes its version S and the expired lease epochs from one log position. After that position, a
+//     chunk of such an epoch can enter a commit only as a copy of a descriptor that exists at S.
 //   - Every range is scanned through S, whenever it is scanned, in all versions that its replica
 //     retains. A replica's floors never pass those of the log, so that includes every pinned version.
 //   - A scan fails if a floor passes S. The cycle pins S only so that it can finish.

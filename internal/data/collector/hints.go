@@ -14,10 +14,12 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
-// A node checks at most one replacement per interval. Above that rate it checks a sample.
+// A node checks at most one replacement per interval. Above that rate it checks a sample, and
+// assumes a removal once in each uncheckedWindowCount read windows.
 const (
 	replacementCheckInterval = 20 * time.Millisecond
 	maxQueuedReplacements    = 64
+	uncheckedWindowCount     = 4
 )
 
 // replacement is the keys to which one commit wrote inline bodies.
@@ -38,6 +40,12 @@ func (c *Collector) NoteReplacement(version keyspace.Version, keys []string) {
 	select {
 	case c.replacements <- replacement{version, keys}:
 	default:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.uncheckedVersion == 0 {
+			c.uncheckedSince = time.Now()
+		}
+		c.uncheckedVersion = max(c.uncheckedVersion, version)
 	}
 }
 
@@ -78,7 +86,11 @@ func mayHaveChunks(entry object.Entry) bool {
 }
 
 func (c *Collector) sendHints(ctx context.Context) {
+	readWindow := time.Duration(c.config.View.GetState().Map.Settings.GetReadWindowMs()) * time.Millisecond
 	c.mutex.Lock()
+	if time.Since(c.uncheckedSince) >= uncheckedWindowCount*readWindow {
+		c.removalVersion, c.uncheckedVersion = max(c.removalVersion, c.uncheckedVersion), 0
+	}
 	request := &collectorpb.HintRequest{RemovalVersion: c.removalVersion, UploadEpochBound: c.uploadEpochBound}
 	c.removalVersion, c.uploadEpochBound = 0, 0
 	c.mutex.Unlock()

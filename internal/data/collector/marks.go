@@ -17,7 +17,9 @@ import (
 const (
 	// watermarksTimeout bounds the wait for watermarks that the leader already has.
 	watermarksTimeout = 2 * time.Second
-	idsPerPage        = 1 << 16
+	// maxScanStall is the duration of a disk stall after which another replica takes over a scan.
+	maxScanStall = 10 * time.Second
+	idsPerPage   = 1 << 16
 	// minDeduplicatedCount is the length from which a list of ids is deduplicated before it grows.
 	minDeduplicatedCount = 1024
 )
@@ -110,9 +112,41 @@ func (s *markStore) handleFetch(_ context.Context, request *collectorpb.FetchReq
 }
 
 func (c *Collector) handleMark(ctx context.Context, request *collectorpb.MarkRequest) (*collectorpb.MarkResponse, error) {
+	return c.runUnlessStalled(ctx, func(ctx context.Context) (*collectorpb.MarkResponse, error) { return c.markRanges(ctx, request) })
+}
+
+// runUnlessStalled returns the result of scan, or Unavailable if the disk is stalled at first or for maxScanStall.
+func (c *Collector) runUnlessStalled(ctx context.Context, scan func(context.Context) (*collectorpb.MarkResponse, error)) (*collectorpb.MarkResponse, error) {
+	stallErr := errcode.New(errcode.Unavailable, "the disk of node %d is stalled", c.config.NodeID)
 	if c.config.Disk.IsStalled() {
-		return nil, errcode.New(errcode.Unavailable, "the disk of node %d is stalled", c.config.NodeID)
+		return nil, stallErr
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var response *collectorpb.MarkResponse
+	finished := make(chan error, 1)
+	// A blocked read cannot be canceled, so the scan may outlive the call.
+	c.tasks.Start(func(context.Context) {
+		var err error
+		response, err = scan(ctx)
+		finished <- err
+	})
+	for stallDuration := time.Duration(0); stallDuration < maxScanStall; {
+		select {
+		case err := <-finished:
+			return response, err
+		case <-c.tasks.GetContext().Done():
+			return nil, errcode.New(errcode.Unavailable, "node %d is stopping", c.config.NodeID)
+		case <-time.After(pollInterval):
+			if stallDuration += pollInterval; !c.config.Disk.IsStalled() {
+				stallDuration = 0
+			}
+		}
+	}
+	return nil, stallErr
+}
+
+func (c *Collector) markRanges(ctx context.Context, request *collectorpb.MarkRequest) (*collectorpb.MarkResponse, error) {
 	// With older watermarks the replica would keep versions whose removal caused this cycle.
 	if err := c.waitForWatermarks(ctx, request.LogIndex); err != nil {
 		return nil, err
@@ -138,6 +172,10 @@ func (c *Collector) handleMark(ctx context.Context, request *collectorpb.MarkReq
 	for groupID, ids := range marks {
 		marks[groupID] = sortDistinct(ids)
 		response.IdCount += uint64(len(marks[groupID]))
+	}
+	// The result of an abandoned scan would displace those of a later cycle.
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
 	c.marks.saveResult(taskKey{request.CycleId, request.TaskIndex}, marks)
 	return response, nil

@@ -47,6 +47,8 @@ type schedule struct {
 	removalVersion uint64
 	// pins are those that kept such a removal in the last cycle.
 	pins []*topologypb.Pin
+	// heldEpochs are those that the last cycle skipped.
+	heldEpochs topology.EpochSet
 	// missedHolders did not finish the last sweep.
 	missedHolders []topology.NodeID
 	// A cycle runs no earlier than earliest, and at latest even without a hint.
@@ -71,7 +73,8 @@ func (s *schedule) addHints(removalVersion, uploadEpochBound uint64) {
 
 func (s *schedule) isDue(state *topology.State, now time.Time) bool {
 	marks := state.Watermarks
-	if marks.LeaseFloor == 0 || now.Before(s.earliest) {
+	sweepFloor := topology.GetSweepFloor(marks)
+	if sweepFloor == 0 || now.Before(s.earliest) {
 		return false
 	}
 	isReleased := func(previous *topologypb.Pin) bool {
@@ -80,14 +83,16 @@ func (s *schedule) isDue(state *topology.State, now time.Time) bool {
 			return pin.Version <= previous.Version && topology.DecodeRange(pin.Range).Covers(keyRange)
 		})
 	}
-	return !now.Before(s.latest) || s.readFloors.isReached(marks.ReadFloor) || s.leaseFloors.isReached(marks.LeaseFloor) ||
+	return !now.Before(s.latest) || s.readFloors.isReached(marks.ReadFloor) || s.leaseFloors.isReached(sweepFloor) ||
+		!topology.EpochSet(marks.HeldEpochs).ContainsSet(s.heldEpochs) ||
 		slices.ContainsFunc(s.pins, isReleased) || slices.ContainsFunc(s.missedHolders, func(id topology.NodeID) bool { return !state.IsDown(id) })
 }
 
 // beginCycle consumes the hints that a cycle at state covers. Later hints need another cycle.
 func (s *schedule) beginCycle(state *topology.State) {
 	s.removalVersion = max(s.removalVersion, s.readFloors.removeThrough(state.Watermarks.ReadFloor))
-	s.leaseFloors.removeThrough(state.Watermarks.LeaseFloor)
+	s.leaseFloors.removeThrough(topology.GetSweepFloor(state.Watermarks))
+	s.heldEpochs = state.Watermarks.HeldEpochs
 	s.pins = slices.DeleteFunc(slices.Clone(state.Watermarks.Pins), func(pin *topologypb.Pin) bool { return pin.Version >= s.removalVersion })
 }
 

@@ -132,7 +132,7 @@ func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict
 		return verdict{status: StatusExpired}, nil
 	case isForeign || record.snapshot < marks.ConflictFloor:
 		return verdict{status: StatusAborted, reason: ReasonSnapshotTooOld}, nil
-	case record.hasUploads && record.oldestLeaseEpoch < marks.LeaseFloor:
+	case record.hasUploads && m.state.isLeaseExpired(record.oldestLeaseEpoch) || slices.ContainsFunc(record.laterLeaseEpochs, m.state.isLeaseExpired):
 		return verdict{status: StatusAborted, reason: ReasonUploadExpired}, nil
 	}
 	if index := m.findConflict(record); index >= 0 {

@@ -1,9 +1,6 @@
 package certifier
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
@@ -64,24 +61,3 @@ func (s *state) setMap(command *certifierpb.SetMap) error {
 }
 
 func (s *state) getExpiry(ttlMs uint64) uint64 { return s.Watermarks.LogTimeMs + min(ttlMs, MaxTTLMs) }
-
-// holdLease refuses no hold for the number of others. A full list joins it with an adjacent one, which
-// only delays the collection of abandoned uploads.
-func (s *state) holdLease(command *certifierpb.HoldLease) error {
-	epoch, expiry := command.GetEpoch(), s.getExpiry(command.GetTtlMs())
-	index, isRenewal := slices.BinarySearchFunc(s.LeaseHolds, epoch, func(hold *certifierpb.LeaseHold, epoch uint64) int { return cmp.Compare(hold.Epoch, epoch) })
-	switch {
-	case epoch < s.Watermarks.LeaseFloor:
-		return errcode.New(errcode.UploadExpired, "lease epoch %d is below the lease floor %d", epoch, s.Watermarks.LeaseFloor)
-	case isRenewal:
-		s.LeaseHolds[index].ExpiresAtMs = max(s.LeaseHolds[index].ExpiresAtMs, expiry)
-	case len(s.LeaseHolds) < maxLeaseHoldCount:
-		s.LeaseHolds = slices.Insert(s.LeaseHolds, index, &certifierpb.LeaseHold{Epoch: epoch, ExpiresAtMs: expiry})
-	case s.isLegacyEntry:
-		return errcode.New(errcode.Overloaded, "the cluster has %d lease holds, which is the limit", len(s.LeaseHolds))
-	default:
-		adjacent := s.LeaseHolds[max(index-1, 0)]
-		adjacent.Epoch, adjacent.ExpiresAtMs = min(adjacent.Epoch, epoch), max(adjacent.ExpiresAtMs, expiry)
-	}
-	return nil
-}

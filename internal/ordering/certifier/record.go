@@ -20,6 +20,7 @@ import (
 //	request hash                if flagsRequestHash
 //	(a resolve record ends here)
 //	oldest lease epoch          if flagHasUploads
+//	later lease epochs          if the oldest has hasLaterEpochsBit: count; each is its distance from the oldest
 //	bundle hash, writes digest
 //	write keys                  count; each is shared length << 1 | is read, suffix (see writekeys.go)
 //	read keys, not written      count; each is base, shared length, suffix
@@ -44,6 +45,8 @@ const (
 	flagsRequestHash = flagSameIDSnapshot | flagOtherIDSnapshot
 
 	precheckOffset = 1
+	// hasLaterEpochsBit is above every lease epoch. The flags have no free bit.
+	hasLaterEpochsBit = 1 << 63
 )
 
 // Record is what the log holds of a transaction.
@@ -58,9 +61,10 @@ type Record struct {
 	ReadKeys, WriteKeys []string
 	// ReadRanges is a keyspace.RangeSet whose bounds have at most keyspace.MaxKeyBytes + 1 bytes.
 	ReadRanges []keyspace.Range
-	// HasUploads makes the record abort if OldestLeaseEpoch is below the lease floor.
+	// HasUploads makes the record abort if the lease of OldestLeaseEpoch, or of one of LaterLeaseEpochs, has expired.
 	HasUploads       bool
 	OldestLeaseEpoch uint64
+	LaterLeaseEpochs []uint64
 	BundleHash       object.BundleHash
 	// WritesDigest identifies the logical writes, so that a gateway can detect a reused id.
 	WritesDigest [8]byte
@@ -144,9 +148,20 @@ func appendRecordHeader(buffer []byte, record *Record) []byte {
 		return buffer
 	}
 	if record.HasUploads {
-		buffer = binary.AppendUvarint(buffer, record.OldestLeaseEpoch)
+		buffer = appendLeaseEpochs(buffer, record)
 	}
 	return append(append(buffer, record.BundleHash[:]...), record.WritesDigest[:]...)
+}
+
+func appendLeaseEpochs(buffer []byte, record *Record) []byte {
+	if len(record.LaterLeaseEpochs) == 0 {
+		return binary.AppendUvarint(buffer, record.OldestLeaseEpoch)
+	}
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, record.OldestLeaseEpoch|hasLaterEpochsBit), uint64(len(record.LaterLeaseEpochs)))
+	for _, epoch := range record.LaterLeaseEpochs {
+		buffer = binary.AppendUvarint(buffer, epoch-record.OldestLeaseEpoch)
+	}
+	return buffer
 }
 
 func getSizeFlags(record *Record) byte {
@@ -181,6 +196,7 @@ type recordHeader struct {
 	isLarge, isImported              bool
 	precheck                         precheck
 	oldestLeaseEpoch                 uint64
+	laterLeaseEpochs                 []uint64
 	bundleHash                       object.BundleHash
 	writesDigest                     [8]byte
 	hasRequestHash                   bool
@@ -210,6 +226,12 @@ func (h *recordHeader) decode(reader *codec.Reader) {
 	}
 	if h.hasUploads {
 		h.oldestLeaseEpoch = reader.ReadUvarint()
+	}
+	if h.oldestLeaseEpoch&hasLaterEpochsBit != 0 {
+		h.oldestLeaseEpoch &^= hasLaterEpochsBit
+		for range reader.ReadCount() {
+			h.laterLeaseEpochs = append(h.laterLeaseEpochs, h.oldestLeaseEpoch+reader.ReadUvarint())
+		}
 	}
 	copy(h.bundleHash[:], reader.ReadFixed(len(h.bundleHash)))
 	copy(h.writesDigest[:], reader.ReadFixed(len(h.writesDigest)))

@@ -75,7 +75,7 @@ func (s *state) beginEntry(index, elapsedMs uint64, isLegacyEntry bool) {
 	if marks.LogTimeMs%pinSweepIntervalMs < elapsedMs {
 		s.advancePinSweep()
 	}
-	s.LeaseHolds = slices.DeleteFunc(s.LeaseHolds, func(hold *certifierpb.LeaseHold) bool { return hold.ExpiresAtMs <= marks.LogTimeMs })
+	s.removeExpiredLeaseHolds()
 	s.advanceFloors()
 }
 
@@ -104,12 +104,7 @@ func (s *state) advanceFloors() {
 	}
 	marks.OutcomeFloor = max(marks.OutcomeFloor, s.ChosenIdFloor)
 	marks.JournalFloor = advanceWindow(s.JournalWindow, settings.JournalRetentionMs, now)
-
-	leaseFloor := (now - min(now, settings.UploadLeaseMs)) / millisecondsPerLeaseEpoch
-	if len(s.LeaseHolds) > 0 {
-		leaseFloor = min(leaseFloor, s.LeaseHolds[0].Epoch)
-	}
-	marks.LeaseFloor = max(marks.LeaseFloor, leaseFloor)
+	s.advanceLeaseFloors()
 }
 
 // advanceBundleFloor adopts the conflict floor of the latest sampled index whose version the feed
@@ -139,6 +134,7 @@ func (s *state) copyWatermarks() *topologypb.Watermarks {
 		LogIndex: marks.LogIndex, Version: marks.Version, LogTimeMs: marks.LogTimeMs,
 		ConflictFloor: marks.ConflictFloor, ReadFloor: marks.ReadFloor, FeedFloor: marks.FeedFloor,
 		BundleFloor: marks.BundleFloor, LeaseFloor: marks.LeaseFloor, OutcomeFloor: marks.OutcomeFloor,
+		UnheldLeaseFloor: marks.UnheldLeaseFloor, HeldEpochs: marks.HeldEpochs,
 		JournalFloor: marks.JournalFloor, Pins: marks.Pins, LastGapEnd: marks.LastGapEnd,
 		EntryTerm: marks.EntryTerm, TermEnds: marks.TermEnds,
 	}

@@ -145,7 +145,7 @@ var defects = []defect{
 	},
 	{
 		"collect_leased_chunk",
-		"data/collector/cycle.go", "LeaseFloor: c.marks.LeaseFloor, Tasks:", "LeaseFloor: c.marks.LeaseFloor + 60, Tasks:",
+		"data/collector/cycle.go", "LeaseFloor: topology.GetSweepFloor(c.marks), Tasks:", "LeaseFloor: topology.GetSweepFloor(c.marks) + 60, Tasks:",
 		"testing/disktest", "TestCollectionDuringUpload", `no successful (final )?read`,
 	},
 	{

@@ -1468,6 +1468,10 @@ type Watermarks struct {
 	BundleFloor uint64 `protobuf:"varint,7,opt,name=bundle_floor,json=bundleFloor,proto3" json:"bundle_floor,omitempty"`
 	// The oldest lease epoch, in seconds of log time, whose new chunks can still be committed.
 	LeaseFloor uint64 `protobuf:"varint,8,opt,name=lease_floor,json=leaseFloor,proto3" json:"lease_floor,omitempty"`
+	// An epoch below this one can be committed only while a renewal holds it.
+	UnheldLeaseFloor uint64 `protobuf:"varint,47,opt,name=unheld_lease_floor,json=unheldLeaseFloor,proto3" json:"unheld_lease_floor,omitempty"`
+	// An EpochSet of bounded size that has every held epoch below unheld_lease_floor.
+	HeldEpochs []uint64 `protobuf:"varint,48,rep,packed,name=held_epochs,json=heldEpochs,proto3" json:"held_epochs,omitempty"`
 	// A transaction whose snapshot is below this version may have lost its outcome.
 	OutcomeFloor uint64 `protobuf:"varint,9,opt,name=outcome_floor,json=outcomeFloor,proto3" json:"outcome_floor,omitempty"`
 	// Change journals may drop the commits up to this version.
@@ -1567,6 +1571,20 @@ func (x *Watermarks) GetLeaseFloor() uint64 {
 		return x.LeaseFloor
 	}
 	return 0
+}
+
+func (x *Watermarks) GetUnheldLeaseFloor() uint64 {
+	if x != nil {
+		return x.UnheldLeaseFloor
+	}
+	return 0
+}
+
+func (x *Watermarks) GetHeldEpochs() []uint64 {
+	if x != nil {
+		return x.HeldEpochs
+	}
+	return nil
 }
 
 func (x *Watermarks) GetOutcomeFloor() uint64 {
@@ -2469,7 +2487,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x88\x04\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xd7\x04\n" +
 	"\n" +
 	"Watermarks\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x18\n" +
@@ -2482,7 +2500,10 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"feed_floor\x18\x06 \x01(\x04R\tfeedFloor\x12!\n" +
 	"\fbundle_floor\x18\a \x01(\x04R\vbundleFloor\x12\x1f\n" +
 	"\vlease_floor\x18\b \x01(\x04R\n" +
-	"leaseFloor\x12#\n" +
+	"leaseFloor\x12,\n" +
+	"\x12unheld_lease_floor\x18/ \x01(\x04R\x10unheldLeaseFloor\x12\x1f\n" +
+	"\vheld_epochs\x180 \x03(\x04R\n" +
+	"heldEpochs\x12#\n" +
 	"\routcome_floor\x18\t \x01(\x04R\foutcomeFloor\x12#\n" +
 	"\rjournal_floor\x18\n" +
 	" \x01(\x04R\fjournalFloor\x120\n" +

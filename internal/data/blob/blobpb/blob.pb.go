@@ -1156,7 +1156,9 @@ type SweepRequest struct {
 	// Two encoded ids: start and end.
 	Bounds []byte `protobuf:"bytes,3,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// Encoded ids in ascending order.
-	LiveIds       []byte `protobuf:"bytes,4,opt,name=live_ids,json=liveIds,proto3" json:"live_ids,omitempty"`
+	LiveIds []byte `protobuf:"bytes,4,opt,name=live_ids,json=liveIds,proto3" json:"live_ids,omitempty"`
+	// A topology.EpochSet whose chunks all stay.
+	HeldEpochs    []uint64 `protobuf:"varint,5,rep,packed,name=held_epochs,json=heldEpochs,proto3" json:"held_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1217,13 @@ func (x *SweepRequest) GetBounds() []byte {
 func (x *SweepRequest) GetLiveIds() []byte {
 	if x != nil {
 		return x.LiveIds
+	}
+	return nil
+}
+
+func (x *SweepRequest) GetHeldEpochs() []uint64 {
+	if x != nil {
+		return x.HeldEpochs
 	}
 	return nil
 }
@@ -1335,13 +1344,15 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\vmissing_ids\x18\x01 \x01(\fR\n" +
 	"missingIds\"+\n" +
 	"\x0eCompareRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"}\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"\x9e\x01\n" +
 	"\fSweepRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
 	"\vlease_floor\x18\x02 \x01(\x04R\n" +
 	"leaseFloor\x12\x16\n" +
 	"\x06bounds\x18\x03 \x01(\fR\x06bounds\x12\x19\n" +
-	"\blive_ids\x18\x04 \x01(\fR\aliveIds\"\a\n" +
+	"\blive_ids\x18\x04 \x01(\fR\aliveIds\x12\x1f\n" +
+	"\vheld_epochs\x18\x05 \x03(\x04R\n" +
+	"heldEpochs\"\a\n" +
 	"\x05Empty*&\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +

@@ -274,8 +274,10 @@ type SweepRequest struct {
 	CycleId    uint64                 `protobuf:"fixed64,1,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
 	LeaseFloor uint64                 `protobuf:"varint,2,opt,name=lease_floor,json=leaseFloor,proto3" json:"lease_floor,omitempty"`
 	// Their ranges cover the key space.
-	Tasks         []*MarkTask `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	GroupIds      []uint64    `protobuf:"varint,4,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	Tasks    []*MarkTask `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	GroupIds []uint64    `protobuf:"varint,4,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// Watermarks.held_epochs, from the same message as lease_floor.
+	HeldEpochs    []uint64 `protobuf:"varint,5,rep,packed,name=held_epochs,json=heldEpochs,proto3" json:"held_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,13 @@ func (x *SweepRequest) GetTasks() []*MarkTask {
 func (x *SweepRequest) GetGroupIds() []uint64 {
 	if x != nil {
 		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *SweepRequest) GetHeldEpochs() []uint64 {
+	if x != nil {
+		return x.HeldEpochs
 	}
 	return nil
 }
@@ -660,13 +669,15 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\bMarkTask\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"task_index\x18\x02 \x01(\rR\ttaskIndex\"\xa1\x01\n" +
+	"task_index\x18\x02 \x01(\rR\ttaskIndex\"\xc2\x01\n" +
 	"\fSweepRequest\x12\x19\n" +
 	"\bcycle_id\x18\x01 \x01(\x06R\acycleId\x12\x1f\n" +
 	"\vlease_floor\x18\x02 \x01(\x04R\n" +
 	"leaseFloor\x128\n" +
 	"\x05tasks\x18\x03 \x03(\v2\".quire.internal.collector.MarkTaskR\x05tasks\x12\x1b\n" +
-	"\tgroup_ids\x18\x04 \x03(\x04R\bgroupIds\"6\n" +
+	"\tgroup_ids\x18\x04 \x03(\x04R\bgroupIds\x12\x1f\n" +
+	"\vheld_epochs\x18\x05 \x03(\x04R\n" +
+	"heldEpochs\"6\n" +
 	"\rSweepResponse\x12%\n" +
 	"\x0emissed_holders\x18\x01 \x03(\x04R\rmissedHolders\"}\n" +
 	"\fFetchRequest\x12\x19\n" +

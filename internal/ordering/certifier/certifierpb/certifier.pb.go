@@ -491,9 +491,12 @@ func (x *RemovePin) GetId() string {
 
 // HoldLease keeps the lease floor at or below epoch for ttl_ms.
 type HoldLease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	TtlMs         uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	TtlMs uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// The hold protects no later epoch, and all later records name each epoch of their uploads. Releases
+	// through 0.3.0 do not set it.
+	IsExact       bool `protobuf:"varint,3,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +545,13 @@ func (x *HoldLease) GetTtlMs() uint64 {
 	return 0
 }
 
+func (x *HoldLease) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
+	}
+	return false
+}
+
 // State is the replicated state at one log index, without the conflict history, outcomes and pins.
 type State struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -551,6 +561,8 @@ type State struct {
 	WrittenKeyCount uint64 `protobuf:"varint,3,opt,name=written_key_count,json=writtenKeyCount,proto3" json:"written_key_count,omitempty"`
 	// Sorted by epoch.
 	LeaseHolds []*LeaseHold `protobuf:"bytes,4,rep,name=lease_holds,json=leaseHolds,proto3" json:"lease_holds,omitempty"`
+	// Set by the first HoldLease with is_exact.
+	HasExactLeaseHolds bool `protobuf:"varint,47,opt,name=has_exact_lease_holds,json=hasExactLeaseHolds,proto3" json:"has_exact_lease_holds,omitempty"`
 	// Its clock is written_key_count.
 	KeyWindow *Window `protobuf:"bytes,5,opt,name=key_window,json=keyWindow,proto3" json:"key_window,omitempty"`
 	// Their clock is log time.
@@ -629,6 +641,13 @@ func (x *State) GetLeaseHolds() []*LeaseHold {
 	return nil
 }
 
+func (x *State) GetHasExactLeaseHolds() bool {
+	if x != nil {
+		return x.HasExactLeaseHolds
+	}
+	return false
+}
+
 func (x *State) GetKeyWindow() *Window {
 	if x != nil {
 		return x.KeyWindow
@@ -693,11 +712,13 @@ func (x *State) GetPinSweepCursor() *topologypb.Pin {
 }
 
 type LeaseHold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	ExpiresAtMs   uint64                 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Epoch       uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ExpiresAtMs uint64                 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The number of following epochs that the hold also covers.
+	LaterEpochCount uint64 `protobuf:"varint,3,opt,name=later_epoch_count,json=laterEpochCount,proto3" json:"later_epoch_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseHold) Reset() {
@@ -740,6 +761,13 @@ func (x *LeaseHold) GetEpoch() uint64 {
 func (x *LeaseHold) GetExpiresAtMs() uint64 {
 	if x != nil {
 		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *LeaseHold) GetLaterEpochCount() uint64 {
+	if x != nil {
+		return x.LaterEpochCount
 	}
 	return 0
 }
@@ -1184,10 +1212,11 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x1b\n" +
 	"\tRemovePin\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"8\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"S\n" +
 	"\tHoldLease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
-	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\"\xf6\x06\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x19\n" +
+	"\bis_exact\x18\x03 \x01(\bR\aisExact\"\xa9\a\n" +
 	"\x05State\x12C\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2#.quire.internal.topology.WatermarksR\n" +
@@ -1195,7 +1224,8 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\x03map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12*\n" +
 	"\x11written_key_count\x18\x03 \x01(\x04R\x0fwrittenKeyCount\x12D\n" +
 	"\vlease_holds\x18\x04 \x03(\v2#.quire.internal.certifier.LeaseHoldR\n" +
-	"leaseHolds\x12?\n" +
+	"leaseHolds\x121\n" +
+	"\x15has_exact_lease_holds\x18/ \x01(\bR\x12hasExactLeaseHolds\x12?\n" +
 	"\n" +
 	"key_window\x18\x05 \x01(\v2 .quire.internal.certifier.WindowR\tkeyWindow\x12I\n" +
 	"\x0fconflict_window\x18\x06 \x01(\v2 .quire.internal.certifier.WindowR\x0econflictWindow\x12A\n" +
@@ -1207,10 +1237,11 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	" \x03(\v2..quire.internal.certifier.BundleFloorCandidateR\x15bundleFloorCandidates\x12&\n" +
 	"\x0fchosen_id_floor\x18\v \x01(\x04R\rchosenIdFloor\x12F\n" +
 	"\x10next_pin_summary\x18\f \x03(\v2\x1c.quire.internal.topology.PinR\x0enextPinSummary\x12F\n" +
-	"\x10pin_sweep_cursor\x18\r \x01(\v2\x1c.quire.internal.topology.PinR\x0epinSweepCursor\"E\n" +
+	"\x10pin_sweep_cursor\x18\r \x01(\v2\x1c.quire.internal.topology.PinR\x0epinSweepCursor\"q\n" +
 	"\tLeaseHold\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\"\n" +
-	"\rexpires_at_ms\x18\x02 \x01(\x04R\vexpiresAtMs\"`\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x04R\vexpiresAtMs\x12*\n" +
+	"\x11later_epoch_count\x18\x03 \x01(\x04R\x0flaterEpochCount\"`\n" +
 	"\x06Window\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12@\n" +
 	"\asamples\x18\x02 \x03(\v2&.quire.internal.certifier.WindowSampleR\asamples\"h\n" +

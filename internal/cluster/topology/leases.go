@@ -1,0 +1,36 @@
+package topology
+
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+// EpochSet is a set of lease epochs, as the strictly ascending starts and exclusive ends of its intervals.
+type EpochSet []uint64
+
+// ContainsEpoch reports whether one of the intervals has epoch.
+func (s EpochSet) ContainsEpoch(epoch uint64) bool {
+	index, isBound := slices.BinarySearch(s, epoch)
+	return (index%2 == 1) != isBound
+}
+
+// ContainsSet reports whether s has every epoch of other.
+func (s EpochSet) ContainsSet(other EpochSet) bool {
+	for ; len(other) >= 2; other = other[2:] {
+		if index, _ := slices.BinarySearch(s, other[0]+1); index%2 == 0 || s[index] < other[1] {
+			return false
+		}
+	}
+	return true
+}
+
+// GetSweepFloor returns the epoch below which every lease has expired, except those in marks.HeldEpochs.
+func GetSweepFloor(marks *topologypb.Watermarks) uint64 {
+	return max(marks.LeaseFloor, marks.UnheldLeaseFloor)
+}
+
+// IsLeaseExpired reports whether no later commit can add the uploads of epoch.
+func IsLeaseExpired(marks *topologypb.Watermarks, epoch uint64) bool {
+	return epoch < marks.LeaseFloor || epoch < marks.UnheldLeaseFloor && !EpochSet(marks.HeldEpochs).ContainsEpoch(epoch)
+}

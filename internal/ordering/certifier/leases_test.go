@@ -1,0 +1,58 @@
+package certifier
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
+)
+
+// The holds outgrow both the summary and maxLeaseHoldCount.
+func TestSweptEpochsStayExpiredAndRenewedOnesDoNotExpire(t *testing.T) {
+	const leaseSeconds, secondCount = 5, 3 * maxLeaseHoldCount
+	random := rand.New(rand.NewPCG(1, 2))
+	s := &state{State: &certifierpb.State{Watermarks: &topologypb.Watermarks{}}, settings: &topologypb.Settings{UploadLeaseMs: leaseSeconds * 1000}}
+	marks, maxHoldCount := s.Watermarks, 0
+	var isSwept [secondCount]bool
+	var renewedUntilMs [secondCount]uint64
+	for second := range uint64(secondCount) {
+		marks.LogTimeMs = second * 1000
+		s.removeExpiredLeaseHolds()
+		s.advanceLeaseFloors()
+		for _, epoch := range []uint64{second - random.Uint64N(min(second+1, leaseSeconds)), random.Uint64N(second + 1)} {
+			hold := &certifierpb.HoldLease{Epoch: epoch, TtlMs: []uint64{3000, secondCount * 1000, secondCount * 1000}[random.IntN(3)], IsExact: true}
+			if s.holdLease(hold) == nil {
+				renewedUntilMs[epoch] = max(renewedUntilMs[epoch], s.getExpiry(hold.TtlMs))
+			}
+		}
+		if second%53 != 0 {
+			continue
+		}
+		maxHoldCount = max(maxHoldCount, len(s.LeaseHolds))
+		for epoch := range second + 1 {
+			isSwept[epoch] = isSwept[epoch] || topology.IsLeaseExpired(marks, epoch)
+			isLeased := renewedUntilMs[epoch] > marks.LogTimeMs || epoch+leaseSeconds >= second
+			if isExpired := s.isLeaseExpired(epoch); isSwept[epoch] && !isExpired || isLeased && isExpired {
+				t.Fatalf("at second %d, epoch %d has isExpired %v, isSwept %v and isLeased %v", second, epoch, isExpired, isSwept[epoch], isLeased)
+			}
+		}
+		if len(marks.HeldEpochs) > 2*maxHeldIntervalCount {
+			t.Fatalf("the summary has %d bounds, expected at most %d", len(marks.HeldEpochs), 2*maxHeldIntervalCount)
+		}
+	}
+	if maxHoldCount < maxLeaseHoldCount {
+		t.Errorf("there were at most %d holds, expected at least %d", maxHoldCount, maxLeaseHoldCount)
+	}
+}
+
+func TestHoldOfAnEarlierReleaseAlsoProtectsLaterEpochs(t *testing.T) {
+	for _, isExact := range []bool{false, true} {
+		voter := newTestVoter(t, newShortSettings())
+		requireNoError(t, voter.applyCommand(&certifierpb.HoldLease{TtlMs: 60_000, IsExact: isExact}))
+		voter.advanceSeconds(30)
+		requireEqual(t, "expiry of a later epoch", voter.state.isLeaseExpired(3), isExact)
+		requireEqual(t, "its published expiry", topology.IsLeaseExpired(voter.GetWatermarks(), 3), isExact)
+	}
+}
