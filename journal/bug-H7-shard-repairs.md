@@ -11,12 +11,20 @@ address would have changed the protocol. `TestExportOfAHotKeyDoesNotRereadItsHis
 before. The reproduction script `hot-key-slows-repair` passes. The cost is a second pass over one chain for each other page. History
 that the source has itself imported is in the opposite order, and is still decoded in full.
 
-## A range without a source: open
+## A range without a source: fixed
 
-Found by a model-made check of the known limits. A damaged replica repairs nothing while one of its ranges has no reachable intact
-copy, because its only repair is a reset of the whole store. Nothing is lost, and it still serves its intact pages. Start another
-replica of that range.
+Found by a model-made check of the known limits. A damaged replica repaired nothing while one of its ranges had no reachable intact
+copy, because its only repair was a reset of the whole store.
 
-A repair by range needs a checkpoint that omits the range, and a damaged page of a range that stays forbids checkpoints
-([bug-L11-read-errors-delete-data.md](bug-L11-read-errors-delete-data.md)). That was not attempted.
-`TestKnownIssueRangeWithoutASourceBlocksTheRepairOfOthers` shows the bug.
+When it cannot reset, the replica now reads each of its shards to locate the damage. It empties the damaged ones that a peer has intact, and imports them
+again, as well as newly assigned ones. It reports the intact ones to the leader. A damaged page of a range that stays forbids checkpoints
+([bug-L11-read-errors-delete-data.md](bug-L11-read-errors-delete-data.md)), so the repair needs none: the journal keeps following the range, and a crash returns to the
+damaged state. The range counts as durable only after a checkpoint.
+
+A peer that is damaged elsewhere is a valid source for this, but not for a reset. Otherwise three replicas with different damaged ranges could all reset at once.
+
+`TestRangeWithoutASourceDoesNotBlockTheRepairOfOthers` and `TestRepairOfOneRangeKeepsAnUnreadableSoleCopyOfAnother` show it. The reproduction script
+`lost-range-freezes-other-ranges` passes. While damage remains, the scans take up to a tenth of the time, at the rate of background work.
+
+A replica has one applied version. So it still stops all its ranges at 64 MiB of writes to a damaged page without a source, or once the feed has dropped
+commits of such a range.

@@ -65,10 +65,21 @@ func (c *reconciler) probePeer(ctx context.Context, id topology.NodeID, keyRange
 
 // findCopies returns the parts of ranges that selectRanges accepts in the response of an undamaged peer.
 func (c *reconciler) findCopies(ctx context.Context, ranges keyspace.RangeSet, isExhaustive bool, selectRanges func(*shardpb.ProbeResponse) keyspace.RangeSet) keyspace.RangeSet {
+	return c.probeRanges(ctx, ranges, isExhaustive, func(response *shardpb.ProbeResponse) keyspace.RangeSet {
+		// Such a peer may reset its store, also where that is intact.
+		if response.IsDamaged {
+			return nil
+		}
+		return selectRanges(response)
+	})
+}
+
+// probeRanges is findCopies for the responses of all peers.
+func (c *reconciler) probeRanges(ctx context.Context, ranges keyspace.RangeSet, isExhaustive bool, selectRanges func(*shardpb.ProbeResponse) keyspace.RangeSet) keyspace.RangeSet {
 	var copies keyspace.RangeSet
 	for _, part := range c.splitByShard(ranges) {
 		for _, id := range c.listCandidates(part, isExhaustive) {
-			if response, err := c.probePeer(ctx, id, part.keyRange, 0); err == nil && !response.IsDamaged {
+			if response, err := c.probePeer(ctx, id, part.keyRange, 0); err == nil {
 				copies = copies.Union(selectRanges(response))
 			}
 			if copies.Covers(part.keyRange) {
@@ -87,7 +98,7 @@ func (c *reconciler) acquireMissingRanges(ctx context.Context) error {
 			missing := c.getMissingRanges().Intersect(keyspace.RangeSet{part.keyRange})
 			// The retries of a replica that cannot advance would renew its leases without end.
 			isStalled := c.isStalled.Load() && len(c.ranges.Load().tracked) > 0
-			if len(missing) == 0 || isStalled || c.needsReseeding() {
+			if len(missing) == 0 || isStalled || !c.canImport() {
 				break
 			}
 			err := c.importFromPeer(ctx, id, missing[0])
@@ -96,7 +107,7 @@ func (c *reconciler) acquireMissingRanges(ctx context.Context) error {
 			} else if err != nil {
 				return err
 			}
-			if err := c.dropUnheldRanges(ctx); err != nil {
+			if err := ignoreBlockedCheckpoint(c.dropUnheldRanges(ctx)); err != nil {
 				return err
 			}
 		}
@@ -156,7 +167,7 @@ func (c *reconciler) importPages(ctx context.Context, source topology.NodeID, t 
 			return c.holdImportedKeys(ctx, t, t.remaining.End)
 		}
 		c.refreshAssignment()
-		isAbandoned := err != nil || !c.assigned.Covers(t.remaining) || c.needsReseeding()
+		isAbandoned := err != nil || !c.assigned.Covers(t.remaining) || !c.canImport()
 		if isAbandoned || pageCount%savedPageCount == 0 {
 			if holdErr := c.holdImportedKeys(ctx, t, t.cursorKey); holdErr != nil {
 				return holdErr
@@ -197,7 +208,7 @@ func (c *reconciler) importPage(ctx context.Context, source topology.NodeID, t *
 	return response.IsDone, nil
 }
 
-// holdImportedKeys makes the remaining keys below end held and durable.
+// holdImportedKeys makes the remaining keys below end held, and durable unless damage blocks checkpoints.
 func (c *reconciler) holdImportedKeys(ctx context.Context, t *transfer, end string) error {
 	imported := keyspace.NewRangeSet(keyspace.Range{Start: t.remaining.Start, End: strings.Clone(end)})
 	if len(imported) == 0 {
@@ -215,5 +226,5 @@ func (c *reconciler) holdImportedKeys(ctx context.Context, t *transfer, end stri
 		return err
 	}
 	c.backfillSignal.Send()
-	return c.writeCheckpoint(ctx)
+	return ignoreBlockedCheckpoint(c.writeCheckpoint(ctx))
 }

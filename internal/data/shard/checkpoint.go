@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -34,7 +33,9 @@ const (
 type checkpointState struct {
 	version keyspace.Version
 	held    keyspace.RangeSet
-	time    time.Time
+	// replaced are the damaged ranges of held that dropReplaceableRanges has emptied since.
+	replaced keyspace.RangeSet
+	time     time.Time
 	// appendedBytes and journalDamageCount are the values of those counters.
 	appendedBytes      int64
 	journalDamageCount int
@@ -58,7 +59,7 @@ func (r *Replica) runCheckpoints(ctx context.Context) error {
 			}
 			return err
 		})
-		if err != nil && !errors.Is(err, errCheckpointBlocked) {
+		if ignoreBlockedCheckpoint(err) != nil {
 			return err
 		}
 	}

@@ -32,6 +32,13 @@ const (
 
 var errCheckpointBlocked = errors.New("a checkpoint would discard a damaged page of the shard store")
 
+func ignoreBlockedCheckpoint(err error) error {
+	if errors.Is(err, errCheckpointBlocked) {
+		return nil
+	}
+	return err
+}
+
 // reportCorruption starts the repair of the store.
 func (r *Replica) reportCorruption(err error) {
 	r.damage.Store(&err)
@@ -63,7 +70,7 @@ func (c *reconciler) repairStore(ctx context.Context) error {
 	isRepaired := false
 	err := c.writeLock.run(ctx, func() error {
 		if isRepaired = repairing.RepairDamage(*c.damage.Load()) == nil; isRepaired {
-			c.isDamaged.Store(false)
+			c.clearDamage()
 		}
 		return nil
 	})

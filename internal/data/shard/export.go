@@ -36,7 +36,7 @@ func (r *Replica) getLeasedRanges() keyspace.RangeSet {
 
 func (r *Replica) handleProbe(ctx context.Context, request *shardpb.ProbeRequest) (*shardpb.ProbeResponse, error) {
 	keyRange := topology.DecodeRange(request.Range)
-	response := &shardpb.ProbeResponse{IsDamaged: r.isDamaged.Load()}
+	response := &shardpb.ProbeResponse{IsDamaged: r.isDamaged.Load(), IsRangeDamaged: len(r.getDamagedRanges().Intersect(keyspace.NewRangeSet(keyRange))) > 0}
 	err := r.writeLock.run(ctx, func() error {
 		var held keyspace.RangeSet
 		held, response.AppliedVersion, response.DurableVersion = r.getDurableState()

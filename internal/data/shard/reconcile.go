@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -41,7 +40,7 @@ func (r *Replica) runReconciliation(ctx context.Context) error {
 	for delay := minReconcileDelay; ctx.Err() == nil; {
 		state := r.env.View.GetState()
 		isConverged, err := c.reconcile(ctx)
-		if err != nil && !errors.Is(err, errCheckpointBlocked) {
+		if ignoreBlockedCheckpoint(err) != nil {
 			return err
 		}
 		if isConverged {
@@ -79,6 +78,11 @@ func (c *reconciler) needsReseeding() bool {
 	return c.isDamaged.Load() || c.feedFloor.Load() > c.progress.getApplied()
 }
 
+// canImport reports whether the replica can follow the feed, and any damage is confined to known ranges.
+func (c *reconciler) canImport() bool {
+	return c.feedFloor.Load() <= c.progress.getApplied() && (!c.isDamaged.Load() || c.getDamageScan() != nil)
+}
+
 // reconcile makes one attempt at each outstanding change. It returns only errors of local storage.
 func (c *reconciler) reconcile(ctx context.Context) (isConverged bool, err error) {
 	c.refreshAssignment()
@@ -89,8 +93,10 @@ func (c *reconciler) reconcile(ctx context.Context) (isConverged bool, err error
 		return false, nil
 	}
 	if c.needsReseeding() {
-		if isCleared, err := c.clearForReseeding(ctx); !isCleared {
+		if isCleared, err := c.clearForReseeding(ctx); err != nil {
 			return false, err
+		} else if !isCleared {
+			return false, c.repairRanges(ctx)
 		}
 	}
 	for _, step := range []func(context.Context) error{c.holdEmptyRanges, c.releaseSurplusRanges, c.acquireMissingRanges} {
@@ -195,18 +201,9 @@ func (c *reconciler) stopTrackingUnheld() {
 // entries that this replica could supply.
 func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err error) {
 	held := c.ranges.Load().held
-	minVersion := max(c.feedFloor.Load(), c.env.View.GetState().Watermarks.FeedFloor)
+	minVersion := c.getKnownFeedFloor()
 	c.reseedVersion = cmp.Or(c.reseedVersion, c.progress.getApplied())
-	copies := c.findCopies(ctx, held, true, func(response *shardpb.ProbeResponse) keyspace.RangeSet {
-		// minVersion alone would accept an older disk image while the local watermarks are stale.
-		if response.DurableVersion < max(minVersion, c.reseedVersion) {
-			return nil
-		}
-		return slices.DeleteFunc(topology.DecodeRangeSet(response.HeldRanges), func(keyRange keyspace.Range) bool {
-			// A backfill must reach the end of the gap.
-			return c.hasEntriesInGap(response, keyRange) && response.JournalGapEnd <= c.progress.getApplied()
-		})
-	})
+	copies := c.findCopies(ctx, held, true, c.selectReplacingRanges)
 	// The ranges of a replica at the initial version are empty, so it has nothing to keep.
 	isEmpty := c.progress.getApplied() == keyspace.InitialVersion && len(copies) > 0
 	if len(held.Subtract(copies)) > 0 && !isEmpty {
@@ -228,6 +225,23 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 		err = c.skipToVersion(ctx, minVersion)
 	}
 	return err == nil, err
+}
+
+func (c *reconciler) getKnownFeedFloor() keyspace.Version {
+	return max(c.feedFloor.Load(), c.env.View.GetState().Watermarks.FeedFloor)
+}
+
+// selectReplacingRanges returns the ranges in which a peer has everything that this replica could supply.
+func (c *reconciler) selectReplacingRanges(response *shardpb.ProbeResponse) keyspace.RangeSet {
+	minVersion := c.getKnownFeedFloor()
+	// minVersion alone would accept an older disk image while the local watermarks are stale.
+	if response.DurableVersion < max(minVersion, c.reseedVersion) {
+		return nil
+	}
+	return slices.DeleteFunc(topology.DecodeRangeSet(response.HeldRanges), func(keyRange keyspace.Range) bool {
+		// A backfill must reach the end of the gap.
+		return c.hasEntriesInGap(response, keyRange) && response.JournalGapEnd <= c.progress.getApplied()
+	})
 }
 
 // skipToVersion raises the applied version of a replica that tracks no range.

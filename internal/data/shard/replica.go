@@ -114,6 +114,9 @@ type Replica struct {
 	// the last such error.
 	isDamaged atomic.Bool
 	damage    atomic.Pointer[error]
+	// repairCount rises whenever isDamaged is cleared.
+	repairCount atomic.Uint64
+	damageScan  atomic.Pointer[damageScan]
 	// incompleteRecovery is nil once the replica has everything that its disk had at the start.
 	incompleteRecovery *incompleteRecovery
 	// hasStartReadError is set if EIO kept recoverState from opening the store or replaying the journal.
@@ -122,7 +125,7 @@ type Replica struct {
 	sampler      keySampler
 	shardReports atomic.Pointer[topologypb.ShardReports]
 
-	commitSignal, progressSignal, flushSignal, reconcileSignal, backfillSignal lifetime.Signal
+	commitSignal, progressSignal, flushSignal, reconcileSignal, backfillSignal, damageScanSignal lifetime.Signal
 }
 
 // RecoverReplica restores the replica in directory to its last durable version. The caller then calls Start or Close.
@@ -150,7 +153,7 @@ func openReplica(env environment.Environment, directory string, options Options)
 		env: env, options: options, directory: directory, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), trimLock: newLock(), writeLock: newLock(),
 		commitSignal: lifetime.NewSignal(), progressSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
-		flushSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{}, olderChangesRecovered: make(chan struct{}),
+		flushSignal: lifetime.NewSignal(), damageScanSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{}, olderChangesRecovered: make(chan struct{}),
 	}
 	r.backfills.Store(&backfillState{})
 	r.Turns, r.progress.promptSignal = turn.NewTable(env.NodeID, r), lifetime.NewSignal()
@@ -173,6 +176,7 @@ func (r *Replica) Start(feed Feed, bundles BundleSource) {
 	r.tasks.Start(r.measureShards)
 	r.tasks.Start(r.journal.RunNotifier)
 	r.tasks.Start(r.detectStalls)
+	r.tasks.Start(r.runDamageScans)
 }
 
 // openPageStore opens the default store, with smaller files on a small disk.
@@ -219,13 +223,11 @@ func (r *Replica) closeFiles() (err error) {
 func (r *Replica) GetAppliedVersion() keyspace.Version { return r.progress.getApplied() }
 
 // FillReport sets the applied version, the durable version, the held ranges and the shards' sizes and
-// loads. A replica whose store is damaged reports no ranges.
+// loads. It omits the ranges that may be damaged.
 func (r *Replica) FillReport(report *topologypb.NodeReport) {
 	var held keyspace.RangeSet
 	held, report.AppliedVersion, report.DurableVersion = r.getDurableState()
-	if r.isDamaged.Load() {
-		held = nil
-	}
+	held = held.Subtract(r.getDamagedRanges())
 	report.HeldRanges, report.Shards = topology.EncodeRangeSet(held), r.shardReports.Load()
 }
 
@@ -234,7 +236,8 @@ func (r *Replica) getDurableState() (held keyspace.RangeSet, applied, durable ke
 	// The versions are read first: they jump only after the held ranges have become empty.
 	durable = max(r.syncedVersion.Load(), r.checkpoint.Load().version)
 	applied = max(r.progress.getApplied(), durable)
-	return r.checkpoint.Load().held.Intersect(r.ranges.Load().held), applied, durable
+	checkpoint := r.checkpoint.Load()
+	return checkpoint.held.Subtract(checkpoint.replaced).Intersect(r.ranges.Load().held), applied, durable
 }
 
 // updateRanges publishes a changed copy of the range state. The caller holds writeLock.

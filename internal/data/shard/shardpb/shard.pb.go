@@ -574,8 +574,10 @@ type ProbeResponse struct {
 	IsDamaged bool `protobuf:"varint,6,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// If not 0, the replica lacks retained journal entries of the range through this version.
 	JournalGapEnd uint64 `protobuf:"varint,7,opt,name=journal_gap_end,json=journalGapEnd,proto3" json:"journal_gap_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// is_damaged, unless a scan has found the damage only outside the range.
+	IsRangeDamaged bool `protobuf:"varint,8,opt,name=is_range_damaged,json=isRangeDamaged,proto3" json:"is_range_damaged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -655,6 +657,13 @@ func (x *ProbeResponse) GetJournalGapEnd() uint64 {
 		return x.JournalGapEnd
 	}
 	return 0
+}
+
+func (x *ProbeResponse) GetIsRangeDamaged() bool {
+	if x != nil {
+		return x.IsRangeDamaged
+	}
+	return false
 }
 
 // ExportRequest reads one page of a range's history. It renews the lease, and the last page ends it.
@@ -844,7 +853,7 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fProbeRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1f\n" +
 	"\vlease_owner\x18\x02 \x01(\x04R\n" +
-	"leaseOwner\"\xce\x02\n" +
+	"leaseOwner\"\xf8\x02\n" +
 	"\rProbeResponse\x12B\n" +
 	"\vheld_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
 	"heldRanges\x12J\n" +
@@ -854,7 +863,8 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x06 \x01(\bR\tisDamaged\x12&\n" +
-	"\x0fjournal_gap_end\x18\a \x01(\x04R\rjournalGapEnd\"\xc9\x01\n" +
+	"\x0fjournal_gap_end\x18\a \x01(\x04R\rjournalGapEnd\x12(\n" +
+	"\x10is_range_damaged\x18\b \x01(\bR\x0eisRangeDamaged\"\xc9\x01\n" +
 	"\rExportRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1f\n" +

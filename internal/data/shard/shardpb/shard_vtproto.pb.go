@@ -251,6 +251,7 @@ func (m *ProbeResponse) CloneVT() *ProbeResponse {
 	r.Floor = m.Floor
 	r.IsDamaged = m.IsDamaged
 	r.JournalGapEnd = m.JournalGapEnd
+	r.IsRangeDamaged = m.IsRangeDamaged
 	if rhs := m.HeldRanges; rhs != nil {
 		tmpContainer := make([]*topologypb.KeyRange, len(rhs))
 		for k, v := range rhs {
@@ -874,6 +875,16 @@ func (m *ProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRangeDamaged {
+		i--
+		if m.IsRangeDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.JournalGapEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JournalGapEnd))
 		i--
@@ -1340,6 +1351,9 @@ func (m *ProbeResponse) SizeVT() (n int) {
 	}
 	if m.JournalGapEnd != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JournalGapEnd))
+	}
+	if m.IsRangeDamaged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2808,6 +2822,26 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRangeDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRangeDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4546,6 +4580,26 @@ func (m *ProbeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRangeDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRangeDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
