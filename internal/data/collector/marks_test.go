@@ -30,7 +30,9 @@ func TestScanEndsWhenTheDiskStalls(t *testing.T) {
 			defer guard.Stop()
 			c := &Collector{config: Config{Environment: environment.Environment{Disk: guard}}, tasks: lifetime.NewGroup()}
 			defer c.Close()
-			_, err := c.runUnlessStalled(t.Context(), func(context.Context) (*collectorpb.MarkResponse, error) { return nil, guard.MkdirAll("directory", 0o700) })
+			_, err := c.runUnlessStalled(t.Context(), func(context.Context) (*collectorpb.MarkResponse, error) {
+				return nil, guard.MkdirAll("directory", 0o700)
+			})
 			if errcode.Has(err, errcode.Unavailable) != (stallDuration > maxScanStall) {
 				t.Errorf("a scan with a stall of %v returned error %v", stallDuration, err)
 			}

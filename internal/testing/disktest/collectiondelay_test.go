@@ -21,17 +21,14 @@ func newCollectionOptions(nodeCount int) testcluster.Options {
 	return testcluster.Options{NodeCount: nodeCount, Init: quire.InitOptions{ConflictWindow: 2 * time.Second, ReadWindow: 4 * time.Second, UploadLease: 5 * time.Second}}
 }
 
-func (c *idleCluster) getMetric(series string, index int) float64 {
-	recording := scenario.Recording{T: c.t, Config: c.GetClientConfig()}
-	return recording.SumMetric(series, index)
-}
-
-func (c *idleCluster) requireSweptChunks(index int) {
+// requireSweptChunks requires that the first node sweeps a chunk within sweepTimeout.
+func (c *idleCluster) requireSweptChunks() {
 	c.t.Helper()
-	initialCount := c.getMetric(sweptMetric, index)
+	recording := scenario.Recording{T: c.t, Config: c.GetClientConfig()}
+	initialCount := recording.SumMetric(sweptMetric, 0)
 	time.Sleep(sweepTimeout)
-	if c.getMetric(sweptMetric, index) == initialCount {
-		c.t.Fatalf("node %d swept no chunk within %v", index, sweepTimeout)
+	if recording.SumMetric(sweptMetric, 0) == initialCount {
+		c.t.Fatalf("no chunk was swept within %v", sweepTimeout)
 	}
 }
 
@@ -72,7 +69,7 @@ func (c *idleCluster) requireBodies(uploads ...renewedUpload) {
 }
 
 func TestRenewedUploadKeepsOnlyItsOwnChunks(t *testing.T) {
-	runIdleCluster(t, 0, newCollectionOptions(1), func(t *testing.T, c *idleCluster) {
+	runIdleCluster(t, diskBytes, newCollectionOptions(1), func(t *testing.T, c *idleCluster) {
 		var uploads []renewedUpload
 		for _, key := range []string{"committed", "expired", "abandoned"} {
 			uploads = append(uploads, c.startUpload(key))
@@ -81,16 +78,16 @@ func TestRenewedUploadKeepsOnlyItsOwnChunks(t *testing.T) {
 		c.putObjects(2, objectBytes)
 		_, err := c.client.DeletePrefix(t.Context(), "objects/")
 		c.requireNoError(err)
-		c.requireSweptChunks(0)
+		c.requireSweptChunks()
 		uploads[1].Release()
-		c.requireSweptChunks(0)
+		c.requireSweptChunks()
 		if err := c.commitUploads(uploads...); !errors.Is(err, quire.ErrUploadExpired) {
 			t.Fatalf("a commit of an expired upload between renewed ones returned %v, expected upload_expired", err)
 		}
 		c.requireNoError(c.commitUploads(uploads[0]))
 		uploads[0].Release()
 		uploads[2].Release()
-		c.requireSweptChunks(0)
+		c.requireSweptChunks()
 		c.requireBodies(uploads[0])
 	})
 }
@@ -144,7 +141,7 @@ func TestTruncatedObjectFreesItsChunksUnderSmallPuts(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			c.putObjects(1, 0)
 			stopWorkers()
-			c.requireSweptChunks(0)
+			c.requireSweptChunks()
 		}
 	})
 }

@@ -95,4 +95,3 @@ func TestKnownIssueDeleteFailsOnADiskThatMetadataHasFilled(t *testing.T) {
 		f.requireDelete("objects/0/0")
 	})
 }
-

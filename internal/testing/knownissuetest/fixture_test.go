@@ -1,21 +1,16 @@
 package knownissuetest
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
-	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -66,25 +61,6 @@ func retryUntilSuccess(operation func() error) error {
 			return err
 		}
 	}
-}
-
-// startWorkers repeats operation on workerCount goroutines, until the returned function is called or the test ends.
-func (f *fixture) startWorkers(workerCount int, pause time.Duration, operation func(context.Context)) (stopWorkers func()) {
-	ctx, cancel := context.WithCancel(f.t.Context())
-	var workers sync.WaitGroup
-	for range workerCount {
-		workers.Go(func() {
-			for lifetime.Sleep(ctx, pause) {
-				operation(ctx)
-			}
-		})
-	}
-	stopWorkers = func() {
-		cancel()
-		workers.Wait()
-	}
-	f.t.Cleanup(stopWorkers)
-	return stopWorkers
 }
 
 func (f *fixture) visitNodes(visit func(index int)) {
@@ -164,12 +140,4 @@ func (f *fixture) connectWithConfig(config quire.Config) *quire.Client {
 	f.requireNoError(err)
 	f.t.Cleanup(func() { _ = client.Close() })
 	return client
-}
-
-func (f *fixture) newHTTPClient() *http.Client {
-	dial := f.Network.NewDialer(testcluster.ClientAddress)
-	return &http.Client{Transport: &http.Transport{
-		DisableKeepAlives: true,
-		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
-	}}
 }
