@@ -148,11 +148,19 @@ func (n *Node) serveClient(writer http.ResponseWriter, request *http.Request, ha
 		return err
 	}
 	principal, err := n.public.Authenticate(request, n.config.ClusterKey)
-	if err == nil {
-		n.anonymous.RemoveConnection(latewrite.GetConnection(request.Context()))
-		serveUntilRevoked(principal.Validity, writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)), handler)
+	if err != nil {
+		return err
 	}
-	return err
+	connection := latewrite.GetConnection(request.Context())
+	if !principal.IsRoot() {
+		if err := n.anonymous.Listener.AssignConnection(connection, principal.Name); err != nil {
+			writer.Header().Set("Connection", "close")
+			return err
+		}
+	}
+	n.anonymous.RemoveConnection(connection)
+	serveUntilRevoked(principal.Validity, writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)), handler)
+	return nil
 }
 
 func requireRights(required auth.Rights, handler http.HandlerFunc) http.HandlerFunc {

@@ -25,6 +25,7 @@ type Listener struct {
 	net.Listener
 	GetOpenFileLimit func() int64
 	openCount        atomic.Int64
+	shares           principalShares
 }
 
 // Accept implements net.Listener.
@@ -35,7 +36,12 @@ func (l *Listener) Accept() (net.Conn, error) {
 		if !isTCP {
 			return socket, err
 		}
-		counted := &countedSocket{TCPConn: tcpSocket, releaseSlot: sync.OnceFunc(func() { l.openCount.Add(-1) })}
+		address := tcpSocket.RemoteAddr()
+		l.shares.addConnection(address)
+		counted := &countedSocket{TCPConn: tcpSocket, releaseSlot: sync.OnceFunc(func() {
+			l.shares.removeConnection(address)
+			l.openCount.Add(-1)
+		})}
 		if l.openCount.Add(1) <= l.GetOpenFileLimit()*maxOpenPercent/100 {
 			return counted, nil
 		}

@@ -84,6 +84,9 @@ func (r *request) authenticateCaller(encodedPath string) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.server.anonymous.Listener.AssignConnection(r.wire.connection, r.resources.caller.token.AccessKeyID); err != nil {
+		return newError(http.StatusServiceUnavailable, "SlowDown", "%v", err)
+	}
 	r.server.anonymous.RemoveConnection(r.wire.connection)
 	r.tokenPrefix = r.resources.caller.token.Prefix
 	r.client, err = r.server.callers.getClient(r.ctx, r.resources.caller)

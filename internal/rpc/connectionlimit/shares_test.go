@@ -1,0 +1,51 @@
+package connectionlimit
+
+import (
+	"net"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+func TestOnePrincipalLeavesConnectionsForOthers(t *testing.T) {
+	socket, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	listener := &Listener{Listener: socket, GetOpenFileLimit: func() int64 { return 100 }}
+	acceptConnection := func() net.Conn {
+		dialed, err := new(net.Dialer).DialContext(t.Context(), "tcp", socket.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		accepted, err := listener.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
+		return accepted
+	}
+	const shareCount = 63
+	var last net.Conn
+	for index := range shareCount {
+		last = acceptConnection()
+		if err := listener.AssignConnection(last, "first"); err != nil {
+			t.Fatalf("connection %d: %v", index, err)
+		}
+	}
+	excess := acceptConnection()
+	if err := listener.AssignConnection(excess, "first"); !errcode.Has(err, errcode.Overloaded) {
+		t.Fatalf("a connection beyond the share got %v, expected overloaded", err)
+	}
+	if err := listener.AssignConnection(last, "first"); err != nil {
+		t.Errorf("a second request of an assigned connection: %v", err)
+	}
+	_ = last.Close()
+	if err := listener.AssignConnection(excess, "first"); err != nil {
+		t.Errorf("the successor of a closed connection: %v", err)
+	}
+	if err := listener.AssignConnection(acceptConnection(), "second"); err != nil {
+		t.Errorf("a connection of another principal: %v", err)
+	}
+}
