@@ -1,12 +1,43 @@
-# With one voter dead, a restart or a pause of another stops the cluster
+# With one voter dead, a restart or a pause of another stopped the cluster
 
-**Found by** a model-made check of the known limits. **Open.**
+Found by a model-made check of the known limits. One of three voters had been dead for 70 s, and no node could take its vote. Another voter restarted cleanly, or was
+suspended for 7 s. There was then no leader until the dead voter returned or an operator ran `cluster recover`.
 
-One of three voters has been dead for 70 s, and no node can take its vote. Another voter restarts cleanly, or is suspended for 7 s. There is then no leader until the dead voter returns or an operator runs `cluster recover`.
+## Cause
 
-**Cause.** After a start or a suspend, a voter cannot tell its disk from an old image. It votes again only after a leader with a quorum, or every other voter, has answered ([voter-recovery.md](voter-recovery.md), [suspend.md](suspend.md)).
+After a start or a suspend, a voter cannot tell its disk from an old image. Without a leader it waited for every other voter, since any of them may have been its only partner
+in a commit ([voter-recovery.md](voter-recovery.md), [suspend.md](suspend.md)).
 
-**The fix to try.** While it has a quorum, the leader takes a long-dead voter without a successor out of the Raft configuration, so that the other two are all the voters.
-This is untested. It must pass the model of the recovery rule first, since it must not weaken the safety against old images.
+## Fix
 
-**Tests.** `TestKnownIssueVoterRestartBesideADeadVoterStopsCommits` and `TestKnownIssueVoterSuspendBesideADeadVoterStopsCommits`.
+After a minute of silence, the leader records in the Raft configuration that the voter is dormant. A node stops counting that voter as soon as its log has this entry, and resumes only once
+it knows the entry that ends the dormancy as committed. The leader proposes that one when it hears the voter again. Quorums keep their size, so f+1 of the others have both entries and all
+commits between them. A recovery still asks a dormant voter, but does not wait for it. A lost disk that is not dormant is still no answer.
+
+Removing the dead voter from the configuration was rejected on paper: with two of five dead, a commit would be on two logs instead of three.
+
+## The model
+
+| Plan | Terms | Restarts | Violation |
+|---|---|---|---|
+| One of 3 is dormant, and returns | 3 | 2 | None |
+| One, or two, of 5 | 2 | 1 | None |
+| A dormant voter is replaced | 2 | 1 | None |
+| It counts until the start of its dormancy is committed | 2 | 1 | Two leaders in one term |
+| It counts once the end is proposed | 2 | 1 | A commit is replaced |
+
+The first model let a leader make itself dormant, and lost a commit after 2.5 million states. The code never does that, and the model now follows it.
+CI runs all bounds of both models. They keep 64-bit fingerprints of the visited states, to fit into its memory.
+
+## Evidence
+
+`TestVotersRestartBesideDeadVoters`, `TestVoterResumesBesideADeadVoter`, `TestImageFromADormancyLosesNoCommit`, `TestDormantVoterIsReplaced` and `TestForcedRecoveryCountsADormantVoter`.
+The reproduction scripts `dead-voter-and-restart-stop-cluster` and `dead-voter-and-pause-stop-cluster` pass.
+
+## Cost
+
+A restart in the first minute after a voter's death still waits for it.
+
+If a voter is cut off for over a minute, and another fails before a leader has heard the first again, the remaining majority now needs `cluster recover`. It used to elect a leader if
+none of its processes had restarted. Both cases cannot be automatic: after such an election, an image from the dormancy and the failed voter would form a quorum that lacks the new commits.
+For the same reason, a voter that `cluster recover` has abandoned counts as an old image until it has rejoined.

@@ -89,7 +89,7 @@ func (n *Node) runMember(ctx context.Context) error {
 		select {
 		case <-state.Superseded:
 		case <-rereadTicker.C:
-			if !n.shouldReopenVoter() {
+			if !n.shouldReopenVoter(ctx) {
 				continue
 			}
 			if err := errors.Join(n.stopVoter(), n.restoreCertifier()); err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
 	"github.com/palisade-docs/quire/internal/rpc/connectionlimit"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -55,7 +56,9 @@ type Node struct {
 	hasStoppedVoter bool
 	// isCertifierInvalid is set if the quarantined state has failed a check that its checksums may not repeat.
 	isCertifierInvalid bool
-	replicaGate        replicaGate
+	// logPatches is consensus.Config.Patches for the next start of the voter.
+	logPatches  logstore.Patches
+	replicaGate replicaGate
 	// otherReleaseLogTime is nil until a peer of another release has been reported.
 	otherReleaseLogTime atomic.Pointer[time.Time]
 	anonymous           connectionlimit.AnonymousConnections

@@ -86,8 +86,9 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	log, err := consensus.Open(consensus.Config{
 		Environment: env, Directory: n.getPath(voterDirectory, "log"), Machine: machine,
 		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart && !n.hasStoppedVoter,
-		DescribeMapWait: n.discovery.DescribeWait,
+		DescribeMapWait: n.discovery.DescribeWait, Patches: n.logPatches,
 	})
+	n.logPatches = nil
 	if err != nil {
 		return fmt.Errorf("open the Raft log: %w", err)
 	}

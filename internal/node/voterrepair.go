@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -114,14 +115,16 @@ func (n *Node) restoreCertifier() error {
 	return n.getCertifierQuarantine().RestoreDirectory()
 }
 
-// shouldReopenVoter reports whether the voter has no leader to repair it, and its damage may have been transient.
-func (n *Node) shouldReopenVoter() bool {
+// shouldReopenVoter reports whether the voter has no leader to repair it, and its damage may have been transient
+// or has new patches. It sets n.logPatches.
+func (n *Node) shouldReopenVoter(ctx context.Context) bool {
 	running := n.voter.Load()
 	if running == nil || running.log.GetStatus().LeaderID != 0 {
 		return false
 	}
 	damage := running.log.GetRetainedDamage()
-	return errors.Is(damage, syscall.EIO) || damage != nil && n.canRestoreCertifier()
+	n.logPatches = running.log.FetchPatches(ctx)
+	return n.logPatches != nil || errors.Is(damage, syscall.EIO) || damage != nil && n.canRestoreCertifier()
 }
 
 // removeQuarantine deletes the damaged state once the voter follows a leader again.

@@ -40,7 +40,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 	status, report := log.GetStatus(), log.GetRecoveryReport()
 	response := &controllerpb.DescribeVoterResponse{
 		LeaderId: status.LeaderID, Voters: status.Voters, WaitReason: status.WaitReason, Applied: heartbeat.GetAppliedPosition(c.config.Machine, log).Encode(),
-		MissingVoters: report.MissingVoters, RetainedLogIndex: report.RetainedPosition.Index,
+		MissingVoters: report.MissingVoters, DormantVoters: report.DormantVoters, RetainedLogIndex: report.RetainedPosition.Index,
 	}
 	for _, replica := range report.Replicas {
 		if replica.NodeID == c.config.NodeID {

@@ -92,6 +92,9 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 	if newest != nil {
 		plan.lostIDs = c.listLostHalf(ctx, newest.Voters, plan.voterIDs)
 		configuration = slices.DeleteFunc(slices.Clone(newest.Voters), func(id topology.NodeID) bool { return slices.Contains(plan.lostIDs, id) })
+		if silentIDs := listIrreplaceableVoters(newest, plan.voterIDs); len(silentIDs) > 0 && plan.Leader == 0 {
+			plan.MissingVoters, plan.RetainedLogIndex = append(plan.MissingVoters, silentIDs...), max(plan.RetainedLogIndex, newest.LastLogIndex)
+		}
 	}
 	plan.MissingVoters = slices.Compact(slices.Sorted(slices.Values(append(plan.MissingVoters, plan.lostIDs...))))
 	if plan.Obstacle = findRecoveryObstacle(plan.RecoverClusterResponse, configuration, slices.Clone(plan.voterIDs)); plan.Obstacle != "" {
@@ -112,6 +115,16 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 			"start the voters %v, or restore a backup into a new cluster", divergentIDs, plan.MissingVoters)
 	}
 	return plan
+}
+
+// listIrreplaceableVoters returns the voters outside reachableIDs if the others need a dormant one for a quorum, and otherwise nil.
+func listIrreplaceableVoters(answer *controllerpb.DescribeVoterResponse, reachableIDs []topology.NodeID) []topology.NodeID {
+	silentIDs := slices.DeleteFunc(slices.Clone(answer.Voters), func(id topology.NodeID) bool { return slices.Contains(reachableIDs, id) })
+	uncountedIDs := slices.Compact(slices.Sorted(slices.Values(slices.Concat(silentIDs, answer.DormantVoters))))
+	if len(uncountedIDs) == len(silentIDs) || 2*len(uncountedIDs) < len(answer.Voters) {
+		return nil
+	}
+	return silentIDs
 }
 
 // listLostHalf returns the voters outside reachableIDs if they are exactly half of voters and all have lost

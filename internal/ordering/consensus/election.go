@@ -26,6 +26,8 @@ type leadership struct {
 	previousCommitIndex uint64
 	reads               reads
 	deferral            deferral
+	// elapsedTicks is the age of the leadership.
+	elapsedTicks int
 	// slowTransferDelayTicks counts down to the next attempt of transferIfSlow.
 	slowTransferDelayTicks int
 	// ctx ends with the leadership.
@@ -70,7 +72,7 @@ func (n *Node) endLeadership() {
 // canCampaign reports whether the node is fit to lead. A log that ends below the applied index lacks
 // committed entries.
 func (n *Node) canCampaign() bool {
-	return n.recovery.isComplete() && !n.writes.isStalled() && n.log.GetLastIndex() >= n.appliedIndex.Load()
+	return n.recovery.isComplete() && !n.writes.isStalled() && n.log.GetLastIndex() >= n.appliedIndex.Load() && !n.isDormant(n.config.NodeID)
 }
 
 // campaignEagerly skips the election timeout for a sole voter, and for the first voter of a cluster

@@ -128,7 +128,7 @@ func (n *Node) reconcileMembership() {
 	l.previousCommitIndex = max(commitIndex, l.firstIndex)
 	isSettled := slices.Equal(n.desiredVoters, n.configuration.Voters) && len(n.configuration.Learners) == 0 && len(n.excludedVoters) == 0
 	isChanging := n.log.GetConfiguration(n.log.GetLastIndex()).Index > commitIndex
-	if len(n.desiredVoters) == 0 || isSettled || isChanging || commitIndex < l.firstIndex {
+	if isChanging || commitIndex < l.firstIndex || n.reconcileDormancy() || len(n.desiredVoters) == 0 || isSettled {
 		return
 	}
 	view := membershipView{
@@ -151,6 +151,7 @@ func (n *Node) reconcileMembership() {
 	}
 }
 
+// proposeMembershipChange takes ConfChangeUpdateNode as the start or the end of the dormancy of id.
 func (n *Node) proposeMembershipChange(changeType raftpb.ConfChangeType, id uint64) {
 	updateIDs := func(ids []uint64, isIncluded bool) []uint64 {
 		ids = slices.DeleteFunc(slices.Clone(ids), func(other uint64) bool { return other == id })
@@ -160,9 +161,11 @@ func (n *Node) proposeMembershipChange(changeType raftpb.ConfChangeType, id uint
 		}
 		return ids
 	}
+	isUpdate := changeType == raftpb.ConfChangeUpdateNode
 	result := &consensuspb.Configuration{
-		Voters:   updateIDs(n.configuration.Voters, changeType == raftpb.ConfChangeAddNode),
-		Learners: updateIDs(n.configuration.Learners, changeType == raftpb.ConfChangeAddLearnerNode),
+		Voters:        updateIDs(n.configuration.Voters, changeType == raftpb.ConfChangeAddNode || isUpdate),
+		DormantVoters: updateIDs(n.configuration.DormantVoters, isUpdate && !slices.Contains(n.configuration.DormantVoters, id)),
+		Learners:      updateIDs(n.configuration.Learners, changeType == raftpb.ConfChangeAddLearnerNode),
 	}
 	change, err := logstore.NewConfigurationChange(changeType, id, result)
 	if err != nil {
@@ -171,7 +174,7 @@ func (n *Node) proposeMembershipChange(changeType raftpb.ConfChangeType, id uint
 	}
 	// Raft refuses the change during a leadership transfer; a later tick repeats it.
 	if n.raft.ProposeConfChange(change) == nil {
-		n.config.Logger.Info("proposed a Raft configuration", "voters", result.Voters, "learners", result.Learners)
+		n.config.Logger.Info("proposed a Raft configuration", "voters", result.Voters, "learners", result.Learners, "dormant_voters", result.DormantVoters)
 	}
 }
 

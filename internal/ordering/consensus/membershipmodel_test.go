@@ -12,13 +12,15 @@ import (
 // old configuration too; the empty prefix stands for a lost disk. An admission is one step, because
 // model_test.go covers the restarts between its answers.
 
-const maxModelEntries = 6
+const maxModelEntries = 7
 
 // membershipBounds describes one exploration. A set of nodes has one bit for each.
 type membershipBounds struct {
 	// plan holds the voters of each configuration.
 	plan                 []uint8
 	maxTerm, maxRestarts uint8
+	// dormant holds the dormant voters of each configuration.
+	dormant [maxModelEntries]uint8
 	// seeds report their committed configuration before a node is admitted without a leader.
 	seeds uint8
 	// boundsPastFaults keeps the faulty nodes a minority of past configurations too, not only of those in effect.
@@ -27,6 +29,8 @@ type membershipBounds struct {
 	completesPlanFirst bool
 	// The remaining fields weaken the rule.
 	ignoresNewerConfigurations, ignoresCommittedConfiguration bool
+	// countsUntilCommitted and countsBeforeCommitted count a voter while the start or the end of its dormancy is uncommitted.
+	countsUntilCommitted, countsBeforeCommitted bool
 }
 
 // modelEntry has the indexes in the plan of the newest configuration at or before the entry, and of the one
@@ -119,7 +123,22 @@ type membershipModel struct {
 
 func (m *membershipModel) hasQuorum(node *membershipNode, nodeSet uint8) bool {
 	voters := m.plan[node.configuration]
-	return 2*bits.OnesCount8(nodeSet&voters) > bits.OnesCount8(voters)
+	return 2*bits.OnesCount8(nodeSet&voters&^m.getDormantVoters(node)) > bits.OnesCount8(voters)
+}
+
+// getDormantVoters mirrors isDormant.
+func (m *membershipModel) getDormantVoters(node *membershipNode) (nodeSet uint8) {
+	newest := max(node.configuration, node.log.getLastEntry().configuration)
+	switch {
+	case m.countsUntilCommitted:
+		return m.dormant[node.configuration]
+	case m.countsBeforeCommitted:
+		return m.dormant[newest]
+	}
+	for _, dormant := range m.dormant[node.configuration : newest+1] {
+		nodeSet |= dormant
+	}
+	return nodeSet
 }
 
 func (m *membershipModel) isWithinFaultModel(s *membershipState) bool {
@@ -160,7 +179,7 @@ func (m *membershipModel) expandState(state *membershipState) {
 func (m *membershipModel) expandElection(state *membershipState, i int) {
 	current := &state.nodes[i]
 	voters := m.plan[current.configuration]
-	if voters>>i&1 == 1 && current.floor == 0 && current.term < m.maxTerm {
+	if (voters&^m.getDormantVoters(current))>>i&1 == 1 && current.floor == 0 && current.term < m.maxTerm {
 		m.applyStep(state, modelStep{"campaigns", i, i}, func(s *membershipState, node, _ *membershipNode) {
 			node.role, node.term, node.closedTerm, node.responders = roleCandidate, node.term+1, node.term+1, 0
 			m.countVote(s, i, i)
@@ -211,7 +230,7 @@ func (m *membershipModel) expandLeader(state *membershipState, i int) {
 	members := m.plan[leader.configuration]
 	if next := leader.configuration + 1; int(next) < len(m.plan) {
 		// A future voter is a learner.
-		if members |= m.plan[next]; leader.isCommitted && m.plan[next]>>i&1 == 1 {
+		if members |= m.plan[next]; leader.isCommitted && (m.plan[next]&^m.dormant[next])>>i&1 == 1 {
 			m.applyStep(state, modelStep{"proposes the next configuration", i, i}, func(s *membershipState, _, _ *membershipNode) { m.proposeEntry(s, i, next) })
 		}
 	}
@@ -293,13 +312,13 @@ func (m *membershipModel) evaluateAnswers(state *membershipState, asker int, res
 			mapConfiguration = max(mapConfiguration, node.configuration)
 		}
 	}
-	required := m.plan[newest]
+	required := m.plan[newest] &^ m.dormant[newest]
 	if !m.ignoresCommittedConfiguration {
-		required |= m.plan[committed] | m.plan[max(committed, mapConfiguration)]
+		required |= (m.plan[committed] | m.plan[max(committed, mapConfiguration)]) &^ m.dormant[committed]
 	}
 	for j, node := range state.nodes {
 		if responders>>j&1 == 1 {
-			if term = max(term, node.term); m.plan[committed]>>j&1 == 1 {
+			if term = max(term, node.term); (m.plan[committed]&^m.dormant[committed])>>j&1 == 1 {
 				floor = max(floor, node.log.getPosition())
 			}
 		}

@@ -64,6 +64,8 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	to, messageType := message.GetTo(), message.GetType()
 	switch {
 	case to == absentVoterID || messageType == raftpb.MsgPreVote && !n.canCampaign():
+	case messageType == raftpb.MsgApp && n.isDormant(to):
+		// The log of a voter that cannot campaign must not be the most recent one.
 	case to == n.config.NodeID:
 		n.stepOwnResponse(message)
 	case messageType == raftpb.MsgSnap:
@@ -152,7 +154,9 @@ func (n *Node) queueUnloaded(message *raftpb.Message) {
 }
 
 func (n *Node) loadAndSend(message *raftpb.Message) error {
+	n.mutex.Lock()
 	encoded := n.encodeMessage(message)
+	n.mutex.Unlock()
 	for i, entry := range message.Entries {
 		data, err := n.loadData(entry)
 		if err != nil {
@@ -163,6 +167,7 @@ func (n *Node) loadAndSend(message *raftpb.Message) error {
 	return raftMethod.Send(n.config.Peers.GetPeer(message.GetTo()), encoded)
 }
 
+// encodeMessage requires the mutex.
 func (n *Node) encodeMessage(message *raftpb.Message) *consensuspb.RaftMessage {
 	encoded := &consensuspb.RaftMessage{
 		Type: int32(message.GetType()), From: n.config.NodeID, Incarnation: n.incarnation.Load(), UptimeMs: n.getUptimeMs(),
@@ -171,11 +176,22 @@ func (n *Node) encodeMessage(message *raftpb.Message) *consensuspb.RaftMessage {
 		Entries: make([]*consensuspb.Entry, len(message.Entries)),
 	}
 	for i, entry := range message.Entries {
-		encoded.Entries[i] = &consensuspb.Entry{
-			Term: entry.GetTerm(), IsConfiguration: entry.GetType() == raftpb.EntryConfChange, Data: entry.Data,
-		}
+		encoded.Entries[i] = encodeEntry(entry)
 	}
 	return encoded
+}
+
+func encodeEntry(entry *raftpb.Entry) *consensuspb.Entry {
+	return &consensuspb.Entry{Term: entry.GetTerm(), IsConfiguration: entry.GetType() == raftpb.EntryConfChange, Data: entry.Data}
+}
+
+// decodeEntry returns an entry that aliases encoded.
+func decodeEntry(encoded *consensuspb.Entry, index uint64) *raftpb.Entry {
+	entry := &raftpb.Entry{Index: &index, Term: &encoded.Term, Data: encoded.Data}
+	if encoded.IsConfiguration {
+		entry.Type = raftpb.EntryConfChange.Enum()
+	}
+	return entry
 }
 
 // decodeMessage returns a message that aliases encoded, or nil if no peer sends such a message.
@@ -199,10 +215,7 @@ func decodeMessage(encoded *consensuspb.RaftMessage, to uint64) *raftpb.Message 
 		if len(entry.Data) > MaxProposalBytes {
 			return nil
 		}
-		message.Entries[i] = &raftpb.Entry{Index: new(encoded.Index + 1 + uint64(i)), Term: &entry.Term, Data: entry.Data}
-		if entry.IsConfiguration {
-			message.Entries[i].Type = raftpb.EntryConfChange.Enum()
-		}
+		message.Entries[i] = decodeEntry(entry, encoded.Index+1+uint64(i))
 	}
 	return message
 }
@@ -228,6 +241,9 @@ func (n *Node) handleMessage(encoded *consensuspb.RaftMessage) {
 
 // filterMessage reports whether Raft should get message, which it may adjust.
 func (n *Node) filterMessage(message *raftpb.Message) bool {
+	if raft.IsResponseMsg(message.GetType()) && n.isDormant(message.GetFrom()) {
+		return false
+	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		if message.GetTerm() >= n.log.State.Term {

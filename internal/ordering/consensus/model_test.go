@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"fmt"
+	"hash/maphash"
 	"math/bits"
 	"slices"
 )
@@ -384,11 +385,12 @@ func exploreStates[State any, Key comparable](
 		state State
 		link  *traceLink
 	}
-	visited := map[Key]struct{}{}
+	// Among 100 million states, two share a fingerprint with a probability of 0.03%, and one is then skipped.
+	visited, seed := map[uint64]struct{}{}, maphash.MakeSeed()
 	var parent *traceLink
 	nextLevel := []queuedState{{state: initial}}
 	visit := func(next *State, step modelStep) {
-		key := getKey(next)
+		key := maphash.Comparable(seed, getKey(next))
 		if _, isVisited := visited[key]; isVisited || trace != nil {
 			return
 		}

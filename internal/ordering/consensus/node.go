@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,6 +77,8 @@ type Config struct {
 	// DescribeMapWait, if set, returns why the map in View may be outdated, or "" if no node that could be
 	// reached since recoveryStart has a newer one. It must not block or call the Node.
 	DescribeMapWait func(recoveryStart time.Time) string
+	// Patches is the result of FetchPatches of the previous Node on Directory, or nil.
+	Patches logstore.Patches
 	// SegmentBytes is the target size of a log segment; 0 selects the default.
 	SegmentBytes int
 }
@@ -94,7 +97,7 @@ type Status struct {
 	Voters, Learners []uint64
 	// RestartTerm is the term in which the node recovered without a leader, or 0.
 	RestartTerm uint64
-	// WaitReason says what a recovering node waits for.
+	// WaitReason says what a recovering node waits for, or which voters a node without a leader does not count.
 	WaitReason string
 }
 
@@ -104,6 +107,8 @@ type Node struct {
 	metrics metrics
 	files   *logstore.Files
 	group   *lifetime.Group
+	// holes is logstore.Store.Holes.
+	holes []logstore.Hole
 	// incarnation distinguishes this recovery from every other one with the same node id.
 	incarnation atomic.Uint64
 	// activeAt is at most one tick before the latest call of runLocked.
@@ -148,6 +153,8 @@ type Node struct {
 	retiredVoters []uint64
 	// excludedVoters are in configuration, but not in the configuration of raft. See ExcludeLostVoters.
 	excludedVoters []uint64
+	// forcedIndex is the last index that ForceRecovery retained, or 0. No dormancy through it applies.
+	forcedIndex uint64
 }
 
 // Open starts a Node on the log in config.Directory. It does not wait for a leader.
@@ -158,7 +165,7 @@ func Open(config Config) (*Node, error) {
 	checkpointIndex := config.Machine.GetCheckpointIndex()
 	store, err := logstore.Open(logstore.Options{
 		FS: config.FS, Directory: config.Directory, SegmentBytes: config.SegmentBytes, NodeID: config.NodeID,
-		InitialVoters: config.InitialVoters, KnownVoters: config.View.GetState().Map.GetVoterIDs(), CheckpointIndex: checkpointIndex,
+		InitialVoters: config.InitialVoters, KnownVoters: config.View.GetState().Map.GetVoterIDs(), CheckpointIndex: checkpointIndex, Patches: config.Patches,
 	})
 	if err != nil {
 		return nil, err
@@ -168,7 +175,7 @@ func Open(config Config) (*Node, error) {
 			"error", store.Damage, "intact_through_index", store.Log.GetLastIndex())
 	}
 	n := &Node{
-		config: config, metrics: newMetrics(config.Metrics), files: store.Files, log: store.Log, group: lifetime.NewGroup(),
+		config: config, metrics: newMetrics(config.Metrics), files: store.Files, holes: store.Holes, log: store.Log, group: lifetime.NewGroup(),
 		machineLock: make(chan struct{}, 1),
 		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
@@ -189,6 +196,7 @@ func Open(config Config) (*Node, error) {
 	raftMethod.HandleInOrder(config.Server, n.handleMessage)
 	queryMethod.Handle(config.Server, n.handleQuery)
 	snapshotMethod.Handle(config.Server, n.handleSnapshotPiece)
+	readEntriesMethod.Handle(config.Server, n.handleReadEntries)
 	n.applySignal.Send()
 	n.group.Start(n.runWriter)
 	n.group.Start(n.runApplier)
@@ -235,7 +243,7 @@ func (n *Node) publishStatus() {
 	waitReason := n.describeWait()
 	n.status.Store(&Status{
 		LeaderID: n.leaderID, Term: n.log.State.Term, IsLeader: n.leadership != nil,
-		IsRecovering: waitReason != "", WaitReason: waitReason, RestartTerm: n.recovery.restartTerm,
+		IsRecovering: waitReason != "", WaitReason: cmp.Or(waitReason, n.describeDormancy()), RestartTerm: n.recovery.restartTerm,
 		Voters: n.configuration.Voters, Learners: n.configuration.Learners,
 	})
 }
@@ -305,6 +313,7 @@ func (n *Node) advanceTick() {
 	n.raft.Tick()
 	n.processReady()
 	if n.leadership != nil {
+		n.leadership.elapsedTicks++
 		n.leaveIfStalled()
 		n.transferIfSlow()
 		n.reconcileMembership()

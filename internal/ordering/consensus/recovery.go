@@ -67,6 +67,8 @@ type RecoveryReport struct {
 	Replicas []ReplicaState
 	// MissingVoters did not answer the latest query.
 	MissingVoters []uint64
+	// DormantVoters do not count toward a quorum until a recovery is forced.
+	DormantVoters []uint64
 	// RetainedPosition is the most recent log among the reachable voters. A forced recovery loses the
 	// committed entries after it, which only MissingVoters can hold.
 	RetainedPosition LogPosition
@@ -109,8 +111,9 @@ func (n *Node) listMissingVoters(answers answerSet) []uint64 {
 	ids, members := answers.listRequiredVoters(), n.config.View.GetState().Map.Nodes
 	_, floor := answers.getBounds()
 	isMapInLog := n.config.View.Observed.GetPosition().IsInLog(floor.Term, floor.Index)
+	dormantIDs := answers.findCommittedConfiguration().GetDormantVoters()
 	for _, member := range members {
-		if member.IsVoter && (!member.IsLeavingVoter || !isMapInLog) {
+		if member.IsVoter && (!member.IsLeavingVoter || !isMapInLog) && !slices.Contains(dormantIDs, member.Id) {
 			ids = append(ids, member.Id)
 		}
 	}
@@ -148,7 +151,9 @@ func (n *Node) runQueryRound(ctx context.Context) {
 	}
 	answers := n.queryPeers(ctx, peerIDs, request, func(answers answerSet) bool {
 		answers[n.config.NodeID] = own
-		return answers.findConfirmedLeader() != nil || len(answers.listRequiredVoters()) > 1 && len(n.listMissingVoters(answers)) == 0
+		// A dormant voter that runs may know that its dormancy has ended.
+		isPending := slices.ContainsFunc(answers.findCommittedConfiguration().DormantVoters, func(id uint64) bool { return answers[id] == nil })
+		return answers.findConfirmedLeader() != nil || len(answers.listRequiredVoters()) > 1 && len(n.listMissingVoters(answers)) == 0 && !isPending
 	})
 	n.runLocked(func() {
 		r := &n.recovery
@@ -206,12 +211,14 @@ func (n *Node) queryPeers(ctx context.Context, ids []uint64, request *consensusp
 	return answers
 }
 
-// ListUnreadyVoters queries the other voters among voterIDs, and returns those that are recovering or do not answer
+// ListUnreadyVoters queries the other voters among voterIDs, and returns those that are recovering or dormant or do not answer
 // within queryTimeout. Such a voter may be unable to vote if the leader fails.
 func (n *Node) ListUnreadyVoters(ctx context.Context, voterIDs []uint64) []uint64 {
 	ids := slices.DeleteFunc(slices.Sorted(slices.Values(voterIDs)), func(id uint64) bool { return id == n.config.NodeID })
 	answers := n.queryPeers(ctx, ids, &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
-	return slices.DeleteFunc(ids, func(id uint64) bool { return answers[id] != nil && !answers[id].IsRecovering })
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.DeleteFunc(ids, func(id uint64) bool { return answers[id] != nil && !answers[id].IsRecovering && !n.isDormant(id) })
 }
 
 func (n *Node) handleQuery(ctx context.Context, request *consensuspb.QueryRequest) (*consensuspb.QueryResponse, error) {
@@ -312,7 +319,7 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 	r := &n.recovery
 	r.answers[n.config.NodeID] = n.describeState()
 	maps.Copy(r.heard, r.answers)
-	report := RecoveryReport{IsRecovering: n.describeWait() != ""}
+	report := RecoveryReport{IsRecovering: n.describeWait() != "", DormantVoters: n.listDormantVoters()}
 	if report.IsRecovering {
 		report.MissingVoters = n.listMissingVoters(r.answers)
 	}
@@ -324,15 +331,18 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 	return report
 }
 
-// ForceRecovery makes a recovering node rely on the voters that it can reach. It is the operator's
+// ForceRecovery makes a node rely on the voters that it can reach, dormant ones included. It is the operator's
 // override: if the others hold the only copies of committed entries, those are lost. Call it on every
-// recovering voter; a quorum of the configuration must still be running. It does nothing on a node
+// voter; a quorum of the configuration must still be running. It does nothing on a node
 // that has a leader. It fails if every reachable log is before retained, which the caller has promised to
 // keep, or behind the node's state machine, since later entries would contradict that state.
 func (n *Node) ForceRecovery(retained LogPosition) (err error) {
 	n.runLocked(func() {
 		r := &n.recovery
-		if r.isComplete() || n.leaderID != 0 {
+		if n.leaderID != 0 {
+			return
+		}
+		if n.forcedIndex = retained.Index; r.isComplete() {
 			return
 		}
 		r.answers[n.config.NodeID] = n.describeState()

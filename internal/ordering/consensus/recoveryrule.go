@@ -14,6 +14,7 @@ import (
 //     quorum of followers do not suffice: the leader may still count a forgotten acknowledgement.
 //   - Two answers from every other voter, with no restart between them, so that all answers held at
 //     one instant. Recovering nodes answer too, so a cluster returns from a power loss by itself.
+//     Dormant voters are exempt (dormancy.go).
 //
 // An old image also has an old configuration. So the second case needs the newest cluster map that the
 // node can find (Config.DescribeMapWait), and an answer from the voters of that map too.
@@ -54,14 +55,19 @@ func (answers answerSet) findCommittedConfiguration() *consensuspb.Configuration
 	return newest
 }
 
-// listRequiredVoters returns the voters of the newest committed configuration and of every later one.
+// listActiveVoters returns the voters of configuration that are not dormant.
+func listActiveVoters(configuration *consensuspb.Configuration) []uint64 {
+	return slices.DeleteFunc(slices.Clone(configuration.GetVoters()), func(id uint64) bool { return slices.Contains(configuration.DormantVoters, id) })
+}
+
+// listRequiredVoters returns the voters of the newest committed configuration and of every later one, except the dormant ones.
 func (answers answerSet) listRequiredVoters() []uint64 {
 	committed := answers.findCommittedConfiguration()
-	ids := slices.Clone(committed.GetVoters())
+	ids := listActiveVoters(committed)
 	for _, answer := range answers {
 		for _, configuration := range answer.Configurations {
 			if configuration.Index > committed.GetIndex() {
-				ids = append(ids, configuration.Voters...)
+				ids = append(ids, listActiveVoters(configuration)...)
 			}
 		}
 	}
@@ -95,7 +101,7 @@ func (answers answerSet) isStableSince(previous answerSet) bool {
 	})
 }
 
-// getBounds returns the term to adopt and the floor. Only committed voters raise the floor: another
+// getBounds returns the term to adopt and the floor. Only committed, active voters raise the floor: another
 // node cannot campaign, so nobody might ever reach its position.
 func (answers answerSet) getBounds() (term uint64, floor LogPosition) {
 	if leader := answers.findConfirmedLeader(); leader != nil {
@@ -104,7 +110,7 @@ func (answers answerSet) getBounds() (term uint64, floor LogPosition) {
 	for _, answer := range answers {
 		term = max(term, answer.Term)
 	}
-	for _, id := range answers.findCommittedConfiguration().GetVoters() {
+	for _, id := range listActiveVoters(answers.findCommittedConfiguration()) {
 		if position := getLastPosition(answers[id]); floor.IsBefore(position) {
 			floor = position
 		}

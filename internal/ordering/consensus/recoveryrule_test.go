@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -81,6 +82,12 @@ var (
 	replacementOfSole = []uint8{0b01, 0b11, 0b10}
 )
 
+// newDormancyBounds gives bounds a plan in which the voters dormant are dormant for one configuration. A further entry follows their return.
+func newDormancyBounds(voters, dormant uint8, bounds membershipBounds) membershipBounds {
+	bounds.plan, bounds.dormant[1] = slices.Repeat([]uint8{voters}, 4), dormant
+	return bounds
+}
+
 func TestRecoveryRuleAcrossMembershipChanges(t *testing.T) {
 	for name, test := range map[string]struct {
 		bounds            membershipBounds
@@ -98,6 +105,16 @@ func TestRecoveryRuleAcrossMembershipChanges(t *testing.T) {
 		"shrinking to 1, past minority":   {bounds: membershipBounds{plan: shrinkingToOne, maxTerm: 3, maxRestarts: 2, boundsPastFaults: true}},
 		"replacement of 1, past minority": {bounds: membershipBounds{plan: replacementOfOne, maxTerm: 2, maxRestarts: 1, boundsPastFaults: true}},
 		"replacement of 2, past minority": {bounds: membershipBounds{plan: replacementOfTwo, maxTerm: 2, maxRestarts: 1, boundsPastFaults: true}, isLarge: true},
+
+		"1 of 3 dormant":          {bounds: newDormancyBounds(0b111, 0b100, membershipBounds{maxTerm: 2, maxRestarts: 2})},
+		"1 of 3 dormant, 3 terms": {bounds: newDormancyBounds(0b111, 0b100, membershipBounds{maxTerm: 3, maxRestarts: 2}), isLarge: true},
+		"1 of 5 dormant":          {bounds: newDormancyBounds(0b11111, 0b10000, membershipBounds{maxTerm: 2, maxRestarts: 1}), isLarge: true},
+		"2 of 5 dormant":          {bounds: newDormancyBounds(0b11111, 0b11000, membershipBounds{maxTerm: 2, maxRestarts: 1}), isLarge: true},
+		"replacement of a dormant voter": {bounds: membershipBounds{
+			plan: []uint8{0b0111, 0b0111, 0b1111, 0b1011}, dormant: [maxModelEntries]uint8{1: 0b100, 2: 0b100}, maxTerm: 2, maxRestarts: 1,
+		}},
+		"late start of a dormancy": {bounds: newDormancyBounds(0b111, 0b100, membershipBounds{maxTerm: 2, maxRestarts: 1, countsUntilCommitted: true}), isUnsafe: true},
+		"early end of a dormancy":  {bounds: newDormancyBounds(0b111, 0b100, membershipBounds{maxTerm: 2, maxRestarts: 1, countsBeforeCommitted: true}), isUnsafe: true},
 
 		"growth from 1, no seeds":        {bounds: membershipBounds{plan: growthFromOne, maxTerm: 2, maxRestarts: 1}, isUnsafe: true},
 		"growth from 3, no seeds":        {bounds: membershipBounds{plan: growthFromThree, maxTerm: 2, maxRestarts: 2, completesPlanFirst: true}, isUnsafe: true},

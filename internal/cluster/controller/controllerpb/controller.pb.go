@@ -186,7 +186,9 @@ type DescribeVoterResponse struct {
 	RetainedLogIndex uint64   `protobuf:"varint,6,opt,name=retained_log_index,json=retainedLogIndex,proto3" json:"retained_log_index,omitempty"`
 	LastLogTerm      uint64   `protobuf:"varint,7,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
 	// The state after every entry that the voter knows as committed.
-	Applied       *topologypb.CommitPosition `protobuf:"bytes,8,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied *topologypb.CommitPosition `protobuf:"bytes,8,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The voters that this one does not count toward a quorum.
+	DormantVoters []uint64 `protobuf:"varint,9,rep,packed,name=dormant_voters,json=dormantVoters,proto3" json:"dormant_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,13 @@ func (x *DescribeVoterResponse) GetLastLogTerm() uint64 {
 func (x *DescribeVoterResponse) GetApplied() *topologypb.CommitPosition {
 	if x != nil {
 		return x.Applied
+	}
+	return nil
+}
+
+func (x *DescribeVoterResponse) GetDormantVoters() []uint64 {
+	if x != nil {
+		return x.DormantVoters
 	}
 	return nil
 }
@@ -599,7 +608,7 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x14DescribeVoterRequest\x12C\n" +
 	"\bretained\x18\x01 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12\x1f\n" +
 	"\vlost_voters\x18\x02 \x03(\x04R\n" +
-	"lostVoters\"\xcf\x02\n" +
+	"lostVoters\"\xf6\x02\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -609,7 +618,8 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\x12,\n" +
 	"\x12retained_log_index\x18\x06 \x01(\x04R\x10retainedLogIndex\x12\"\n" +
 	"\rlast_log_term\x18\a \x01(\x04R\vlastLogTerm\x12A\n" +
-	"\aapplied\x18\b \x01(\v2'.quire.internal.topology.CommitPositionR\aapplied\"\x17\n" +
+	"\aapplied\x18\b \x01(\v2'.quire.internal.topology.CommitPositionR\aapplied\x12%\n" +
+	"\x0edormant_voters\x18\t \x03(\x04R\rdormantVoters\"\x17\n" +
 	"\x15DescribeMemberRequest\"\xb1\x01\n" +
 	"\x16DescribeMemberResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +

@@ -21,13 +21,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Configuration is a complete Raft membership. Both lists are in ascending order.
+// Configuration is a complete Raft membership. All lists are in ascending order.
 type Configuration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the log entry that holds this configuration.
-	Index         uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Voters        []uint64 `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []uint64 `protobuf:"varint,3,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	Index    uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Voters   []uint64 `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners []uint64 `protobuf:"varint,3,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// The voters that count toward the size of a quorum, and not as its members.
+	DormantVoters []uint64 `protobuf:"varint,4,rep,packed,name=dormant_voters,json=dormantVoters,proto3" json:"dormant_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +81,13 @@ func (x *Configuration) GetVoters() []uint64 {
 func (x *Configuration) GetLearners() []uint64 {
 	if x != nil {
 		return x.Learners
+	}
+	return nil
+}
+
+func (x *Configuration) GetDormantVoters() []uint64 {
+	if x != nil {
+		return x.DormantVoters
 	}
 	return nil
 }
@@ -770,15 +779,122 @@ func (x *SnapshotPieceResponse) GetIsComplete() bool {
 	return false
 }
 
+// ReadEntriesRequest asks a log that has the entry of anchor_index and anchor_term for the entries before it.
+type ReadEntriesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	AnchorIndex   uint64                 `protobuf:"varint,2,opt,name=anchor_index,json=anchorIndex,proto3" json:"anchor_index,omitempty"`
+	AnchorTerm    uint64                 `protobuf:"varint,3,opt,name=anchor_term,json=anchorTerm,proto3" json:"anchor_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadEntriesRequest) Reset() {
+	*x = ReadEntriesRequest{}
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadEntriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadEntriesRequest) ProtoMessage() {}
+
+func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
+func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadEntriesRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *ReadEntriesRequest) GetAnchorIndex() uint64 {
+	if x != nil {
+		return x.AnchorIndex
+	}
+	return 0
+}
+
+func (x *ReadEntriesRequest) GetAnchorTerm() uint64 {
+	if x != nil {
+		return x.AnchorTerm
+	}
+	return 0
+}
+
+type ReadEntriesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From first_index on. They may end early.
+	Entries       []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadEntriesResponse) Reset() {
+	*x = ReadEntriesResponse{}
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadEntriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadEntriesResponse) ProtoMessage() {}
+
+func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
+func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReadEntriesResponse) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 var File_internal_ordering_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	"7internal/ordering/consensus/consensuspb/consensus.proto\x12\x18quire.internal.consensus\"Y\n" +
+	"7internal/ordering/consensus/consensuspb/consensus.proto\x12\x18quire.internal.consensus\"\x80\x01\n" +
 	"\rConfiguration\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\x04R\blearners\"\x7f\n" +
+	"\blearners\x18\x03 \x03(\x04R\blearners\x12%\n" +
+	"\x0edormant_voters\x18\x04 \x03(\x04R\rdormantVoters\"\x7f\n" +
 	"\x04Base\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12M\n" +
@@ -838,7 +954,15 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\ais_last\x18\a \x01(\bR\x06isLast\"8\n" +
 	"\x15SnapshotPieceResponse\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
-	"isCompleteBHZFgithub.com/palisade-docs/quire/internal/ordering/consensus/consensuspbb\x06proto3"
+	"isComplete\"y\n" +
+	"\x12ReadEntriesRequest\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x12!\n" +
+	"\fanchor_index\x18\x02 \x01(\x04R\vanchorIndex\x12\x1f\n" +
+	"\vanchor_term\x18\x03 \x01(\x04R\n" +
+	"anchorTerm\"P\n" +
+	"\x13ReadEntriesResponse\x129\n" +
+	"\aentries\x18\x01 \x03(\v2\x1f.quire.internal.consensus.EntryR\aentriesBHZFgithub.com/palisade-docs/quire/internal/ordering/consensus/consensuspbb\x06proto3"
 
 var (
 	file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescOnce sync.Once
@@ -852,7 +976,7 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP() 
 	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_ordering_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Configuration)(nil),         // 0: quire.internal.consensus.Configuration
 	(*Base)(nil),                  // 1: quire.internal.consensus.Base
@@ -864,6 +988,8 @@ var file_internal_ordering_consensus_consensuspb_consensus_proto_goTypes = []any
 	(*QueryResponse)(nil),         // 7: quire.internal.consensus.QueryResponse
 	(*SnapshotPiece)(nil),         // 8: quire.internal.consensus.SnapshotPiece
 	(*SnapshotPieceResponse)(nil), // 9: quire.internal.consensus.SnapshotPieceResponse
+	(*ReadEntriesRequest)(nil),    // 10: quire.internal.consensus.ReadEntriesRequest
+	(*ReadEntriesResponse)(nil),   // 11: quire.internal.consensus.ReadEntriesResponse
 }
 var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	0, // 0: quire.internal.consensus.Base.configuration:type_name -> quire.internal.consensus.Configuration
@@ -871,11 +997,12 @@ var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int
 	3, // 2: quire.internal.consensus.RaftMessage.entries:type_name -> quire.internal.consensus.Entry
 	0, // 3: quire.internal.consensus.QueryResponse.configurations:type_name -> quire.internal.consensus.Configuration
 	1, // 4: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 5: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_consensus_consensuspb_consensus_proto_init() }
@@ -889,7 +1016,7 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

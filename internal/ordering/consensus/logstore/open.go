@@ -37,6 +37,8 @@ type Options struct {
 	KnownVoters []uint64
 	// CheckpointIndex is the state machine's. A log that starts above it counts as damaged.
 	CheckpointIndex uint64
+	// Patches repair the Store.Holes of an earlier Open.
+	Patches Patches
 }
 
 // Store is an opened log.
@@ -45,12 +47,15 @@ type Store struct {
 	Files *Files
 	// Damage describes the damage that this Open found, or is nil. Log then holds the intact prefix.
 	Damage error
+	// Holes are the parts of Damage that a patch can repair.
+	Holes []Hole
 	// RepairPeers is not empty from the detection of damage until Files.MarkRepaired.
 	RepairPeers []uint64
 }
 
 // replayer rebuilds a Log from its records.
 type replayer struct {
+	holeTracker
 	log      *Log
 	metadata *consensuspb.LogMetadata
 	// damage is the first damage found. Later records contribute only their term and their voters.
@@ -81,7 +86,7 @@ func Open(options Options) (*Store, error) {
 	files.metadata = r.metadata
 	files.wal, err = wal.Open(wal.Options{
 		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, "log"), SegmentBytes: options.SegmentBytes,
-		Recycle: true, ReplayFrom: r.metadata.StartSegment, OnDamage: func(_ uint64, err error) { r.noteDamage(err) },
+		Recycle: true, ReplayFrom: r.metadata.StartSegment, OnDamage: r.noteSegmentDamage, Salvage: true, OnSkippedRecord: r.noteSkippedRecord,
 		IsSoleCopy: files.isSoleCopy.Load,
 	}, func(position wal.Position, payload []byte) error {
 		if isNew {
@@ -96,7 +101,7 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(err, files.Close())
 	}
 	files.observeConfiguration(r.log.GetConfiguration(r.log.lastIndex))
-	return &Store{Log: r.log, Files: files, Damage: r.damage, RepairPeers: files.metadata.RepairPeers}, nil
+	return &Store{Log: r.log, Files: files, Damage: r.damage, Holes: r.holes, RepairPeers: files.metadata.RepairPeers}, nil
 }
 
 func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool, err error) {
@@ -107,6 +112,7 @@ func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool,
 	r = &replayer{
 		metadata:     &consensuspb.LogMetadata{Base: &consensuspb.Base{Index: 1, Term: 1, Configuration: initial}},
 		newestVoters: initial.Voters,
+		holeTracker:  holeTracker{patches: options.Patches, patchedData: map[uint64][]byte{}},
 	}
 	encoded, version, err := durable.ReadFileSince(options.FS, metadataPath, oldestMetadataFormatVersion, metadataFormatVersion)
 	r.isMetadataCurrent = version == metadataFormatVersion
@@ -169,6 +175,14 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 		}
 		r.newestVoters = configuration.Voters
 	}
+	if r.commitIndex = max(r.commitIndex, decoded.state.Commit); r.firstIndex != 0 && decoded.kind != kindState {
+		if err := r.closeHole(decoded); err != nil {
+			return err
+		}
+	}
+	if r.isInterrupted() {
+		return nil
+	}
 	log := r.log
 	if decoded.kind != kindState && (decoded.index <= log.State.Commit || decoded.index > log.lastIndex+1) {
 		r.noteDamage(fmt.Errorf("entry %d follows last index %d and commit index %d", decoded.index, log.lastIndex, log.State.Commit))
@@ -184,6 +198,7 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 			return err
 		}
 		log.getSlot(decoded.index).position, log.syncedIndex = position, decoded.index
+		delete(r.patchedData, decoded.index)
 	}
 	log.State.Commit = max(log.State.Commit, decoded.state.Commit)
 	return nil
@@ -193,11 +208,21 @@ func (r *replayer) finishOpen(options Options, files *Files) error {
 	if err := r.removeUnusedCopy(files); err != nil {
 		return err
 	}
+	if r.isInterrupted() {
+		r.damage = errors.Join(r.damage, r.recordDamage)
+	}
 	// A sole voter syncs each entry before it commits it, so its checkpoint is never ahead of its log.
 	isSoleVoter := slices.Equal(r.newestVoters, []uint64{options.NodeID}) && len(r.metadata.RepairPeers) == 0 &&
 		slices.Equal(r.log.GetConfiguration(r.log.State.Commit).Voters, r.newestVoters)
 	if isSoleVoter && options.CheckpointIndex > r.log.lastIndex {
 		r.noteDamage(fmt.Errorf("the log ends at index %d, but the checkpoint is at index %d", r.log.lastIndex, options.CheckpointIndex))
+	}
+	if r.damage == nil && r.recordDamage != nil {
+		// Every damaged record is patched or compacted.
+		if err := copyLog(r.log, files, r.patchedData); err != nil {
+			return err
+		}
+		return files.updateMetadata(func(*consensuspb.LogMetadata) {})
 	}
 	if r.damage == nil {
 		if !r.isMetadataCurrent {
@@ -215,7 +240,7 @@ func (r *replayer) finishOpen(options Options, files *Files) error {
 	slices.Sort(peers)
 	r.metadata.RepairPeers = slices.Compact(peers)
 	files.retainedDamage.Store(&r.damage)
-	return copyLog(r.log, files)
+	return copyLog(r.log, files, r.patchedData)
 }
 
 // removeUnusedCopy removes the segment with kindCopyStart last, so that no part of the copy looks like the log.
@@ -234,7 +259,7 @@ func (r *replayer) removeUnusedCopy(files *Files) error {
 
 // copyLog copies the entries of log to the segments from the active one, which is empty. The next write of
 // the metadata switches to them. Until then, Open ignores the copy.
-func copyLog(log *Log, files *Files) error {
+func copyLog(log *Log, files *Files, patchedData map[uint64][]byte) error {
 	start, err := files.wal.Append(appendRecordHeader(nil, record{kind: kindCopyStart, state: log.State}))
 	if err != nil {
 		return err
@@ -245,7 +270,9 @@ func copyLog(log *Log, files *Files) error {
 			return err
 		}
 		for _, entry := range entries {
-			if entry.Data, err = files.ReadData(log.getSlot(entry.GetIndex()).position); err != nil {
+			if data, isPatched := patchedData[entry.GetIndex()]; isPatched {
+				entry.Data = data
+			} else if entry.Data, err = files.ReadData(log.getSlot(entry.GetIndex()).position); err != nil {
 				return err
 			}
 		}

@@ -1,0 +1,66 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A recovery without a leader waits for every voter that may hold a commit. So the leader records in the
+// configuration that a long-silent voter is dormant. No node counts the votes or acknowledgements of that voter from
+// the moment that its log has this entry, until it knows the entry that ends the dormancy as committed. The size of
+// a quorum is unchanged, so a whole quorum of the others has both entries and every commit between them, and a recovery
+// need not wait for the dormant voter.
+
+// dormancyTicks is the silence after which a voter becomes dormant.
+const dormancyTicks = int(time.Minute / tickInterval)
+
+// isDormant reports whether the node must not count the voter id toward a quorum.
+func (n *Node) isDormant(id uint64) bool {
+	for index := n.log.GetLastIndex(); ; {
+		configuration := n.log.GetConfiguration(index)
+		if configuration.Index > n.forcedIndex && slices.Contains(configuration.DormantVoters, id) {
+			return true
+		}
+		if configuration.Index <= max(n.log.State.Commit, n.log.GetBaseIndex()) {
+			return false
+		}
+		index = configuration.Index - 1
+	}
+}
+
+// reconcileDormancy proposes the start or the end of one dormancy, and reports whether one is due. The caller
+// leads, and has no uncommitted configuration.
+func (n *Node) reconcileDormancy() bool {
+	for _, id := range n.configuration.Voters {
+		if id == n.config.NodeID || slices.Contains(n.excludedVoters, id) {
+			continue
+		}
+		silentTicks := n.getPeer(id).silentTicks
+		isDue := min(silentTicks, n.leadership.elapsedTicks) >= dormancyTicks
+		if slices.Contains(n.configuration.DormantVoters, id) {
+			isDue = silentTicks < electionTicks || !n.isDormant(id)
+		}
+		if isDue {
+			n.proposeMembershipChange(raftpb.ConfChangeUpdateNode, id)
+			return true
+		}
+	}
+	return false
+}
+
+// describeDormancy returns why the dormant voters do not help a node without a leader, or "".
+func (n *Node) describeDormancy() string {
+	ids := n.listDormantVoters()
+	if n.leaderID != 0 || len(ids) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("voters %v were silent for over a minute, and count again only once a leader has heard them. Start or reconnect the other voters. "+
+		"If they will not return, `quire cluster recover` continues without them", ids)
+}
+
+func (n *Node) listDormantVoters() []uint64 {
+	return slices.DeleteFunc(slices.Clone(n.configuration.Voters), func(id uint64) bool { return !n.isDormant(id) })
+}

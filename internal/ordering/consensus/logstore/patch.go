@@ -1,0 +1,74 @@
+package logstore
+
+import (
+	"cmp"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+// Hole is a run of damaged records that an intact entry, the anchor, follows. Any log that has the anchor has
+// the entries that preceded it here. Those below FirstIndex were committed, so no damaged record replaced them.
+type Hole struct{ FirstIndex, AnchorIndex, AnchorTerm uint64 }
+
+// Patches has the entries from FirstIndex up to AnchorIndex for some holes.
+type Patches map[Hole][]*raftpb.Entry
+
+// holeTracker is the part of a replayer that follows the records that the wal skips.
+type holeTracker struct {
+	patches Patches
+	// holes have no patch.
+	holes []Hole
+	// recordDamage is the damage of the first segment with skipped records, and skippedSegment is the last such segment.
+	recordDamage   error
+	skippedSegment uint64
+	// firstIndex is that of a hole whose anchor has not been replayed yet, or 0.
+	firstIndex uint64
+	// commitIndex is the highest one in any intact record.
+	commitIndex uint64
+	// patchedData has the data of the entries that have no record, by index.
+	patchedData map[uint64][]byte
+}
+
+// isInterrupted reports whether the replayed log ends at a hole.
+func (h *holeTracker) isInterrupted() bool { return h.firstIndex != 0 || len(h.holes) > 0 }
+
+func (r *replayer) noteSkippedRecord(skipped wal.SkippedRecord) {
+	position := skipped.Position
+	isCompacted := position.Segment == r.metadata.StartSegment && position.Offset+wal.RecordOverheadBytes+position.Length <= r.metadata.StartOffset
+	if r.skippedSegment = position.Segment; !isCompacted && r.unusedCopySegment == 0 {
+		r.firstIndex = cmp.Or(r.firstIndex, max(r.commitIndex, r.log.base.Index)+1)
+	}
+}
+
+func (r *replayer) noteSegmentDamage(segment uint64, err error) {
+	if segment != r.skippedSegment || r.unusedCopySegment != 0 {
+		r.noteDamage(err)
+	} else if r.recordDamage == nil {
+		r.recordDamage = err
+	}
+}
+
+// closeHole appends the patch of the open hole, which ends at anchor, or records that there is none.
+func (r *replayer) closeHole(anchor record) error {
+	hole := Hole{FirstIndex: r.firstIndex, AnchorIndex: anchor.index, AnchorTerm: anchor.term}
+	entries, hasPatch := r.patches[hole]
+	if r.firstIndex = 0; !hasPatch {
+		r.holes = append(r.holes, hole)
+	}
+	if hole.FirstIndex > r.log.lastIndex+1 {
+		r.noteDamage(fmt.Errorf("commit index %d follows last index %d", hole.FirstIndex-1, r.log.lastIndex))
+	}
+	if r.damage != nil || r.isInterrupted() {
+		return nil
+	}
+	for _, entry := range entries {
+		if err := r.log.appendSlot(entry); err != nil {
+			return err
+		}
+		r.patchedData[entry.GetIndex()] = entry.Data
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package membershiptest
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+// dormancyDelay exceeds the silence after which a voter becomes dormant.
+const dormancyDelay = 70 * time.Second
+
+// listLeaderFirst returns the indexes of all nodes.
+func (f *fixture) listLeaderFirst() (indexes []int) {
+	leader := f.FindLeader()
+	for offset := range f.GetNodeCount() {
+		indexes = append(indexes, (leader+offset)%f.GetNodeCount())
+	}
+	return indexes
+}
+
+// killMinority leaves a largest minority of followers dead for dormancyDelay. running begins with the leader.
+func (f *fixture) killMinority() (running, dead []int) {
+	f.t.Helper()
+	indexes := f.listLeaderFirst()
+	running, dead = indexes[:len(indexes)/2+1], indexes[len(indexes)/2+1:]
+	for _, index := range dead {
+		f.Kill(index)
+	}
+	time.Sleep(dormancyDelay)
+	f.putObjects(1)
+	return running, dead
+}
+
+func TestVotersRestartBesideDeadVoters(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: nodeCount}, func(_ *testing.T, f *fixture) {
+				client := f.Connect()
+				running, dead := f.killMinority()
+				for _, indexes := range [][]int{running[1:2], running[:1], running} {
+					f.CutPower(indexes...)
+					f.restartNodes(indexes...)
+					f.requireCommit(client)
+				}
+				f.restartNodes(dead...)
+				f.waitUntilSettled(nodeCount)
+				f.CutPower(running[1:]...)
+				f.requireCommit(client)
+				f.requireObjects()
+			})
+		})
+	}
+}
+
+// A bubble has one monotonic clock, so the suspend is a forward step of the wall clock.
+func TestVoterResumesBesideADeadVoter(t *testing.T) {
+	var clockOffsets [3]atomic.Int64
+	configureNode := func(index int, config *node.Config) {
+		config.Clock = func() time.Time { return time.Now().Add(time.Duration(clockOffsets[index].Load())) }
+	}
+	runCluster(t, testcluster.Options{NodeCount: 3, ConfigureNode: configureNode}, func(_ *testing.T, f *fixture) {
+		client := f.Connect()
+		running, _ := f.killMinority()
+		clockOffsets[running[1]].Add(int64(7 * time.Second))
+		time.Sleep(3 * time.Second)
+		f.requireCommit(client)
+	})
+}
+
+// The image has a dormancy that has ended. Only its voter and the one that was dormant had the last commit.
+func TestImageFromADormancyLosesNoCommit(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		running, dead := f.killMinority()
+		image := f.CopyDisk(running[0])
+		f.Restart(dead[0])
+		f.waitUntilSettled(3)
+		f.CutPower(running[1])
+		f.requireCommit(f.Connect())
+		f.CutPower(dead[0])
+		f.ReplaceDisk(running[0], image)
+		f.restartNodes(running...)
+		time.Sleep(20 * time.Second)
+		if _, err := f.Connect(running...).Stat(t.Context(), "absent"); !errors.Is(err, quire.ErrUnavailable) {
+			t.Errorf("a read returned %v, expected unavailable", err)
+		}
+		f.Restart(dead[0])
+		f.waitUntilSettled(3)
+		f.requireObjects()
+	})
+}
+
+func TestForcedRecoveryCountsADormantVoter(t *testing.T) {
+	t.Parallel()
+	for _, restartCount := range []int{0, 1, 2} {
+		t.Run(fmt.Sprint("restarts=", restartCount), func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+				indexes := f.listLeaderFirst()
+				f.Partition(indexes[:2], indexes[2:])
+				time.Sleep(dormancyDelay)
+				f.requireCommit(f.Connect(indexes[0]))
+				f.CutPower(indexes[0])
+				f.Heal()
+				f.restartNodes(indexes[3-restartCount:]...)
+				f.forceRecovery(indexes[2])
+				f.requireCommit(f.Connect())
+				f.Restart(indexes[0])
+				f.waitUntilSettled(3)
+				f.requireObjects()
+			})
+		})
+	}
+}
+
+func TestDormantVoterIsReplaced(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+		running, dead := f.killMinority()
+		f.WipeDisk(dead[0])
+		f.restartNodes(running[1], dead[0])
+		f.waitUntilSettled(3)
+		f.CutPower(running[0])
+		f.requireCommit(f.Connect())
+		f.requireObjects()
+	})
+}

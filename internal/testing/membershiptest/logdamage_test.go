@@ -1,0 +1,80 @@
+package membershiptest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/testing/scenario"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+// flipRaftLogBit damages the first occurrence of text in the Raft log of a stopped node.
+func (f *fixture) flipRaftLogBit(index int, text string) {
+	f.t.Helper()
+	isFlipped := false
+	scenario.VisitFiles(f.GetFS(index), path.Join(testcluster.DataDirectory, "voter/log/log"), func(name string, _ int64) {
+		file, err := f.GetFS(index).OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+		f.requireNoError(err)
+		content, err := io.ReadAll(file)
+		f.requireNoError(err)
+		if offset := bytes.Index(content, []byte(text)); offset >= 0 && !isFlipped {
+			_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+			isFlipped = true
+		}
+		f.requireNoError(errors.Join(err, file.Sync(), file.Close()))
+	})
+	if !isFlipped {
+		f.t.Fatalf("the Raft log of node %d does not contain %q", index, text)
+	}
+}
+
+// Every record keeps an intact copy.
+func TestVotersRepairDifferentDamagedRecords(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		// damagedRecords has the numbers of the damaged records of each voter.
+		damagedRecords [][]int
+		// lastVoterRecordCount is the number of records after which the last voter stops.
+		lastVoterRecordCount int
+	}{
+		"two voters":           {[][]int{{5}, {15}}, 20},
+		"all voters":           {[][]int{{5}, {15}, {10}}, 20},
+		"lagging intact voter": {[][]int{{5, 13}, {9, 17}}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+				formatKey := func(number int) string { return fmt.Sprintf("record-%02d", number) }
+				client := f.Connect(0, 1)
+				for number := range 20 {
+					f.bodies[formatKey(number)] = []byte("body")
+					_, err := client.Put(t.Context(), formatKey(number), []byte("body"))
+					if f.requireNoError(err); number+1 == test.lastVoterRecordCount {
+						time.Sleep(2 * time.Second)
+						f.Stop(2)
+					}
+				}
+				f.Stop(0)
+				f.Stop(1)
+				for index, numbers := range test.damagedRecords {
+					for _, number := range numbers {
+						f.flipRaftLogBit(index, formatKey(number))
+					}
+				}
+				f.restartNodes(0, 1, 2)
+				f.requireCommit(client)
+				f.requireObjects()
+				f.CutPower(0, 1, 2)
+				f.restartNodes(0, 1, 2)
+				f.waitUntilSettled(3)
+				f.requireObjects()
+			})
+		})
+	}
+}
