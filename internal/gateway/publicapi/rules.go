@@ -92,12 +92,21 @@ func adaptCheck[Request any](check func(scope, *Request) error) func(scope, any)
 	return func(s scope, request any) error { return check(s, request.(*Request)) }
 }
 
-// scope is the non-empty prefix of a token. It also covers itself after keyspace.HiddenPrefix.
+// scope is the non-empty prefix of a token. It also covers its hidden prefix.
 type scope string
+
+// getHiddenPrefix returns s itself if it starts with "/". Those hidden keys are in no S3 bucket, and
+// hold records about the keys of all tokens.
+func (s scope) getHiddenPrefix() string {
+	if strings.HasPrefix(string(s), "/") {
+		return string(s)
+	}
+	return keyspace.HiddenPrefix + string(s)
+}
 
 // checkKey accepts a key in the scope, and a prefix all of whose keys are.
 func (s scope) checkKey(parameter, key string) error {
-	if strings.HasPrefix(strings.TrimPrefix(key, keyspace.HiddenPrefix), string(s)) {
+	if strings.HasPrefix(key, string(s)) || strings.HasPrefix(key, s.getHiddenPrefix()) {
 		return nil
 	}
 	return errcode.New(errcode.PermissionDenied, "%s %.200q is outside the token's prefix %q", parameter, key, s)
@@ -201,7 +210,7 @@ func (s scope) checkDependency(dependency *quirev1.ReadDependency) error {
 		return s.checkKey("read listing", target.Listing)
 	case *quirev1.ReadDependency_Range:
 		readRange := keyspace.Range{Start: string(target.Range.GetStart()), End: string(target.Range.GetEnd())}
-		if !keyspace.NewPrefixRange(string(s)).Covers(readRange) && !keyspace.NewPrefixRange(keyspace.HiddenPrefix+string(s)).Covers(readRange) {
+		if !keyspace.NewPrefixRange(string(s)).Covers(readRange) && !keyspace.NewPrefixRange(s.getHiddenPrefix()).Covers(readRange) {
 			return errcode.New(errcode.PermissionDenied, "read range [%.200q, %.200q) is outside the token's prefix %q", readRange.Start, readRange.End, s)
 		}
 		return nil
