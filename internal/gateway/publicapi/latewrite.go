@@ -19,6 +19,15 @@ const journalWaitMs = 20
 // periodicCheckTimeout bounds how long a check of the change journal suspends the transfer of a body.
 const periodicCheckTimeout = 2 * time.Second
 
+func (o *objectServer) estimateArrival() (time.Time, uint64) {
+	return o.pauses.EstimateArrival(o.getKnownVersion(), latewrite.DefaultStallThreshold)
+}
+
+func (o *objectServer) newGuard(ctx context.Context) *latewrite.Guard {
+	arrivalTime, knownVersion := o.estimateArrival()
+	return latewrite.NewGuard(latewrite.GetConnection(ctx), latewrite.DefaultStallThreshold, arrivalTime, knownVersion)
+}
+
 // chooseSnapshot returns the snapshot for an attempt that has read at freshSnapshot, or Unavailable. A late
 // write first tries its known version, so that a newer write aborts it.
 func (o *objectServer) chooseSnapshot(ctx context.Context, write *objectWrite, freshSnapshot uint64) (uint64, error) {

@@ -56,6 +56,7 @@ type objectServer struct {
 	memory, buffers   *admission.Queue
 	streamWindowBytes int64
 	writeLocks        latewrite.KeyLocks
+	pauses            latewrite.PauseDetector
 }
 
 func (o *objectServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

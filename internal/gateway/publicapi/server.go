@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -20,6 +21,7 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -59,6 +61,7 @@ type Server struct {
 	// codecs divides the processors between large gRPC and JSON messages. Their memory bounds the waiters.
 	codecs    *admission.Queue
 	endpoints map[string]*endpoint
+	tasks     *lifetime.Group
 }
 
 // Config holds the parameters of NewServer.
@@ -74,7 +77,7 @@ type Config struct {
 // NewServer returns a Server that serves only InitCluster until SetBackend is called.
 func NewServer(config Config) *Server {
 	s := &Server{
-		framed: transport.NewServer(config.Logger), mux: http.NewServeMux(), endpoints: map[string]*endpoint{},
+		framed: transport.NewServer(config.Logger), mux: http.NewServeMux(), endpoints: map[string]*endpoint{}, tasks: lifetime.NewGroup(),
 		memory: newMemoryQueue("request bytes", config.MemoryBytes/requestMemoryDivisor, maxRequestDelay),
 		codecs: &admission.Queue{Name: "codec slots", Capacity: admission.ComputeSlotCapacity(int64(max(1, runtime.GOMAXPROCS(0)/2)))},
 	}
@@ -131,6 +134,7 @@ func NewServer(config Config) *Server {
 func (s *Server) SetBackend(backend *Backend) {
 	s.framed.SetIdentity(backend.View.GetState().Map.ClusterId, backend.NodeID)
 	s.backend.Store(backend)
+	s.tasks.StartPeriodic(latewrite.PauseCheckInterval, func(context.Context) { s.objects.estimateArrival() })
 }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -142,7 +146,10 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // Close closes the framed connections and waits for their calls.
-func (s *Server) Close() { s.framed.Close() }
+func (s *Server) Close() {
+	s.tasks.Stop()
+	s.framed.Close()
+}
 
 // handleMethod serves handler on every protocol, and returns it behind the method's rule.
 func handleMethod[Request, Response any, RequestPointer transport.MessagePointer[Request], ResponsePointer transport.MessagePointer[Response]](

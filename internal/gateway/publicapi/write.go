@@ -53,7 +53,7 @@ func (o *objectServer) newObjectWrite(request *http.Request, key string, write *
 		return nil, err
 	}
 	writes := []*quirev1.Write{write}
-	guard := latewrite.NewGuard(latewrite.GetConnection(request.Context()), latewrite.DefaultStallThreshold, time.Now(), o.getKnownVersion())
+	guard := o.newGuard(request.Context())
 	return &objectWrite{key: key, expected: expected, writes: writes, guard: guard}, authorizeEarly(request.Context(), api.Commit.GetName(), &quirev1.CommitRequest{Writes: writes})
 }
 

@@ -123,8 +123,13 @@ func (r *resources) reserveBuffers(ctx context.Context, byteCount int64) (err er
 	return nil
 }
 
-func (r *resources) releaseAll() {
+func (r *resources) releaseBuffers() {
 	r.server.buffers.Release(r.bufferTicket)
+	r.bufferTicket = admission.Ticket{}
+}
+
+func (r *resources) releaseAll() {
+	r.releaseBuffers()
 	r.server.requests.Release(r.requestTicket)
 	if r.caller != nil {
 		r.server.callers.releaseCaller(r.caller)

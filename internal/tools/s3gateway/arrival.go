@@ -65,10 +65,15 @@ func (r *request) applyArrivalVersion() {
 	}
 }
 
+func (s *Server) estimateArrival() (time.Time, quire.Version) {
+	return s.pauses.EstimateArrival(s.knownVersion.Load(), s.stallThreshold)
+}
+
 // recordArrival replaces any arrivalHeader that the caller has sent.
 func (s *Server) recordArrival(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
 	header.Del(arrivalHeader)
-	header.Set(arrivalHeader, fmt.Sprint(int64(time.Since(processStartTime)), s.knownVersion.Load()))
+	arrivalTime, knownVersion := s.estimateArrival()
+	header.Set(arrivalHeader, fmt.Sprint(int64(arrivalTime.Sub(processStartTime)), knownVersion))
 	if header.IsPut() || header.IsPost() {
 		s.needsSample.Store(true)
 	}

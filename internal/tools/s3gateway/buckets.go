@@ -119,12 +119,28 @@ func (r *request) explainAbsence(err error) error {
 	return err
 }
 
+// findWitnessKey reserves memory only during its listing, unless the request has a reservation that covers it.
+func (r *request) findWitnessKey() (string, error) {
+	if r.resources.bufferTicket.GetCost() == 0 {
+		if err := r.resources.reserveBuffers(r.ctx, smallRequestBytes); err != nil {
+			return "", err
+		}
+		defer r.resources.releaseBuffers()
+	}
+	entries, err := r.listFirstKeys(r.ctx, r.client, witnessOffset)
+	if err != nil {
+		return "", err
+	}
+	// The key shares its memory with the page.
+	return strings.Clone(entries[len(entries)-1].Key), nil
+}
+
 // commitDeletes commits deleteKeys, with a marker if no key of the bucket remains.
 func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.Tx) error) error {
 	if r.isInsideBucket() {
 		return r.runTransaction(deleteKeys)
 	}
-	entries, err := r.listFirstKeys(r.ctx, r.client, witnessOffset)
+	witnessKey, err := r.findWitnessKey()
 	if isNoSuchBucket(err) {
 		// Only its record can hold the bucket.
 		return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
@@ -141,7 +157,7 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 		if err := deleteKeys(ctx, tx); err != nil {
 			return err
 		}
-		_, err := tx.Stat(ctx, entries[len(entries)-1].Key)
+		_, err := tx.Stat(ctx, witnessKey)
 		if errors.Is(err, quire.ErrNotFound) {
 			return errWitnessDeleted
 		}

@@ -53,6 +53,10 @@ func (r *request) deleteObjects() error {
 			return err
 		}
 	}
+	descriptionBytes := smallRequestBytes + int64(len(objects))*listingBytes/maxDeleteCount
+	if err := r.resources.reserveBuffers(r.ctx, getDocumentBytes(source.readBytes)+descriptionBytes); err != nil {
+		return err
+	}
 	failures, err := r.deleteBatch(objects)
 	if err != nil {
 		return err

@@ -75,6 +75,7 @@ type Server struct {
 	versionSamples atomic.Pointer[[]versionSample]
 	needsSample    atomic.Bool
 	writeLocks     latewrite.KeyLocks
+	pauses         latewrite.PauseDetector
 	queues
 	// unusedRoot is the built-in account that versitygw requires. Nobody knows its keys.
 	unusedRoot middlewares.RootUserConfig
@@ -125,6 +126,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer tasks.Stop()
 	tasks.Start(s.expireUploadsPeriodically)
 	tasks.Start(s.refreshKnownVersionPeriodically)
+	tasks.StartPeriodic(latewrite.PauseCheckInterval, func(context.Context) { s.estimateArrival() })
 	tasks.Start(s.removeDateRecordsPeriodically)
 	tasks.Start(func(ctx context.Context) {
 		if s.callers.waitForReplacement(ctx) {

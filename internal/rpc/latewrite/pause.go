@@ -1,0 +1,45 @@
+package latewrite
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// PauseCheckInterval is the longest time between two calls of PauseDetector.EstimateArrival while the process runs.
+	PauseCheckInterval = 250 * time.Millisecond
+	// backlogDuration is the time after a pause in which the gateway reads the requests that have waited in its sockets.
+	backlogDuration = 2 * time.Second
+)
+
+// PauseDetector finds the requests that may have arrived while the process did not run. The zero value is ready for use.
+type PauseDetector struct {
+	mutex sync.Mutex
+	// beforePause is the last observation before the latest pause, which ended at resumeTime.
+	latest, beforePause observation
+	resumeTime          time.Time
+}
+
+type observation struct {
+	time    time.Time
+	version uint64
+}
+
+// EstimateArrival returns the earliest time at which a request that is read now may have arrived, and a version that was
+// committed by then. knownVersion is the current one. A gap of over stallThreshold since the previous call is a pause.
+func (p *PauseDetector) EstimateArrival(knownVersion uint64, stallThreshold time.Duration) (time.Time, uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	hasBacklog := func(at time.Time) bool { return !p.resumeTime.IsZero() && at.Sub(p.resumeTime) < backlogDuration }
+	if !p.latest.time.IsZero() && stallThreshold > PauseCheckInterval && now.Sub(p.latest.time) > stallThreshold {
+		if !hasBacklog(p.latest.time) {
+			p.beforePause = p.latest
+		}
+		p.resumeTime = now
+	}
+	if p.latest = (observation{now, knownVersion}); hasBacklog(now) {
+		return p.beforePause.time, p.beforePause.version
+	}
+	return now, knownVersion
+}

@@ -1,0 +1,11 @@
+# A paused gateway committed abandoned writes
+
+Found by a model-made test of the clients. A put and a delete timed out at a stopped `quire-s3`, behind a proxy that hid the disconnect.
+When the process continued, it took them for new requests, and they undid later acknowledged puts. A node's HTTP writes had the same code.
+
+Both now look at the clock four times a second. For 2 s after a gap of over 1 s, every write counts as stalled since before the gap.
+The kernel's time of a socket's last data was rejected: a body that fills the receive buffer continues after the pause.
+
+`TestRequestAfterAPauseReplacesOnlyWritesBeforeIt` shows it, and the reproduction script `paused-gateway-commits-abandoned-write` passes.
+
+Cost: in those 2 s, a write gets 503 if its key has been written since the pause began. A suspend that stops the monotonic clock is not detected.
