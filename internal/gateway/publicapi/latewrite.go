@@ -48,7 +48,8 @@ func (o *objectServer) chooseSnapshot(ctx context.Context, write *objectWrite, f
 
 // observeFreshVersion lets write replace every commit that was acknowledged before its arrival, also if it stalls later.
 func (o *objectServer) observeFreshVersion(ctx context.Context, write *objectWrite) {
-	ctx, cancel := context.WithTimeout(ctx, latewrite.DefaultStallThreshold)
+	// The timeout is above the stall threshold, so that a read that reaches it counts as a stall.
+	ctx, cancel := context.WithTimeout(ctx, periodicCheckTimeout)
 	defer cancel()
 	if response, err := o.read(ctx, &quirev1.ReadRequest{}); err == nil {
 		write.guard.ObserveVersion(response.Snapshot)
