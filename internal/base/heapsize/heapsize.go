@@ -36,11 +36,14 @@ var ballast []byte
 
 // StartTuning adjusts the heap of this process until stop is called. It does nothing if GOMEMLIMIT is
 // set, and only sets the runtime's soft limit if GOGC is.
-func StartTuning() (stop func()) {
+func StartTuning() (stop func()) { return StartTuningWithLimit(GetMemoryLimit()) }
+
+// StartTuningWithLimit is StartTuning for a process that must stay within memoryLimit bytes.
+func StartTuningWithLimit(memoryLimit int64) (stop func()) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return func() {}
 	}
-	memoryLimit, setsPercent := GetMemoryLimit(), os.Getenv("GOGC") == ""
+	setsPercent := os.Getenv("GOGC") == ""
 	if setsPercent {
 		ballast = make([]byte, computeBallastBytes(memoryLimit, runtime.GOMAXPROCS(0)))
 	}

@@ -122,7 +122,8 @@ func serveCluster(ctx context.Context, config s3gateway.Config, address *net.TCP
 	if config.TLS != nil {
 		scheme = "https"
 	}
-	defer heapsize.StartTuning()()
+	// The heap gets a little over half of this limit.
+	defer heapsize.StartTuningWithLimit(min(heapsize.GetMemoryLimit(), 4*config.BufferBytes))()
 	config.Logger.Info("serving S3", "url", scheme+"://"+listener.Addr().String())
 	return server.Serve(ctx, listener)
 }
