@@ -23,6 +23,9 @@ func SetMemoryLimit(byteCount int64) { configuredLimit.Store(byteCount) }
 // and its ancestors, or the argument of SetMemoryLimit.
 func GetMemoryLimit() int64 { return cmp.Or(configuredLimit.Load(), detectMemoryLimit()) }
 
+// GetHardMemoryLimit is GetMemoryLimit without the effect of SetMemoryLimit. The kernel enforces it.
+func GetHardMemoryLimit() int64 { return detectMemoryLimit() }
+
 func chooseMemoryLimit(getMachineBytes, getCgroupLimit memlimit.Provider) int64 {
 	limit, err := getMachineBytes()
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/object"
-	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
@@ -87,29 +86,12 @@ func (l *lineage) readSingleChunkBodies(ctx context.Context, bodies []*documentB
 	return unread
 }
 
-// chunkReader streams a body with one chunk in memory.
-type chunkReader struct {
-	ctx     context.Context
-	blobs   *blob.Client
-	limiter *throttle.Limiter
-	chunks  []object.ChunkRef
-	unread  []byte
-}
-
-func (r *chunkReader) Read(buffer []byte) (byteCount int, err error) {
-	if len(r.unread) == 0 {
-		if len(r.chunks) == 0 {
-			return 0, io.EOF
+// openChunks streams the body of descriptor at the rate of limiter.
+func (l *lineage) openChunks(ctx context.Context, descriptor *object.Descriptor, limiter *throttle.Limiter) io.Reader {
+	return &object.ChunkReader{Chunks: descriptor.Chunks, GetChunk: func(ref object.ChunkRef) ([]byte, error) {
+		if err := limiter.WaitForBytes(ctx, int(ref.Size)); err != nil {
+			return nil, err
 		}
-		if err := r.limiter.WaitForBytes(r.ctx, int(r.chunks[0].Size)); err != nil {
-			return 0, err
-		}
-		if r.unread, err = r.blobs.GetChunk(r.ctx, r.chunks[0]); err != nil {
-			return 0, err
-		}
-		r.chunks = r.chunks[1:]
-	}
-	byteCount = copy(buffer, r.unread)
-	r.unread = r.unread[byteCount:]
-	return byteCount, nil
+		return l.host.config.Blobs.GetChunk(ctx, ref)
+	}}
 }

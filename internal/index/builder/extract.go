@@ -9,16 +9,23 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/index/extraction"
+	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/segment"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 // addBody adds the text of body to writer, or the reason why it has none. An error is transient.
-func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document uint32, body *documentBody, limiter *throttle.Limiter) error {
+func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, job tokenizerJob, body *documentBody, limiter *throttle.Limiter) error {
 	if body.err != nil {
 		return body.err
 	}
 	descriptor, variant := &body.descriptor, extraction.GetVariant(&body.descriptor)
+	document, input := job.document, subprocess.Document{Size: descriptor.Size, Variant: variant}
+	extractText := func(content io.Reader) error {
+		input.Body, input.Flow = content, admission.NewClassFlow("", job.tenant)
+		return l.addExtractedText(ctx, writer, document, input)
+	}
 	if !isStreamed(descriptor) {
 		switch {
 		case extraction.IsPlainText(body.content, variant):
@@ -27,13 +34,11 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document 
 		case extraction.IsBinary(body.content, variant):
 			writer.AddSkipped(document, string(extraction.NotText))
 		default:
-			return l.addExtractedText(ctx, writer, document, body.content, variant)
+			return extractText(bytes.NewReader(body.content))
 		}
 		return nil
 	}
-	openBody := func() io.Reader {
-		return &chunkReader{ctx: ctx, blobs: l.host.config.Blobs, limiter: limiter, chunks: descriptor.Chunks}
-	}
+	openBody := func() io.Reader { return l.openChunks(ctx, descriptor, limiter) }
 	reader := bufio.NewReader(openBody())
 	switch head, err := reader.Peek(contenttype.HeadBytes); {
 	case err != nil:
@@ -51,32 +56,33 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, document 
 		writer.AddSkipped(document, string(extraction.TooLarge))
 		return nil
 	}
-	content := make([]byte, descriptor.Size)
-	if _, err := io.ReadFull(reader, content); err != nil {
-		return err
-	}
-	return l.addExtractedText(ctx, writer, document, content, variant)
+	return extractText(reader)
 }
 
-func (l *lineage) addExtractedText(ctx context.Context, writer *segment.Writer, document uint32, content []byte, variant extraction.Variant) error {
-	var text bytes.Buffer
-	var reason extraction.SkipReason
-	switch err := l.host.config.Extractor.WriteText(ctx, &text, content, variant); {
-	case err != nil && !errors.As(err, &reason):
-		return err
-	case err != nil && reason != extraction.Partial:
-		writer.AddSkipped(document, string(reason))
-	case text.Len() > maxBufferedBodyBytes:
-		if err := l.addLongText(writer, document, &text, ""); err != nil {
-			return err
+// addExtractedText holds neither the whole body nor the whole text in memory.
+func (l *lineage) addExtractedText(ctx context.Context, writer *segment.Writer, document uint32, input subprocess.Document) error {
+	isPartial := false
+	text, closeText := l.host.config.Extractor.OpenText(ctx, input, func(err error) error {
+		if isPartial = errors.Is(err, extraction.Partial); isPartial {
+			return nil
 		}
-	default:
-		writer.AddBytes(document, text.Bytes(), "")
+		return err
+	})
+	head, err := io.ReadAll(io.LimitReader(text, maxBufferedBodyBytes+1))
+	if err == nil && len(head) > maxBufferedBodyBytes {
+		err = l.addLongText(writer, document, io.MultiReader(bytes.NewReader(head), text), "")
+	} else if err == nil {
+		writer.AddBytes(document, head, "")
 	}
-	if reason == extraction.Partial {
+	closeText()
+	if reason, isSkipped := errors.AsType[extraction.SkipReason](err); isSkipped {
+		writer.AddSkipped(document, string(reason))
+		return nil
+	}
+	if err == nil && isPartial {
 		writer.MarkPartial()
 	}
-	return nil
+	return err
 }
 
 // addLongText adds text whose postings may spill to files.

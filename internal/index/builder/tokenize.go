@@ -173,7 +173,7 @@ func (l *lineage) buildSegment(
 	writer.SetSpill(l.host.config.FS, l.directory.GetSpillPath())
 	addedCount := 0
 	for startTime := time.Now(); attemptedCount < len(jobs) && (attemptedCount == 0 || time.Since(startTime) < maxDuration); attemptedCount++ {
-		if err := l.addBody(ctx, writer, jobs[attemptedCount].document, &bodies[attemptedCount], limiter); err == nil {
+		if err := l.addBody(ctx, writer, jobs[attemptedCount], &bodies[attemptedCount], limiter); err == nil {
 			addedCount++
 		} else if failure == nil {
 			failure = err

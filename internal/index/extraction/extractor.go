@@ -74,7 +74,7 @@ func writeTextWithBudget(ctx context.Context, output io.Writer, body []byte, var
 func (e *extractor) extractBody(body []byte, variant Variant) SkipReason {
 	switch detectFormat(body, variant) {
 	case contenttype.PlainText:
-		e.writeBytes(decodeText(body, variant.Charset))
+		e.writeDecodedText(body, variant.Charset)
 	case contenttype.HTML:
 		e.extractHTML(body, variant)
 	case contenttype.Mail:
@@ -116,6 +116,15 @@ func (e *extractor) writeBytes(text []byte) {
 func (e *extractor) writeString(text string) {
 	if e.chargeBytes(&e.budget.textBytes, len(text)) {
 		_, e.err = io.WriteString(e.getWriter(), text)
+	}
+}
+
+// writeDecodedText is writeBytes of decodeText, without a copy of the text. That may have three times the bytes of body.
+func (e *extractor) writeDecodedText(body []byte, charset string) {
+	byteCount, _ := io.Copy(io.Discard, analysis.NewDecodingReader(bytes.NewReader(body), charset))
+	if e.chargeBytes(&e.budget.textBytes, int(byteCount)) {
+		// The anonymous struct hides ReadFrom, which would bypass the buffer.
+		_, e.err = io.CopyBuffer(struct{ io.Writer }{e.getWriter()}, analysis.NewDecodingReader(bytes.NewReader(body), charset), make([]byte, min(byteCount+1, 32<<10)))
 	}
 }
 

@@ -39,7 +39,7 @@ func (e *extractor) writeHTMLReading(body []byte, variant Variant, charset strin
 	}
 	isMailPart := e.nestingDepth > 0 && variant.IsHTML
 	if isHidden := e.writeVisibleText(newTokenizer()); isHidden || !isMailPart && startsWithFragment(newTokenizer()) {
-		e.writeAlternativeReading(func() { e.writeBytes(decodeText(body, charset)) })
+		e.writeAlternativeReading(func() { e.writeDecodedText(body, charset) })
 	}
 }
 

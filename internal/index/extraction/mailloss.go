@@ -24,7 +24,7 @@ func hasEncodedPart(text []byte) bool { return encodingField.Match(bytes.ToLower
 
 // writeUnparsedMail writes source as plain text, and sets isPartial if that leaves a part undecoded.
 func (e *extractor) writeUnparsedMail(source []byte, charset string) {
-	e.writeBytes(decodeText(source, charset))
+	e.writeDecodedText(source, charset)
 	e.writeBreak()
 	e.isPartial = e.isPartial || hasEncodedPart(source)
 }

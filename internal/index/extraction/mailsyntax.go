@@ -58,5 +58,10 @@ func decodeTransferEncoding(body []byte, encoding string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return io.ReadAll(entity.Body)
+	// No encoding is shorter than its content, so the buffer never grows.
+	content := bytes.NewBuffer(make([]byte, 0, len(body)+bytes.MinRead))
+	if _, err = content.ReadFrom(entity.Body); bytes.HasPrefix(body, content.Bytes()) {
+		return body[:content.Len()], err // Each level of nesting would retain its copy.
+	}
+	return content.Bytes(), err
 }

@@ -24,7 +24,7 @@ var latencyBuckets = prometheus.ExponentialBuckets(64e-6, 2, 18)
 
 // ObjectSource reads descriptors at a version. *shard.Router implements it.
 type ObjectSource interface {
-	Get(ctx context.Context, version uint64, keys []string) ([]object.Entry, error)
+	GetMetered(ctx context.Context, version uint64, keys []string, chargeBytes func(int) error) ([]object.Entry, error)
 }
 
 // ChunkSource reads chunks of bodies. *blob.Client implements it.

@@ -101,7 +101,7 @@ func (f *fixture) checkVersion(_ context.Context, requested uint64) (uint64, err
 }
 
 // Get stores a body that starts with "chunked" or "lost" in a chunk, and any other inline.
-func (f *fixture) Get(_ context.Context, version uint64, keys []string) (entries []object.Entry, _ error) {
+func (f *fixture) GetMetered(_ context.Context, version uint64, keys []string, _ func(int) error) (entries []object.Entry, _ error) {
 	for _, key := range keys {
 		stored := f.states[version][key]
 		descriptor := object.Descriptor{Size: uint64(len(stored.body)), ContentType: textContentType, IsText: true, Inline: []byte(stored.body)}

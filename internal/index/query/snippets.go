@@ -22,6 +22,8 @@ const (
 	// maxSnippetReaders bounds the bodies that a node fetches or holds for snippets at one time.
 	maxSnippetReaders = 32
 	snippetTimeout    = time.Second
+	// Descriptors are charged to the request in steps of over maxUnchargedDescriptorBytes.
+	maxUnchargedDescriptorBytes = 16 << 10
 )
 
 type snippetBuilder struct {
@@ -40,7 +42,14 @@ func (b *snippetBuilder) addSnippets(ctx context.Context, flow admission.Flow, q
 	for index := range keys {
 		keys[index] = response.Hits[index].Key
 	}
-	entries, err := b.objects.Get(ctx, response.Version, keys)
+	unchargedBytes := 0
+	entries, err := b.objects.GetMetered(ctx, response.Version, keys, func(byteCount int) error {
+		if unchargedBytes += byteCount; unchargedBytes <= maxUnchargedDescriptorBytes {
+			return nil
+		}
+		byteCount, unchargedBytes = unchargedBytes, 0
+		return admission.ReserveAllocatedMemory(ctx, int64(byteCount))
+	})
 	if err != nil {
 		return
 	}
@@ -81,7 +90,7 @@ func truncateChunks(descriptor *object.Descriptor) (byteCount int) {
 	needsWholeBody := descriptor.IsDocument || !descriptor.IsText
 	for index, ref := range descriptor.Chunks {
 		if byteCount += int(ref.Size); byteCount >= textquery.MaxSnippetScanBytes && !needsWholeBody {
-			descriptor.Chunks = descriptor.Chunks[:index+1]
+			descriptor.Chunks, descriptor.Size = descriptor.Chunks[:index+1], uint64(byteCount)
 			break
 		}
 	}
@@ -89,13 +98,13 @@ func truncateChunks(descriptor *object.Descriptor) (byteCount int) {
 }
 
 func (b *snippetBuilder) buildSnippet(ctx context.Context, flow admission.Flow, query *textquery.Query, descriptor *object.Descriptor) (textquery.Snippet, error) {
-	parts := [][]byte{descriptor.Inline}
-	for _, ref := range descriptor.Chunks {
-		data, err := b.chunks.GetChunk(ctx, ref)
-		if err != nil {
-			return textquery.Snippet{}, err
-		}
-		parts = append(parts, data)
+	// Only the head of a document is in this process's memory. The rest streams to the extractor.
+	body := io.MultiReader(bytes.NewReader(descriptor.Inline), &object.ChunkReader{
+		Chunks: descriptor.Chunks, GetChunk: func(ref object.ChunkRef) ([]byte, error) { return b.chunks.GetChunk(ctx, ref) },
+	})
+	head := make([]byte, min(descriptor.Size, textquery.MaxSnippetScanBytes))
+	if _, err := io.ReadFull(body, head); err != nil {
+		return textquery.Snippet{}, err
 	}
 	ticket, err := b.workers.WaitForAdmission(ctx, flow, admission.SlotCost)
 	if err != nil {
@@ -105,24 +114,14 @@ func (b *snippetBuilder) buildSnippet(ctx context.Context, flow admission.Flow, 
 	if ctx.Err() != nil {
 		return textquery.Snippet{}, ctx.Err()
 	}
-	body, variant := bytes.Join(parts, nil), extraction.GetVariant(descriptor)
-	if extraction.IsPlainText(body, variant) {
-		text, textType := extraction.GetBufferedText(body, descriptor.ContentType)
+	variant := extraction.GetVariant(descriptor)
+	if extraction.IsPlainText(head, variant) {
+		text, textType := extraction.GetBufferedText(head, descriptor.ContentType)
 		return query.BuildSnippet(bytes.NewReader(text), textType)
 	}
-	return b.buildExtractedSnippet(ctx, query, body, variant)
-}
-
-// buildExtractedSnippet extracts only as far as the first match.
-func (b *snippetBuilder) buildExtractedSnippet(ctx context.Context, query *textquery.Query, body []byte, variant extraction.Variant) (textquery.Snippet, error) {
-	reader, writer := io.Pipe()
-	var extractor sync.WaitGroup
-	defer extractor.Wait()
-	defer reader.Close()
-	extractor.Go(func() {
-		// After a timeout, or at the end of a truncated body, the text so far still gives a snippet.
-		_ = b.extractor.WriteText(ctx, writer, body, variant)
-		_ = writer.Close()
-	})
-	return query.BuildSnippet(reader, "")
+	document := subprocess.Document{Body: io.MultiReader(bytes.NewReader(head), body), Size: descriptor.Size, Variant: variant, Flow: flow}
+	// The extraction ends at the first match. After a timeout or damage, the text so far still gives a snippet.
+	text, closeText := b.extractor.OpenText(ctx, document, func(error) error { return nil })
+	defer closeText()
+	return query.BuildSnippet(text, "")
 }

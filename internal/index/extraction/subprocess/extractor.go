@@ -1,7 +1,6 @@
 package subprocess
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,7 +12,9 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/index/extraction"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
 // coresPerThread keeps the child's garbage collector from occupying every core.
@@ -30,6 +31,10 @@ type Extractor struct {
 	// executablePath is arguments[0], or runningExecutablePath if that is the same file.
 	executablePath string
 	arguments      []string
+	// bodies counts the bytes of the documents in the child.
+	bodies admission.Queue
+	// Above maxResidentBytes for both processes the child is killed, since a cgroup may otherwise kill all of its members.
+	maxResidentBytes int64
 
 	mutex sync.Mutex
 	// child and connection are nil while no child runs.
@@ -44,6 +49,7 @@ func NewExtractor(arguments []string) *Extractor {
 		return nil
 	}
 	e := &Extractor{executablePath: arguments[0], arguments: arguments}
+	e.bodies.Capacity, e.maxResidentBytes = heapsize.GetMemoryLimit()/bodyMemoryDivisor, heapsize.GetHardMemoryLimit()/16*15
 	named, namedError := os.Stat(arguments[0])
 	if running, err := os.Stat(runningExecutablePath); err == nil && namedError == nil && os.SameFile(named, running) {
 		e.executablePath = runningExecutablePath
@@ -51,20 +57,70 @@ func NewExtractor(arguments []string) *Extractor {
 	return e
 }
 
+// Document is the input of an extraction.
+type Document struct {
+	// Body has Size bytes. It is read only once there is memory for it.
+	Body    io.Reader
+	Size    uint64
+	Variant extraction.Variant
+	Flow    admission.Flow
+}
+
+func (d Document) writeText(ctx context.Context, output io.Writer) error {
+	body := make([]byte, d.Size)
+	if _, err := io.ReadFull(d.Body, body); err != nil {
+		return err
+	}
+	return extraction.WriteText(ctx, output, body, d.Variant)
+}
+
+// OpenText returns the output of WriteText as a stream, which ends with convertError of its result.
+// closeText stops the extraction and waits for it.
+func (e *Extractor) OpenText(ctx context.Context, document Document, convertError func(error) error) (text io.Reader, closeText func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	reader, writer := io.Pipe()
+	var task sync.WaitGroup
+	task.Go(func() { writer.CloseWithError(convertError(e.WriteText(ctx, writer, document))) })
+	return reader, func() {
+		cancel()
+		_ = reader.Close()
+		task.Wait()
+	}
+}
+
 // WriteText is extraction.WriteText.
-func (e *Extractor) WriteText(ctx context.Context, output io.Writer, body []byte, variant extraction.Variant) error {
+func (e *Extractor) WriteText(ctx context.Context, output io.Writer, document Document) error {
 	if e == nil {
-		return extraction.WriteText(ctx, output, body, variant)
+		return document.writeText(ctx, output)
 	}
-	connection, err := e.getConnection()
-	if err != nil {
-		return fmt.Errorf("start the extraction process %q: %w", e.arguments, err)
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+placeholderAddress, bytes.NewReader(body))
+	ticket, err := e.bodies.WaitForAdmission(ctx, document.Flow, min(int64(document.Size)+1, e.bodies.Capacity/2))
 	if err != nil {
 		return err
 	}
-	encodedVariant, _ := json.Marshal(variant) // A Variant has only strings and booleans.
+	defer e.bodies.Release(ticket)
+	child, connection, err := e.getChild()
+	if err != nil {
+		return fmt.Errorf("start the extraction process %q: %w", e.arguments, err)
+	}
+	callContext, cancel := context.WithCancel(ctx)
+	isKilled := make(chan bool)
+	go func() {
+		isKilled <- waitForMemoryExhaustion(callContext, child, e.maxResidentBytes) && child.Kill() == nil
+	}()
+	err = callChild(callContext, connection, output, document)
+	if cancel(); <-isKilled {
+		return fmt.Errorf("the extraction process was killed, since it and the node used over %d bytes of memory", e.maxResidentBytes)
+	}
+	return err
+}
+
+func callChild(ctx context.Context, connection *http.ClientConn, output io.Writer, document Document) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+placeholderAddress, document.Body)
+	if err != nil {
+		return err
+	}
+	request.ContentLength = int64(document.Size)
+	encodedVariant, _ := json.Marshal(document.Variant) // A Variant has only strings and booleans.
 	request.Header = http.Header{versionHeader: {extraction.Version}, variantHeader: {string(encodedVariant)}}
 	response, err := connection.RoundTrip(request)
 	if err != nil {
@@ -82,33 +138,40 @@ func (e *Extractor) WriteText(ctx context.Context, output io.Writer, body []byte
 	return nil
 }
 
-func (e *Extractor) getConnection() (*http.ClientConn, error) {
+func (e *Extractor) getChild() (*os.Process, *http.ClientConn, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.connection != nil && e.connection.Err() == nil {
-		return e.connection, nil
+	if e.connection == nil || e.connection.Err() != nil {
+		if err := e.startChildLocked(); err != nil {
+			return nil, nil, err
+		}
 	}
+	return e.child.Process, e.connection, nil
+}
+
+func (e *Extractor) startChildLocked() error {
 	e.stopChildLocked()
 	child := exec.Command(e.executablePath, e.arguments[1:]...)
 	child.Args[0] = e.arguments[0]
 	child.Env, child.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/coresPerThread))), os.Stderr
+	child.Env = append(child.Env, fmt.Sprint("GOMEMLIMIT=", max(minHeapBytes, heapsize.GetMemoryLimit()/heapMemoryDivisor)))
 	requests, err := child.StdinPipe()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	responses, err := child.StdoutPipe()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := startWithLowPriority(child); err != nil {
-		return nil, err
+		return err
 	}
 	e.child = child
 	transport := http.Transport{Protocols: getProtocols(), DialContext: func(context.Context, string, string) (net.Conn, error) {
 		return newStreamConn(responses, requests), nil
 	}}
 	e.connection, err = transport.NewClientConn(context.Background(), "http", placeholderAddress)
-	return e.connection, err
+	return err
 }
 
 func (e *Extractor) stopChildLocked() {

@@ -7,9 +7,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"testing/iotest"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/index/extraction"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
 const childArgument = "serve-extraction"
@@ -22,6 +26,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+func newDocument(body string, variant extraction.Variant) Document {
+	return Document{Body: strings.NewReader(body), Size: uint64(len(body)), Variant: variant}
+}
+
 type writerFunc func([]byte) (int, error)
 
 func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
@@ -32,10 +40,10 @@ func TestChildExtractsAndIsReplacedAfterACrash(t *testing.T) {
 	variant := extraction.Variant{IsHTML: true, Charset: "windows-1252"}
 	for range 2 {
 		var text strings.Builder
-		if err := extractor.WriteText(t.Context(), &text, []byte("K\xfcn<b>digung</b>"), variant); err != nil || text.String() != "Kündigung" {
+		if err := extractor.WriteText(t.Context(), &text, newDocument("K\xfcn<b>digung</b>", variant)); err != nil || text.String() != "Kündigung" {
 			t.Fatalf("text %q and error %v, expected Kündigung", &text, err)
 		}
-		if err := extractor.WriteText(t.Context(), io.Discard, []byte("PK\x03\x04"), variant); !errors.Is(err, extraction.Damaged) {
+		if err := extractor.WriteText(t.Context(), io.Discard, newDocument("PK\x03\x04", variant)); !errors.Is(err, extraction.Damaged) {
 			t.Fatalf("error %v, expected Damaged", err)
 		}
 		killChild := writerFunc(func(data []byte) (int, error) {
@@ -43,7 +51,7 @@ func TestChildExtractsAndIsReplacedAfterACrash(t *testing.T) {
 			return len(data), nil
 		})
 		// The text exceeds the flow control window, so the child cannot have finished.
-		err := extractor.WriteText(t.Context(), killChild, []byte(strings.Repeat("word ", 1<<20)), extraction.PlainVariant)
+		err := extractor.WriteText(t.Context(), killChild, newDocument(strings.Repeat("word ", 1<<20), extraction.PlainVariant))
 		if err == nil || errors.As(err, new(extraction.SkipReason)) {
 			t.Fatalf("error %v after a crash, expected a transient one", err)
 		}
@@ -61,7 +69,45 @@ func TestChildStartsAfterItsPathIsRemoved(t *testing.T) {
 	}
 	extractor := NewExtractor([]string{link, childArgument})
 	defer extractor.Close()
-	if err := errors.Join(os.Remove(link), extractor.WriteText(t.Context(), io.Discard, []byte("<html>"), extraction.PlainVariant)); err != nil {
+	if err := errors.Join(os.Remove(link), extractor.WriteText(t.Context(), io.Discard, newDocument("<html>", extraction.PlainVariant))); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestUnreadableBodyIsATransientError(t *testing.T) {
+	extractor := NewExtractor([]string{os.Args[0], childArgument})
+	defer extractor.Close()
+	for _, candidate := range []*Extractor{extractor, nil} {
+		document := Document{Body: io.MultiReader(strings.NewReader("PK\x03\x04"), iotest.ErrReader(os.ErrNotExist)), Size: 100}
+		if err := candidate.WriteText(t.Context(), io.Discard, document); err == nil || errors.As(err, new(extraction.SkipReason)) {
+			t.Errorf("error %v after a failed read, expected a transient one", err)
+		}
+	}
+}
+
+func TestLargeBodiesEnterTheChildOneAtATime(t *testing.T) {
+	extractor := NewExtractor([]string{os.Args[0], childArgument})
+	defer extractor.Close()
+	extractor.bodies.Capacity = 1000
+	largeBody, secondResult := strings.Repeat("word ", 200), make(chan error, 1)
+	startOthers := sync.OnceValue(func() error {
+		go func() {
+			secondResult <- extractor.WriteText(t.Context(), io.Discard, newDocument(largeBody, extraction.PlainVariant))
+		}()
+		for ; extractor.bodies.GetUsage().WaiterCount == 0; time.Sleep(time.Millisecond) {
+			if len(secondResult) > 0 {
+				return errors.New("the second large body did not wait for the first")
+			}
+		}
+		small := newDocument("word", extraction.PlainVariant)
+		small.Flow = admission.NewFlow("", "other/")
+		return extractor.WriteText(t.Context(), io.Discard, small)
+	})
+	output := writerFunc(func(data []byte) (int, error) { return len(data), startOthers() })
+	if err := extractor.WriteText(t.Context(), output, newDocument(largeBody, extraction.PlainVariant)); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-secondResult; err != nil {
 		t.Fatal(err)
 	}
 }

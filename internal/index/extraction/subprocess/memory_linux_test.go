@@ -3,19 +3,20 @@ package subprocess
 import (
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/index/extraction"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 // readChildFile extracts body in a new child, and returns the child's file of that name in /proc.
 func readChildFile(t *testing.T, body, name string) string {
 	extractor := NewExtractor([]string{os.Args[0], childArgument})
 	defer extractor.Close()
-	if err := extractor.WriteText(t.Context(), io.Discard, []byte(body), extraction.PlainVariant); err != nil {
+	if err := extractor.WriteText(t.Context(), io.Discard, newDocument(body, extraction.PlainVariant)); err != nil {
 		t.Fatal(err)
 	}
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", extractor.child.Process.Pid, name))
@@ -31,11 +32,10 @@ func TestChildHasTheHighestOOMScore(t *testing.T) {
 	}
 }
 
-func TestKnownIssueExtractionExceedsTheSmallestNode(t *testing.T) {
+func TestNestedMailFitsTheSmallestNode(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the test needs 1 GiB of memory")
 	}
-	knownissue.ExpectFailure(t, "expected at most the smallest --memory-mib")
 	const minNodeKiB = 512 << 10
 	part := "\n" + strings.Repeat("some words\n", 5<<20)
 	for range 7 { // Each level with a transfer encoding needs a decoded copy.
@@ -46,5 +46,27 @@ func TestKnownIssueExtractionExceedsTheSmallestNode(t *testing.T) {
 	var peakKiB int
 	if _, err := fmt.Sscan(peakField, &peakKiB); err != nil || peakKiB > minNodeKiB {
 		t.Errorf("the child used %d KiB (parse error %v), expected at most the smallest --memory-mib, %d KiB", peakKiB, err, minNodeKiB)
+	}
+}
+
+func TestChildIsKilledBeforeTheHardMemoryLimit(t *testing.T) {
+	if getAnonymousBytes(os.Getpid()) == 0 {
+		t.Skip("the kernel does not report RssAnon")
+	}
+	extractor := NewExtractor([]string{os.Args[0], childArgument})
+	defer extractor.Close()
+	extractor.maxResidentBytes = 1
+	waitForExit := writerFunc(func(data []byte) (int, error) {
+		for extractor.connection.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		return len(data), nil
+	})
+	if err := extractor.WriteText(t.Context(), waitForExit, newDocument("word", extraction.PlainVariant)); !strings.Contains(fmt.Sprint(err), "bytes of memory") {
+		t.Fatalf("error %v, expected one that names the memory limit", err)
+	}
+	extractor.maxResidentBytes = math.MaxInt64
+	if err := extractor.WriteText(t.Context(), io.Discard, newDocument("word", extraction.PlainVariant)); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -47,11 +47,7 @@ func extractRequest(output io.Writer, request *http.Request) error {
 	if err := json.Unmarshal([]byte(request.Header.Get(variantHeader)), &variant); err != nil {
 		return err
 	}
-	body := make([]byte, max(0, request.ContentLength))
-	if _, err := io.ReadFull(request.Body, body); err != nil {
-		return err
-	}
-	return extraction.WriteText(request.Context(), output, body, variant)
+	return Document{Body: request.Body, Size: uint64(max(0, request.ContentLength)), Variant: variant}.writeText(request.Context(), output)
 }
 
 // streamConn is a connection over two streams. The embedded Conn only supplies the other methods.
