@@ -1,13 +1,35 @@
-# Extraction, index recovery and text queries are outside the memory budget
+# Extraction, snippets and the keys of the index were outside the memory budget
 
-**Found by** a model-made reading of the code. **Partly fixed.**
+**Found by** a model-made reading of the code. The figures are peak resident sizes of real processes with `--memory-mib 512`, from one run each.
 
-The extraction process used 700 to 830 MiB for one mail of 55 MiB with seven levels of nesting, whatever `--memory-mib` says. It now has the highest `oom_score_adj`, so Linux prefers it to the node.
-The node starts another, and only the scopes with that document wait. No real out-of-memory kill was tested, and a cgroup that kills its whole group still ends the node.
+## Documents
 
-Mail is [no longer copied at each level](bug-search-2-3-mail-text.md), unless the enclosed messages have a transfer encoding. The expected failure uses such a mail now.
+The node held each whole body and its whole text: 347 MiB for one HTML file of 60 MB. Snippets held up to 32 such bodies. The extraction process used 700 to 830 MiB for a mail of 55 MiB with seven encoded levels.
 
-**Open.** A limit that follows the node's memory was rejected, since nodes would give one document different statuses. Also unchanged: a scan spools up to 524,288 changes, or one for each key,
-whatever their length; loading reads a whole bindings file; and a text query needs memory in proportion to its scope. To avoid these, leave 1 GiB beside `--memory-mib` for each extraction slot, and lower `--max-index-partition-objects`.
+**Fix.** Bodies stream to the child, and their text streams into the tokenizer; the node then used 146 MiB. The child admits bodies by their bytes, has a soft heap limit, and copies less.
+The node kills it shortly before the kernel's limit, since a cgroup may kill its whole group. That was tested only with an injected limit.
 
-**Tests.** `TestChildHasTheHighestOOMScore`, and the expected failure `TestKnownIssueExtractionExceedsTheSmallestNode`.
+A limit for one document that follows `--memory-mib` was rejected: nodes would give it different statuses, and compiling PDFium alone took 364 MiB. So one document within its stated
+limits can still take more than a small node has, and then delays its own scopes.
+
+**Cost.** On a small node, a large document waits for another one, also of another tenant.
+
+**Tests.** `TestNestedMailFitsTheSmallestNode` failed before. See also `TestLargeBodiesEnterTheChildOneAtATime`, `TestChildIsKilledBeforeTheHardMemoryLimit` and `TestWaitingSnippetHoldsOnlyTheHeadOfADocument`.
+
+## Keys and recovery
+
+Bindings grew with the stored keys. After 200 copies of a folder with 4,000 long keys, the node had reached 678 MiB with an eighth of them indexed, and the index grew further after a restart.
+
+**Fix.** Bindings, content tables, loads and scans share half of the memory. Above it the largest partition is evicted, and later compares its files with a snapshot.
+The same load then peaked at 651 MiB, and the partition answered again after the deletes.
+Pausing the follower was rejected: it frees nothing, and never reaches the deletes that would help.
+Loading streams the bindings file and keeps only its own range. A scan's spool and a backfill's descriptors are bounded in bytes.
+
+**Cost.** An evicted partition refuses the searches of all its tenants. A node whose `--memory-mib` is far below its real memory may need a higher value.
+
+**Tests.** `TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted`, `TestRebuildFinishesWithoutMemoryForTwoLineages` and `TestRebuildSplitsABatchOfLargeDescriptors`.
+
+## Text queries
+
+In a unit test, a query of 64 words allocated 426 bytes for each matching object, and only the core count bounded the concurrent ones. They now share a quarter of the memory, by an estimate.
+See `TestTextQueriesShareABudgetOfMemory`.

@@ -119,8 +119,9 @@ func (s *Set) Encode(w io.Writer) error {
 	return err
 }
 
-// Decode reads exactly the bytes that Encode wrote. The Set's interval is a single version.
-func Decode(r io.Reader) (*Set, error) {
+// Decode reads exactly the bytes that Encode wrote, and keeps the bindings in keyRange. The Set's interval is a single version.
+// checkMemory receives the size so far after each block, and its error ends the call.
+func Decode(r io.Reader, keyRange keyspace.Range, checkMemory func(byteCount int64) error) (*Set, error) {
 	blocks := blockReader{source: r}
 	header, err := blocks.readBlock()
 	if err != nil {
@@ -131,7 +132,7 @@ func Decode(r io.Reader) (*Set, error) {
 		return nil, fmt.Errorf("%w: header of format version %d is invalid; expected version %d", ErrCorrupt, format, formatVersion)
 	}
 	loader := NewLoader(version)
-	var key []byte
+	var key, previousKey []byte
 	for remainingCount > 0 {
 		block, err := blocks.readBlock()
 		if err != nil {
@@ -139,10 +140,15 @@ func Decode(r io.Reader) (*Set, error) {
 		}
 		for ; len(block.GetRemaining()) > 0; remainingCount-- {
 			binding := readBinding(&block, &key)
-			if block.Err() != nil || remainingCount == 0 || binding.Key <= string(loader.lastKey) || binding.Key >= keyspace.MaxBound {
-				return nil, fmt.Errorf("%w: invalid binding after key %q", ErrCorrupt, loader.lastKey)
+			if block.Err() != nil || remainingCount == 0 || binding.Key <= string(previousKey) || binding.Key >= keyspace.MaxBound {
+				return nil, fmt.Errorf("%w: invalid binding after key %q", ErrCorrupt, previousKey)
 			}
-			loader.Add(binding)
+			if previousKey = append(previousKey[:0], key...); keyRange.Contains(binding.Key) {
+				loader.Add(binding)
+			}
+		}
+		if err := checkMemory(loader.GetMemoryBytes()); err != nil {
+			return nil, err
 		}
 	}
 	return loader.Finish(), nil

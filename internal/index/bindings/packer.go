@@ -28,6 +28,8 @@ type packer struct {
 	scratch     page
 	objectBytes uint64
 	leaves      []*node
+	// leafBytes is the memory of all leaves that have been built.
+	leafBytes int64
 }
 
 // internDirectory returns the offset of directory in the leaf that takes the next entry.
@@ -76,7 +78,7 @@ func (p *packer) finishLeaf() {
 	for index := range records {
 		leaf.slots[index] = uint8(index)
 	}
-	p.leaves = append(p.leaves, leaf)
+	p.leaves, p.leafBytes = append(p.leaves, leaf), p.leafBytes+leaf.getMemoryBytes()
 	p.scratch.data, p.scratch.records, p.objectBytes = data[:0], records[:0], 0
 }
 

@@ -70,6 +70,9 @@ func (l *Loader) Add(binding Binding) {
 	l.packer.addBinding(&binding)
 }
 
+// GetMemoryBytes returns an estimate of the memory of the added bindings.
+func (l *Loader) GetMemoryBytes() int64 { return l.packer.leafBytes }
+
 // Finish returns the Set, whose interval is the Loader's version alone. The Loader is then unusable.
 func (l *Loader) Finish() *Set {
 	leaves := l.packer.takeLeaves()

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -217,7 +218,7 @@ func TestEncodingRoundTrips(t *testing.T) {
 	for _, writeCount := range []int{0, 1, 20_000} {
 		g, encoded := encodeSample(t, writeCount)
 		source := bytes.NewReader(append(encoded, "trailer"...))
-		set, err := Decode(source)
+		set, err := decodeAll(source)
 		if err != nil || source.Len() != len("trailer") {
 			t.Fatalf("Decode returned %v and left %d bytes", err, source.Len())
 		}
@@ -233,7 +234,7 @@ func TestDecodeDetectsDamage(t *testing.T) {
 		flipped := slices.Clone(encoded)
 		flipped[offset] ^= 1
 		for _, damaged := range [][]byte{flipped, encoded[:offset]} {
-			if _, err := Decode(bytes.NewReader(damaged)); !errors.Is(err, ErrCorrupt) {
+			if _, err := decodeAll(bytes.NewReader(damaged)); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("damage at offset %d returned %v; expected ErrCorrupt", offset, err)
 			}
 		}
@@ -251,8 +252,12 @@ func FuzzDecode(f *testing.F) {
 			checksum = codec.UpdateChecksum(checksum, block)
 			encoded = binary.LittleEndian.AppendUint32(append(encoded, block...), checksum)
 		}
-		if set, err := Decode(bytes.NewReader(encoded)); err == nil && uint64(len(scanBindings(set, set.through, keyspace.FullRange))) != set.GetCount() {
+		if set, err := decodeAll(bytes.NewReader(encoded)); err == nil && uint64(len(scanBindings(set, set.through, keyspace.FullRange))) != set.GetCount() {
 			t.Fatal("the scan disagrees with GetCount")
 		}
 	})
+}
+
+func decodeAll(source io.Reader) (*Set, error) {
+	return Decode(source, keyspace.FullRange, func(int64) error { return nil })
 }

@@ -3,6 +3,7 @@ package builder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -17,8 +18,14 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 )
 
-// streamedSizeDivisor scales a streamed body in a backfillBatch, which reads only its descriptor.
-const streamedSizeDivisor = 256
+const (
+	// streamedSizeDivisor scales a streamed body in a backfillBatch, which reads only its descriptor.
+	streamedSizeDivisor = 256
+	// maxBatchDescriptorBytes bounds the metadata and chunk lists of a batch, which the sizes of its bodies do not predict.
+	maxBatchDescriptorBytes = maxBatchBytes * 3 / 2
+)
+
+var errBatchTooLarge = errors.New("the descriptors of the batch exceed maxBatchDescriptorBytes")
 
 // backfillBatch names missing documents by keys that bind them at a version.
 type backfillBatch struct {
@@ -26,6 +33,10 @@ type backfillBatch struct {
 	keys      []string
 	documents []uint32
 	sizes     []uint64
+}
+
+func (b backfillBatch) selectRange(start, end int) backfillBatch {
+	return backfillBatch{version: b.version, keys: b.keys[start:end], documents: b.documents[start:end], sizes: b.sizes[start:end]}
 }
 
 // runBackfill makes passes while documents are missing.
@@ -144,7 +155,17 @@ func (l *lineage) backfillDocuments(ctx context.Context, batch backfillBatch) er
 	if len(batch.keys) == 0 {
 		return nil
 	}
-	entries, err := l.host.config.Shards.Get(ctx, batch.version, batch.keys)
+	loadedBytes := 0
+	entries, err := l.host.config.Shards.GetMetered(ctx, batch.version, batch.keys, func(byteCount int) error {
+		if loadedBytes += byteCount; loadedBytes > maxBatchDescriptorBytes && len(batch.keys) > 1 {
+			return errBatchTooLarge
+		}
+		return nil
+	})
+	if errors.Is(err, errBatchTooLarge) {
+		middle := len(batch.keys) / 2
+		return cmp.Or(l.backfillDocuments(ctx, batch.selectRange(0, middle)), l.backfillDocuments(ctx, batch.selectRange(middle, len(batch.keys))))
+	}
 	if err != nil {
 		return fmt.Errorf("read %d descriptors at version %d: %w", len(batch.keys), batch.version, err)
 	}

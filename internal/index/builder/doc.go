@@ -15,6 +15,7 @@
 //
 // After a split, a merge or a move, handover.go keeps the old partition answering until the new
 // ones have caught up. restore.go rebuilds a past generation for a paged search whose lease has ended.
+// statelimit.go evicts partitions that do not fit in memory.
 //
 // Invariants:
 //   - A generation equals the store at every version of its interval. Package coverage decides the

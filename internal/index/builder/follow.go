@@ -61,6 +61,9 @@ func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bin
 	if !l.waitForMemoryBudget(ctx) {
 		return buffer, ctx.Err()
 	}
+	if err := l.partition.checkStateLimit(); err != nil {
+		return buffer, err
+	}
 	previous := l.getCheckpoint()
 	knownVersion := l.host.config.View.GetState().Watermarks.Version
 	// AwaitedVersion ends the poll at a commit in any range, since queries use the minimum over partitions.

@@ -77,6 +77,8 @@ type Host struct {
 	deferredSlots *tenantSlots
 	writers       writerCache
 	discardSignal lifetime.Signal
+	// evictionMutex precedes all other mutexes.
+	evictionMutex sync.Mutex
 
 	// workers, unassignedSince and retireTimes belong to the goroutine of followView.
 	workers         map[assignment]worker

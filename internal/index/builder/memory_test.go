@@ -92,3 +92,71 @@ func TestSplitsFinishAfterAStallAtTheMemoryBudget(t *testing.T) {
 		})
 	}
 }
+
+// putLongKeys adds about 0.5 MB of bindings with each commit.
+func (f *fixture) putLongKeys(commitCount int) {
+	for commitIndex := range commitCount {
+		f.commit(func(tx *quire.Tx) {
+			for index := range 500 {
+				tx.Put(fmt.Sprintf("acme/long/%d/%d%s", commitIndex, index, strings.Repeat("k", 900)), nil)
+			}
+		})
+		time.Sleep(300 * time.Millisecond)
+	}
+}
+
+func configureSmallMemory(nodeIndex int, config *node.Config) {
+	disablePlacement(nodeIndex, config)
+	config.MemoryBytes = 8 << 20
+}
+
+func TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted(t *testing.T) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: configureSmallMemory}, func(f *fixture) {
+		f.populate()
+		f.putLongKeys(16)
+		for range 2 {
+			time.Sleep(30 * time.Second)
+			if status := f.getStatus()[0]; status.State != "out_of_memory" {
+				f.t.Fatalf("the partition is %s with %d bytes, expected out_of_memory", status.State, status.MemoryBytes)
+			}
+			f.expectPendingScopes(0, "acme/")
+			f.Restart(0)
+		}
+		for commitIndex := range 16 {
+			f.commit(func(tx *quire.Tx) { tx.DeletePrefix(fmt.Sprintf("acme/long/%d/", commitIndex)) })
+		}
+		f.waitForPartitions("every partition follows", func(status quire.IndexPartitionStatus) bool {
+			return status.State == "following" && status.ObjectCount < 500
+		})
+		f.checkIndexes()
+	})
+}
+
+func TestRebuildFinishesWithoutMemoryForTwoLineages(t *testing.T) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: configureSmallMemory}, func(f *fixture) {
+		f.putLongKeys(6)
+		f.populate()
+		f.checkIndexes()
+		f.requireNoError(f.client.RebuildIndexes(f.t.Context()))
+		f.waitUntil("the partition is evicted", func() bool { return f.getStatus()[0].State == "out_of_memory" })
+		f.waitForPartitions("every partition follows", func(status quire.IndexPartitionStatus) bool { return status.State == "following" })
+		f.checkIndexes()
+	})
+}
+
+func TestRebuildSplitsABatchOfLargeDescriptors(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test commits 16 MB")
+	}
+	runClusterTest(t, testcluster.Options{ConfigureNode: disablePlacement}, func(f *fixture) {
+		const objectCount = 2000
+		metadata := quire.WithMetadata(map[string]string{"padding": strings.Repeat("x", 8000)})
+		version := f.commit(func(tx *quire.Tx) {
+			for index := range objectCount {
+				tx.Put(fmt.Sprint("acme/", index), fmt.Append(nil, "budget ", index), metadata)
+			}
+		})
+		f.requireNoError(f.client.DropIndexes(f.t.Context()))
+		f.expectBudgetCount("acme/", version, objectCount)
+	})
+}

@@ -31,6 +31,14 @@ type partition struct {
 	// publishedCounts numbers the generations of each kind.
 	publishedCounts [2]atomic.Uint64
 
+	// The host's evictionMutex guards cancelLineages and the changes of isEvicted.
+	cancelLineages context.CancelCauseFunc
+	isEvicted      atomic.Bool
+	// wasEvicted stays set after an eviction.
+	wasEvicted atomic.Bool
+	// loadingBytes is the sum of the loadingCharges.
+	loadingBytes atomic.Int64
+
 	mutex sync.Mutex
 	// current is nil while the partition loads. replacement is nil except during a rebuild.
 	current, replacement *lineage
@@ -43,30 +51,57 @@ func startPartition(host *Host, assigned assignment, predecessors []*topologypb.
 		tasks: lifetime.NewGroup(), rebuildSignal: lifetime.NewSignal(), startTime: time.Now(),
 	}
 	p.tasks.Start(func(ctx context.Context) {
-		current := p.loadBestSource(ctx, p.requestHandovers(ctx, predecessors), true)
-		if current == nil {
-			current = p.recoverLineage(ctx, copyHolders)
-		}
-		p.setLineages(current, nil)
-		if ctx.Err() != nil {
-			return
-		}
-		current.startServing()
-		current.start()
-		for ctx.Err() == nil {
-			if p.getCurrent().needsReplacement() {
-				p.replaceLineage(ctx)
-			} else {
-				p.rebuildSignal.Wait(ctx)
+		for sources := p.requestHandovers(ctx, predecessors); ; sources = nil {
+			if p.runLineages(p.beginResidence(ctx), sources, copyHolders); ctx.Err() != nil {
+				return
+			}
+			p.wasEvicted.Store(true)
+			p.closeLineages(true)
+			if summary := p.summary.Load(); summary != nil {
+				p.summary.Store(&partitionSummary{objectCount: summary.objectCount, splitKey: summary.splitKey})
+			}
+			if !lifetime.Sleep(ctx, evictionDuration) {
+				return
 			}
 		}
 	})
 	return p
 }
 
+// runLineages loads and serves the partition until ctx ends. The caller closes the lineages.
+func (p *partition) runLineages(ctx context.Context, handedOver []generationstore.Source, copyHolders []topology.NodeID) {
+	current := p.loadBestSource(ctx, handedOver, true)
+	if current == nil {
+		current = p.recoverLineage(ctx, copyHolders)
+	}
+	if p.wasEvicted.Load() && current.needsReplacement() {
+		// The memory may suffice for only one lineage.
+		current.close(false)
+		current = newLineage(p, p.getDirectory(current.directory.Location.Lineage+1))
+	}
+	p.setLineages(current, nil)
+	if ctx.Err() != nil {
+		return
+	}
+	current.startServing()
+	current.start()
+	for ctx.Err() == nil {
+		if p.getCurrent().needsReplacement() {
+			p.replaceLineage(ctx)
+		} else {
+			p.rebuildSignal.Wait(ctx)
+		}
+	}
+}
+
 func (p *partition) stop(shouldPersist bool) {
 	p.tasks.Stop()
+	p.closeLineages(shouldPersist)
+}
+
+func (p *partition) closeLineages(shouldPersist bool) {
 	current, replacement := p.getLineages()
+	defer p.setLineages(nil, nil)
 	for _, running := range []*lineage{current, replacement} {
 		if running != nil {
 			running.close(shouldPersist)

@@ -139,7 +139,7 @@ func (p *partition) openReplacement(ctx context.Context, current *lineage) *line
 }
 
 // loadGeneration fills a lineage that has not started. If manifest covers only a part of the range,
-// the lineage gets the text but no bindings.
+// or after an eviction, the lineage gets the text but no bindings.
 func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manifest, allowsPartial bool) error {
 	indexed := roaring.New()
 	for _, file := range manifest.Segments {
@@ -153,14 +153,13 @@ func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manife
 	}
 	var set *bindings.Set
 	bound := roaring.New()
-	if storedRange := topology.DecodeRange(manifest.Range); storedRange.Covers(l.keyRange) {
+	if storedRange := topology.DecodeRange(manifest.Range); storedRange.Covers(l.keyRange) && !l.partition.wasEvicted.Load() {
 		var err error
 		if set, err = l.loadBindings(ctx, manifest); err != nil {
 			return err
 		}
 		isClipped := storedRange != l.keyRange
 		if isClipped {
-			set = clipBindings(set, l.keyRange).Finish()
 			l.changeCount++
 		}
 		if bound = set.CollectDocuments(); isClipped {
@@ -169,6 +168,9 @@ func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manife
 		}
 	}
 	var encoded bytes.Buffer
+	if l.directory.HasFile(manifest.ContentTable) {
+		encoded.Grow(int(manifest.ContentTable.GetSize()))
+	}
 	err := l.directory.ReadFile(ctx, nil, manifest.ContentTable, &encoded)
 	if err != nil {
 		return err
@@ -192,11 +194,17 @@ func (l *lineage) openSegment(ctx context.Context, file *builderpb.File) (*segme
 }
 
 func (l *lineage) loadBindings(ctx context.Context, manifest *builderpb.Manifest) (*bindings.Set, error) {
-	var encoded bytes.Buffer
-	if err := l.directory.ReadFile(ctx, nil, manifest.Bindings, &encoded); err != nil {
+	if err := l.directory.ReadFile(ctx, nil, manifest.Bindings, io.Discard); err != nil {
 		return nil, err
 	}
-	set, err := bindings.Decode(&encoded)
+	file, err := l.host.config.FS.Open(l.directory.GetPath(manifest.Bindings.GetName()))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	charge := loadingCharge{partition: l.partition}
+	defer charge.release()
+	set, err := bindings.Decode(file, l.keyRange, charge.setBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -15,8 +15,12 @@ import (
 	"github.com/palisade-docs/quire/internal/index/generation"
 )
 
-// maxRestoredBodyBytes bounds the bodies that one restore tokenizes.
-const maxRestoredBodyBytes = 64 << 20
+const (
+	// maxRestoredBodyBytes bounds the bodies that one restore tokenizes.
+	maxRestoredBodyBytes = 64 << 20
+	// The bindings of one restore take at most the node's state limit divided by restoredStateDivisor.
+	restoredStateDivisor = 4
+)
 
 // generationRestorer builds a generation of a past version from the shard stores, for a later page of
 // a search. It reuses the lineage's segments, and does not modify the lineage.
@@ -82,6 +86,9 @@ func (r *generationRestorer) loadBindings(ctx context.Context) error {
 				return err
 			}
 			loader.Add(binding)
+		}
+		if maxBytes := r.lineage.host.getStateLimitBytes() / restoredStateDivisor; loader.GetMemoryBytes() > maxBytes {
+			return errcode.New(errcode.SnapshotTooOld, "the keys at version %d take over %d bytes of memory", r.result.Through, maxBytes)
 		}
 		if remaining.Start = page.NextStart; page.NextStart == "" {
 			break

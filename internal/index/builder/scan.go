@@ -3,6 +3,7 @@ package builder
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -16,23 +17,27 @@ const (
 	throttleStepBytes = 128 << 10
 	// spoolInterval is the time between two reads of the journal during a scan.
 	spoolInterval = 200 * time.Millisecond
-	// A scan moves to a newer snapshot when it has spooled more changes than maxSpooledChangeCount
-	// and than it has keys, or when its snapshot reaches maxSnapshotAge. This bounds the memory of the
+	// A scan moves to a newer snapshot when it has spooled more than maxSpoolBytes
+	// and than a quarter of its bindings, or when its snapshot reaches maxSnapshotAge. This bounds the memory of the
 	// spool and the history that the pin holds in the shard stores, however long the scan takes.
-	maxSpooledChangeCount = 1 << 19
-	maxSnapshotAge        = time.Minute
+	maxSpoolBytes  = 32 << 20
+	maxSnapshotAge = time.Minute
+	// changeOverheadBytes is the memory of a spooled change besides its key.
+	changeOverheadBytes = 64
 )
 
 // snapshotScan reads the bindings of a range from a pinned snapshot, and the journal meanwhile.
 type snapshotScan struct {
 	lineage *lineage
 	pin     *snapshotPin
+	charge  loadingCharge
 	// loader has the keys below remaining.Start at the pin's version.
 	loader    *bindings.Loader
 	remaining keyspace.Range
 	keyCount  int
 	// spool has the changes of the whole range from the pin's version through spoolThrough.
 	spool        []bindings.Change
+	spoolBytes   int64
 	spoolThrough uint64
 	spooledAt    time.Time
 }
@@ -47,8 +52,9 @@ func (l *lineage) scanSnapshot(ctx context.Context) error {
 	}
 	scan := snapshotScan{
 		lineage: l, pin: newSnapshotPin(l), loader: bindings.NewLoader(version), remaining: l.keyRange,
-		spoolThrough: version, spooledAt: time.Now(),
+		spoolThrough: version, spooledAt: time.Now(), charge: loadingCharge{partition: l.partition},
 	}
+	defer scan.charge.release()
 	defer scan.pin.remove(ctx)
 	if err := scan.pin.moveTo(ctx, version); err != nil {
 		return err
@@ -59,6 +65,7 @@ func (l *lineage) scanSnapshot(ctx context.Context) error {
 		}
 	}
 	set := scan.applySpool(scan.spool)
+	scan.charge.release()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.progress.isScanning, l.progress.finalRound = false, l.tracker.GetNewestCheckpoint().Round+1
@@ -81,6 +88,9 @@ func (l *lineage) beginScan() {
 }
 
 func (s *snapshotScan) readPage(ctx context.Context) error {
+	if err := s.charge.setBytes(s.loader.GetMemoryBytes() + s.spoolBytes); err != nil {
+		return err
+	}
 	page, err := s.lineage.host.config.Shards.List(ctx, s.pin.version, shard.ListOptions{Range: s.remaining, MaxBytes: scanPageBytes})
 	if err != nil {
 		return err
@@ -143,14 +153,20 @@ func (s *snapshotScan) spoolJournal(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		previousCount := len(s.spool)
 		if s.spool, err = s.lineage.bindCommits(s.spool, page.Commits); err != nil {
 			return err
+		}
+		for index := previousCount; index < len(s.spool); index++ {
+			// A key may share its memory with the descriptors of the whole page.
+			s.spool[index].Key = strings.Clone(s.spool[index].Key)
+			s.spoolBytes += int64(len(s.spool[index].Key)) + changeOverheadBytes
 		}
 		s.spoolThrough = page.Through
 		if err := s.pin.renewIfDue(ctx); err != nil {
 			return err
 		}
-		if len(s.spool) > max(maxSpooledChangeCount, s.keyCount) || time.Since(s.pin.movedAt) >= maxSnapshotAge {
+		if s.spoolBytes > max(maxSpoolBytes, s.loader.GetMemoryBytes()/4) || time.Since(s.pin.movedAt) >= maxSnapshotAge {
 			if err := s.advanceSnapshot(ctx); err != nil {
 				return err
 			}
@@ -163,7 +179,7 @@ func (s *snapshotScan) spoolJournal(ctx context.Context) error {
 // advanceSnapshot folds the spool into the keys that have been read, and continues at its version.
 func (s *snapshotScan) advanceSnapshot(ctx context.Context) error {
 	changes := slices.DeleteFunc(s.spool, func(change bindings.Change) bool { return change.Key >= s.remaining.Start })
-	s.loader, s.spool = clipBindings(s.applySpool(changes), s.lineage.keyRange), nil
+	s.loader, s.spool, s.spoolBytes = clipBindings(s.applySpool(changes), s.lineage.keyRange), nil, 0
 	return s.pin.moveTo(ctx, s.spoolThrough)
 }
 

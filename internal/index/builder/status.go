@@ -18,6 +18,7 @@ const (
 	stateLoading     = "loading"
 	stateComparing   = "comparing"
 	stateRebuilding  = "rebuilding"
+	stateOutOfMemory = "out_of_memory"
 	stateUnreachable = "unreachable"
 )
 
@@ -71,6 +72,11 @@ func (h *Host) handleGetStatus(context.Context, *quirev1.GetIndexStatusRequest) 
 func (p *partition) getStatus() *quirev1.IndexPartitionStatus {
 	status := &quirev1.IndexPartitionStatus{Id: p.id, State: stateLoading}
 	current, replacement := p.getLineages()
+	// The state lasts through the attempts to load the keys again.
+	if p.wasEvicted.Load() && (current == nil || current.getCheckpoint().Bindings == nil) {
+		status.State = stateOutOfMemory
+		return status
+	}
 	if current == nil {
 		return status
 	}

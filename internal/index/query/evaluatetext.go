@@ -30,6 +30,15 @@ type textMatches struct {
 func (s *server) evaluateText(
 	ctx context.Context, view *bindings.View, workerCount int, g *generation.Generation, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
 ) error {
+	parsed, err := textquery.Parse(request.Text)
+	if err != nil {
+		return err
+	}
+	ticket, err := s.matchBytes.WaitForAdmission(ctx, getRequestFlow(request), min(parsed.EstimateMemoryBytes(view.GetTotals().Count+1), s.matchBytes.Capacity/2))
+	if err != nil {
+		return err
+	}
+	defer s.matchBytes.Release(ticket)
 	key := matchKey{set: weak.Make(g.Bindings), keyRange: topology.DecodeRange(request.Range), version: response.Version, text: request.Text}
 	// The first step of every search reads the segments, so that a repeated search detects their damage.
 	var found *textMatches
@@ -37,8 +46,7 @@ func (s *server) evaluateText(
 		found = s.matches.getMatches(key)
 	}
 	if found == nil {
-		var err error
-		if found, err = findMatches(ctx, view, workerCount, g.Segments, request.Text); err != nil {
+		if found, err = findMatches(ctx, view, workerCount, g.Segments, parsed); err != nil {
 			return err
 		}
 	}
@@ -49,13 +57,9 @@ func (s *server) evaluateText(
 	return found.rankMatches(ctx, workerCount, request, response)
 }
 
-func findMatches(ctx context.Context, view *bindings.View, workerCount int, segments []*segment.Segment, text string) (*textMatches, error) {
-	parsed, err := textquery.Parse(text)
-	if err != nil {
-		return nil, err
-	}
+func findMatches(ctx context.Context, view *bindings.View, workerCount int, segments []*segment.Segment, parsed *textquery.Query) (*textMatches, error) {
 	found := &textMatches{views: view.Split(workerCount), matches: make([]*textquery.Matches, workerCount), names: make([]nameMatches, workerCount)}
-	err = runInParallel(len(found.views), workerCount, func(index int) (err error) {
+	err := runInParallel(len(found.views), workerCount, func(index int) (err error) {
 		documents := found.views[index].GetDocuments()
 		found.matches[index], err = parsed.Evaluate(ctx, segments, textquery.Scope{Documents: documents.Documents, ExtraCounts: documents.ExtraCounts})
 		if err == nil {

@@ -279,3 +279,19 @@ func TestEvaluationsAreBounded(t *testing.T) {
 		}
 	})
 }
+
+func TestTextQueriesShareABudgetOfMemory(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture) {
+		s := newServer(nil, f.partitions[0].catalog)
+		s.matchBytes.Capacity = 100
+		request := &querypb.PartitionRequest{PartitionId: 1, Range: topology.EncodeRange(keyspace.NewPrefixRange("a/")), Text: "word", Limit: 1}
+		ticket, _ := s.matchBytes.TryAdmit(getRequestFlow(request), s.matchBytes.Capacity/2)
+		if _, err := s.handleRequest(t.Context(), request); !errcode.Has(err, errcode.Overloaded) {
+			t.Fatalf("a query beside another large one returned %v; expected overloaded", err)
+		}
+		s.matchBytes.Release(ticket)
+		if _, err := s.handleRequest(t.Context(), request); err != nil {
+			t.Fatalf("a query above the budget returned %v; expected it to run alone", err)
+		}
+	})
+}

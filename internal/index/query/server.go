@@ -10,12 +10,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/segment"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -28,13 +30,17 @@ const (
 	queueTimeout      = time.Second
 	evaluationTimeout = 3 * time.Second
 	restoreTimeout    = 5 * time.Second
+	// Text queries share the memory divided by matchMemoryDivisor. Those that need over half of it run one at a time.
+	matchMemoryDivisor = 4
 )
 
 var partitionMethod = transport.NewMethod[querypb.PartitionRequest, querypb.PartitionResponse]("query.Partition", transport.LaneRead)
 
 type server struct {
-	catalog           *generation.Catalog
-	pending, workers  *admission.Queue
+	catalog          *generation.Catalog
+	pending, workers *admission.Queue
+	// matchBytes bounds the memory of the running text queries.
+	matchBytes        *admission.Queue
 	evaluationSeconds *prometheus.HistogramVec
 	matches           matchCache
 	// These bound the workers of one evaluation.
@@ -48,8 +54,10 @@ func Serve(env environment.Environment, catalog *generation.Catalog) {
 }
 
 func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *server {
+	matchBytes := &admission.Queue{Name: "search bytes", Capacity: heapsize.GetMemoryLimit() / matchMemoryDivisor, MaxDelay: queueTimeout}
+	admissionmetrics.RegisterQueues(registerer, matchBytes)
 	return &server{
-		catalog: catalog,
+		catalog: catalog, matchBytes: matchBytes,
 		pending: newSlotQueue(registerer, "pending searches", maxPendingRequests, 0), workers: newSlotQueue(registerer, "search workers", getWorkerCount(), queueTimeout),
 		minKeysPerWorker: defaultMinKeysPerWorker, maxWorkersPerEvaluation: min(maxWorkersPerEvaluation, getWorkerCount()/2),
 		evaluationSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{

@@ -76,3 +76,9 @@ func (n *node) matchClauses(hasClause func(*clause) bool) bool {
 	}
 	return hasClause(n.clause)
 }
+
+// EstimateMemoryBytes returns the memory of evaluating and ranking q if all of objectCount objects match.
+func (q *Query) EstimateMemoryBytes(objectCount uint64) int64 {
+	const bytesPerMatch, bytesPerClauseHit = 64, 3
+	return int64(objectCount) * int64(bytesPerMatch+bytesPerClauseHit*len(q.scoringClauses))
+}

@@ -1,0 +1,93 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// Bindings and content tables are in memory, and grow with the keys that clients store. While those of a node exceed
+// their limit, its largest partition is evicted: it frees its memory and answers nothing. Later it compares its files
+// with a snapshot, and not with the journal, so that it returns once enough keys are deleted.
+
+const (
+	// The limit is the node's memory divided by stateMemoryDivisor, or minStateLimitBytes.
+	stateMemoryDivisor = 2
+	minStateLimitBytes = 4 << 20
+	evictionDuration   = 20 * time.Second
+)
+
+var errEvicted = errors.New("the partition was evicted from memory")
+
+func (h *Host) getStateLimitBytes() int64 {
+	return max(minStateLimitBytes, h.config.GetMemoryBytes()/stateMemoryDivisor)
+}
+
+// getStateBytes returns the bytes that count toward the limit. It returns 0 if l is nil.
+func (l *lineage) getStateBytes() int64 {
+	if l == nil {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getStateBytesLocked(l.tracker.GetNewestCheckpoint().Bindings)
+}
+
+// enforceStateLimit evicts the largest partition if the limit is exceeded.
+func (h *Host) enforceStateLimit() {
+	h.evictionMutex.Lock()
+	defer h.evictionMutex.Unlock()
+	var largest *partition
+	var totalBytes, largestBytes int64
+	for _, running := range h.listPartitions() {
+		if running.isEvicted.Load() {
+			continue
+		}
+		current, replacement := running.getLineages()
+		byteCount := current.getStateBytes() + replacement.getStateBytes() + running.loadingBytes.Load()
+		if totalBytes += byteCount; byteCount > largestBytes {
+			largest, largestBytes = running, byteCount
+		}
+	}
+	if limitBytes := h.getStateLimitBytes(); totalBytes > limitBytes {
+		largest.logger.Warn("the node's indexes exceed half of its memory, so this partition stops answering; add memory or nodes, or delete objects",
+			"partition_bytes", largestBytes, "total_bytes", totalBytes, "limit_bytes", limitBytes)
+		largest.isEvicted.Store(true)
+		largest.cancelLineages(errEvicted)
+	}
+}
+
+// beginResidence returns a context that ends with errEvicted at the partition's next eviction.
+func (p *partition) beginResidence(parent context.Context) (ctx context.Context) {
+	p.host.evictionMutex.Lock()
+	defer p.host.evictionMutex.Unlock()
+	ctx, p.cancelLineages = context.WithCancelCause(parent)
+	p.isEvicted.Store(false)
+	return ctx
+}
+
+// loadingCharge counts the memory of bindings that no lineage has yet. Its owner calls release.
+type loadingCharge struct {
+	partition *partition
+	byteCount int64
+}
+
+// setBytes returns errEvicted if the partition must free its memory.
+func (c *loadingCharge) setBytes(byteCount int64) error {
+	c.partition.loadingBytes.Add(byteCount - c.byteCount)
+	c.byteCount = byteCount
+	return c.partition.checkStateLimit()
+}
+
+func (c *loadingCharge) release() {
+	c.partition.loadingBytes.Add(-c.byteCount)
+	c.byteCount = 0
+}
+
+// checkStateLimit precedes each growth. It returns errEvicted if the partition must free its memory.
+func (p *partition) checkStateLimit() error {
+	if p.host.enforceStateLimit(); p.isEvicted.Load() {
+		return errEvicted
+	}
+	return nil
+}
