@@ -32,7 +32,7 @@ const (
 )
 
 var (
-	beginWritesMethod = transport.NewMethod[gatewaypb.BeginWritesRequest, gatewaypb.BeginWritesResponse]("gateway.BeginWrites", transport.LaneBundle)
+	beginWritesMethod = transport.NewMethod[gatewaypb.BeginWritesRequest, gatewaypb.BeginWritesResponse]("gateway.BeginWrites", transport.LaneBundle).AsLongPoll()
 	endCommitMethod   = transport.NewMethod[gatewaypb.EndCommitRequest, gatewaypb.EndCommitResponse]("gateway.EndCommit", transport.LaneBundle)
 )
 

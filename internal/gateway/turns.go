@@ -32,8 +32,8 @@ const (
 
 // A node forwards these to the home of their folder, which serves them whether or not it agrees.
 var (
-	readAtHomeMethod = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse]("gateway.ReadAtHome", transport.LaneRead)
-	takeTurnMethod   = transport.NewMethod[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse]("gateway.TakeTurn", transport.LaneRead)
+	readAtHomeMethod = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse]("gateway.ReadAtHome", transport.LaneRead).AsLongPoll()
+	takeTurnMethod   = transport.NewMethod[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse]("gateway.TakeTurn", transport.LaneRead).AsLongPoll()
 )
 
 // findHome returns the replica that holds the turns of folder, or this node if none is reachable.
@@ -193,7 +193,11 @@ func (g *Gateway) takeTurnAtHome(ctx context.Context, request *quirev1.TakeTurnR
 		return nil, err
 	}
 	state, snapshot, err := g.waitForTurn(ctx, request.Name, ticket, 0, maxTurnWait)
-	if err == nil && state == turn.StateWaiting {
+	if err == nil && state == turn.StateEnded {
+		// The table is full, so the transaction runs without a turn.
+		ticket = turn.NewLockTicket(g.config.NodeID)
+		snapshot, err = g.ChooseSnapshot(ctx, 0)
+	} else if err == nil && state == turn.StateWaiting {
 		err = errcode.New(errcode.Overloaded, "no turn on %q within %v: more transactions arrive than can commit one after another", request.Name, maxTurnWait)
 	}
 	if err != nil {

@@ -202,6 +202,20 @@ func (p *partition) removeWaiters(q *queue, isRemoved func(*turn) bool) {
 	})
 }
 
+// evictWaiter ends the last waiter of the longest queue, unless that has fewer than minWaiterCount.
+func (p *partition) evictWaiter(minWaiterCount int) (isEvicted bool) {
+	var last *turn
+	for _, q := range p.queues {
+		if len(q.waiters) >= minWaiterCount {
+			last, minWaiterCount = q.waiters[len(q.waiters)-1], len(q.waiters)+1
+		}
+	}
+	if last != nil {
+		p.endTurn(last, 0)
+	}
+	return last != nil
+}
+
 // advanceQueue grants the next turn if it can, and removes a queue that has become empty.
 func (p *partition) advanceQueue(q *queue) {
 	for q.holder == nil && q.activeWriteCount == 0 && len(q.waiters) > 0 {

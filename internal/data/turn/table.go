@@ -74,7 +74,8 @@ type Request struct {
 	OnEnd func()
 }
 
-// RequestTurn queues a turn. The ticket is 0 if the folder is shared. position is 0 for a turn that is
+// RequestTurn queues a turn. The ticket is 0 if the folder is shared, or if other queues, none of them longer,
+// fill its partition; the transaction then runs without a turn. position is 0 for a turn that is
 // granted at once, and 1 for the first waiter. The error is Overloaded.
 func (t *Table) RequestTurn(request Request) (ticket Ticket, position int, err error) {
 	nameHash := computeStableHash(request.Name)
@@ -88,7 +89,16 @@ func (t *Table) RequestTurn(request Request) (ticket Ticket, position int, err e
 		return 0, 0, nil
 	}
 	if len(p.turns) >= maxEntryCount {
-		return 0, 0, errcode.New(errcode.Overloaded, "no turn on %q: at least %d transactions have or wait for a turn at its node", request.Name, maxEntryCount)
+		waiterCount := 0
+		if q := p.queues[request.Name]; q != nil {
+			waiterCount = len(q.waiters)
+		}
+		if waiterCount >= maxEntryCount/2 {
+			return 0, 0, errcode.New(errcode.Overloaded, "no turn on %q: its queue is full, with %d waiting transactions", request.Name, waiterCount)
+		}
+		if !p.evictWaiter(waiterCount + 2) {
+			return 0, 0, nil
+		}
 	}
 	q := p.openQueue(request.Name, nameHash)
 	if own.queue = q; q.holder == nil && q.activeWriteCount == 0 {

@@ -297,3 +297,28 @@ func TestShortQueueAtASlowHomeRefusesNoWaiter(t *testing.T) {
 		}
 	})
 }
+
+func TestFullPartitionRefusesOnlyItsLongQueue(t *testing.T) {
+	runWithTable(t, func(f *fixture) {
+		for range maxEntryCount {
+			f.requestTurn(Request{})
+		}
+		if _, _, err := f.RequestTurn(Request{Name: folder, Hold: time.Second}); !errcode.Has(err, errcode.Overloaded) {
+			f.Errorf("RequestTurn on the full queue returned %v, expected overloaded", err)
+		}
+		partitionIndex, requestCount := computeStableHash(folder)%partitionCount, 0
+		for index := 0; requestCount <= maxEntryCount; index++ {
+			if name := fmt.Sprint(index, "/"); computeStableHash(name)%partitionCount == partitionIndex {
+				requestCount++
+				if ticket := f.requestTurn(Request{Name: name}); ticket == 0 && requestCount < maxEntryCount-1 {
+					f.Fatalf("idle folder number %d got no turn", requestCount)
+				}
+			}
+		}
+		p := f.lockPartition(partitionIndex)
+		defer p.mutex.Unlock()
+		if len(p.turns) != maxEntryCount {
+			f.Errorf("the partition has %d turns, expected %d", len(p.turns), maxEntryCount)
+		}
+	})
+}

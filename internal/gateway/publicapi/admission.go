@@ -104,6 +104,9 @@ func (s *Server) admitFramedCall(ctx context.Context, methodName string, payload
 	return s.endpoints[methodName].admitCall(ctx, s.memory, payloadBytes)
 }
 
+// GetOwner returns the name of the call's principal.
+func (c *admittedCall) GetOwner() string { return getPrincipalName(c) }
+
 // AdmitDecoding reserves the memory of the messages in a binary request.
 func (c *admittedCall) AdmitDecoding(payload []byte) error {
 	return c.reserveDecodedBytes(c.endpoint.shape.estimateDecodedBytes(payload, c.getMaxDecodedBytes()))

@@ -24,7 +24,7 @@ var (
 	FinishUpload    = transport.NewMethod[quirev1.FinishUploadRequest, quirev1.FinishUploadResponse](storeService+"FinishUpload", transport.LaneRead)
 	RenewUpload     = transport.NewMethod[quirev1.RenewUploadRequest, quirev1.RenewUploadResponse](storeService+"RenewUpload", transport.LaneCommit)
 	Commit          = transport.NewMethod[quirev1.CommitRequest, quirev1.CommitResponse](storeService+"Commit", transport.LaneCommit)
-	TakeTurn        = transport.NewMethod[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse](storeService+"TakeTurn", transport.LaneRead)
+	TakeTurn        = transport.NewMethod[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse](storeService+"TakeTurn", transport.LaneRead).AsLongPoll()
 	EndTurn         = transport.NewMethod[quirev1.EndTurnRequest, quirev1.EndTurnResponse](storeService+"EndTurn", transport.LaneRead)
 	ConfirmSnapshot = transport.NewMethod[quirev1.ConfirmSnapshotRequest, quirev1.ConfirmSnapshotResponse](storeService+"ConfirmSnapshot", transport.LaneRead)
 	GetOutcome      = transport.NewMethod[quirev1.GetOutcomeRequest, quirev1.GetOutcomeResponse](storeService+"GetOutcome", transport.LaneCommit)

@@ -31,7 +31,17 @@ type AdmittedCall interface {
 	// encoded. An error fails the call.
 	AdmitDecoding(payload []byte) error
 	AdmitResponse(byteCount int) error
+	// GetOwner names the caller, whose calls get only a share of each lane's handlers.
+	GetOwner() string
 	Release()
+}
+
+// getCallOwner returns "" for a call without admission.
+func getCallOwner(ctx context.Context) string {
+	if admitted, ok := ctx.(AdmittedCall); ok {
+		return admitted.GetOwner()
+	}
+	return ""
 }
 
 // SetAdmission puts remote calls and one-way requests behind admit. It must be called
@@ -112,7 +122,7 @@ func (c *serverConnection) dispatchAdmittedOneWay(admitted AdmittedCall, cancel 
 	}
 	if handler.isInOrder {
 		run()
-	} else if c.workers.submit(task{requestBytes: len(payload), run: run}) != nil {
+	} else if c.workers.submit(task{owner: admitted.GetOwner(), requestBytes: len(payload), run: run}) != nil {
 		finish()
 	}
 }

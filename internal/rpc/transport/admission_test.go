@@ -21,6 +21,7 @@ type countedCall struct {
 }
 
 func (countedCall) AdmitDecoding([]byte) error { return nil }
+func (countedCall) GetOwner() string           { return "" }
 func (countedCall) AdmitResponse(int) error    { return nil }
 func (c countedCall) Release()                 { c.count.Add(-1) }
 

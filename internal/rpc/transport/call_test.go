@@ -291,3 +291,18 @@ func TestHandlerPanicTerminatesTheProcess(t *testing.T) {
 		t.Fatalf("child process exited with %v and output %q, expected a panic", err, output)
 	}
 }
+
+func TestOwnerLeavesHandlersToOtherOwners(t *testing.T) {
+	workers, resume := workerPool{maxHandlerCount: 90}, make(chan struct{})
+	for index, expectedCount := range []int{80, 9, 1} {
+		blocked := task{owner: []string{"acme", "beta", "gamma"}[index], run: func() { <-resume }}
+		for range expectedCount {
+			requireNoError(t, workers.submit(blocked))
+		}
+		requireError(t, workers.submit(blocked), errcode.Overloaded)
+	}
+	close(resume)
+	if workers.close(); len(workers.countByOwner) > 0 {
+		t.Errorf("countByOwner is %v after all tasks have ended", workers.countByOwner)
+	}
+}

@@ -15,7 +15,7 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) AsLongPoll()
 // startLongPoll runs a call of a long-polling method, or returns Overloaded.
 func (c *serverConnection) startLongPoll(ctx context.Context, handler *registration, callID uint64, payload []byte) error {
 	c.longPollCount.Add(1)
-	err := c.server.longPolls.submit(task{requestBytes: len(payload), run: func() {
+	err := c.server.longPolls.submit(task{owner: getCallOwner(ctx), requestBytes: len(payload), run: func() {
 		defer c.longPollCount.Add(-1)
 		c.runCall(ctx, handler, callID, payload)
 	}})

@@ -64,4 +64,6 @@ func (*peerCall) AdmitDecoding([]byte) error { return nil }
 
 func (*peerCall) AdmitResponse(int) error { return nil }
 
+func (*peerCall) GetOwner() string { return "" }
+
 func (c *peerCall) Release() { c.budget.Release(c.ticket) }

@@ -186,7 +186,7 @@ func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.Canc
 	case handler.isInOrder:
 		c.runCall(ctx, handler, callID, payload)
 	default:
-		err = c.workers.submit(task{requestBytes: len(payload), run: func() { c.runCall(ctx, handler, callID, payload) }})
+		err = c.workers.submit(task{owner: getCallOwner(ctx), requestBytes: len(payload), run: func() { c.runCall(ctx, handler, callID, payload) }})
 	}
 	if err != nil {
 		c.removeCall(callID)

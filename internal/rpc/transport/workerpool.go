@@ -14,6 +14,8 @@ const (
 	// total maxRequestBytesPerLane.
 	maxHandlersPerLane     = 32768
 	maxRequestBytesPerLane = 1 << 30
+	// An owner gets at most ownerShareFactor times the handlers that are still free, so 8/9 if it is alone.
+	ownerShareFactor = 8
 	// A worker that stays idle for a whole workerTrimInterval exits.
 	workerTrimInterval = 10 * time.Second
 )
@@ -21,6 +23,8 @@ const (
 type task struct {
 	run          func()
 	requestBytes int
+	// owner is empty for a trusted caller.
+	owner string
 }
 
 // workerPool runs the handlers of one lane on reused goroutines, whose stacks are already grown.
@@ -33,6 +37,7 @@ type workerPool struct {
 	mutex        sync.Mutex
 	runningCount int
 	runningBytes int
+	countByOwner map[string]int
 	// idleWorkers is a stack, so the most recently used worker runs next and the others can exit.
 	idleWorkers []chan task
 	// minIdleCount is the lowest len(idleWorkers) since the last trim.
@@ -43,12 +48,11 @@ type workerPool struct {
 
 func (p *workerPool) submit(submitted task) error {
 	p.mutex.Lock()
-	if err := p.checkAdmissionLocked(); err != nil {
+	if err := p.checkAdmissionLocked(submitted.owner); err != nil {
 		p.mutex.Unlock()
 		return err
 	}
-	p.runningCount++
-	p.runningBytes += submitted.requestBytes
+	p.countTaskLocked(submitted, 1)
 	last := len(p.idleWorkers) - 1
 	if last < 0 {
 		p.goroutines.Add(1)
@@ -64,24 +68,40 @@ func (p *workerPool) submit(submitted task) error {
 	return nil
 }
 
-func (p *workerPool) checkAdmissionLocked() error {
+func (p *workerPool) checkAdmissionLocked(owner string) error {
 	if p.isClosed {
 		return errServerClosed
 	}
 	if limit := cmp.Or(p.maxHandlerCount, maxHandlersPerLane); p.runningCount >= limit || p.runningBytes >= maxRequestBytesPerLane {
 		return errcode.New(errcode.Overloaded, "the lane is running %d handlers with %d request bytes; the limits are %d and %d",
 			p.runningCount, p.runningBytes, limit, maxRequestBytesPerLane)
+	} else if ownCount := p.countByOwner[owner]; ownCount >= ownerShareFactor*(limit-p.runningCount) {
+		return errcode.New(errcode.Overloaded, "the caller has %d calls in progress, which is its share of the lane's %d handlers", ownCount, limit)
 	}
 	return nil
+}
+
+// countTaskLocked takes a delta of 1 for a task that starts, and -1 for one that has ended.
+func (p *workerPool) countTaskLocked(counted task, delta int) {
+	p.runningCount += delta
+	p.runningBytes += delta * counted.requestBytes
+	if counted.owner == "" {
+		return
+	}
+	if p.countByOwner == nil {
+		p.countByOwner = map[string]int{}
+	}
+	if p.countByOwner[counted.owner] += delta; p.countByOwner[counted.owner] == 0 {
+		delete(p.countByOwner, counted.owner)
+	}
 }
 
 func (p *workerPool) runWorker(current task) {
 	defer p.goroutines.Done()
 	tasks := make(chan task, 1)
 	for current.run != nil {
-		requestBytes := current.requestBytes
 		current.run()
-		if !p.finishTask(requestBytes, tasks) {
+		if !p.finishTask(current, tasks) {
 			return
 		}
 		current = <-tasks
@@ -89,11 +109,10 @@ func (p *workerPool) runWorker(current task) {
 }
 
 // finishTask makes worker idle. It returns false if the worker must exit instead.
-func (p *workerPool) finishTask(requestBytes int, worker chan task) bool {
+func (p *workerPool) finishTask(finished task, worker chan task) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.runningCount--
-	p.runningBytes -= requestBytes
+	p.countTaskLocked(finished, -1)
 	if p.isClosed {
 		return false
 	}

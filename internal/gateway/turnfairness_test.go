@@ -1,0 +1,91 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+func (f *fixture) createTenantSecret(prefix string) string {
+	token, err := f.client.CreateToken(f.Context(), quire.TokenOptions{Prefix: prefix})
+	if err != nil {
+		f.Fatal(err)
+	}
+	return token.Secret
+}
+
+// runWithTurnWaiters runs test as the tenant "beta/", while callCount calls of TakeTurn wait on folderCount folders of "acme/".
+func runWithTurnWaiters(t *testing.T, callCount, folderCount int, test func(ctx context.Context, f *fixture, neighbor *quire.Client)) {
+	options := testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = 8 << 30 }}
+	runWithOptions(t, options, func(f *fixture) {
+		config := f.cluster.GetClientConfig()
+		config.Token = f.createTenantSecret("beta/")
+		neighbor, err := quire.Connect(f.Context(), config)
+		if err != nil {
+			f.Fatal(err)
+		}
+		defer neighbor.Close()
+		const callsPerConnection = 1000
+		header := http.Header{"Authorization": {"Bearer " + f.createTenantSecret("acme/")}}
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for range callCount / callsPerConnection {
+			pool := transport.NewPool(transport.PoolConfig{Dial: config.Dial, Path: transport.ClientPath, Header: header})
+			defer pool.Close()
+			peer := pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(0)})
+			for index := range callsPerConnection {
+				calls.Go(func() {
+					_, _ = api.TakeTurn.Call(f.Context(), peer, &quirev1.TakeTurnRequest{Name: fmt.Sprintf("acme/%d/", index%folderCount), HoldMs: 2000})
+				})
+			}
+		}
+		time.Sleep(10 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(f.Context(), 500*time.Millisecond)
+		defer cancel()
+		test(ctx, f, neighbor)
+	})
+}
+
+func TestTurnWaitersFailNoTransactionOfAnotherTenant(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector needs too much memory for 10,000 goroutines")
+	}
+	runWithTurnWaiters(t, 5000, 1, func(ctx context.Context, f *fixture, neighbor *quire.Client) {
+		var transactions sync.WaitGroup
+		for index := range 256 {
+			transactions.Go(func() {
+				prefix := fmt.Sprintf("beta/%d/", index)
+				_, err := neighbor.Transact(ctx, func(tx *quire.Tx) error {
+					_, err := tx.List(ctx, prefix)
+					tx.Put(prefix+"manifest", nil)
+					return err
+				})
+				if err != nil {
+					f.Errorf("Transact on the idle prefix %q failed: %v", prefix, err)
+				}
+			})
+		}
+		transactions.Wait()
+	})
+}
+
+func TestTurnWaitersLeaveReadHandlersToAnotherTenant(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector needs too much memory for 68,000 goroutines")
+	}
+	runWithTurnWaiters(t, 34_000, 90, func(ctx context.Context, f *fixture, neighbor *quire.Client) {
+		if _, err := neighbor.List(ctx, "beta/"); err != nil {
+			f.Errorf("the read of another tenant failed: %v", err)
+		}
+	})
+}
