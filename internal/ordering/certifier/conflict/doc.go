@@ -8,7 +8,7 @@
 //     walks, copies or rehashes the whole history.
 //   - A key takes a bounded number of bytes besides those that it shares with no other key.
 //   - A write enters the ordered tree at most once, and a check moves a bounded number of writes
-//     there for each folder that it names.
+//     there for each range or group of keys.
 //
 // A hash table of folders answers nearly every check, and a write only appends its names to a log.
 // The ordered tree is filled on demand. Inserting every key into it takes several cache misses per

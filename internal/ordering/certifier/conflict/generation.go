@@ -95,10 +95,10 @@ func (g *generation) markStale(parent, child *folder, id folderID) {
 
 // scanChunks offers each pending name of f that is newer than snapshot to visit, or else moves it to
 // the tree. Scanning a name costs far less than indexing it, but is repeated by every check.
-func (g *generation) scanChunks(f *folder, path []byte, snapshot uint32, visit func(name []byte)) {
+func (g *generation) scanChunks(f *folder, path []byte, snapshot uint32, mayIndex bool, visit func(name []byte)) {
 	scannedCount := 0
 	for c := loadChunk(&g.chunks, f.newestChunk); c.version > snapshot; c = loadChunk(&g.chunks, c.previous) {
-		if scannedCount += c.nameCount; scannedCount > g.limits.scanCount {
+		if scannedCount += c.nameCount; mayIndex && scannedCount > g.limits.scanCount {
 			g.indexChunks(f, path, snapshot)
 			return
 		}
@@ -140,6 +140,20 @@ func (g *generation) indexStaleChildren(f *folder, path []byte) {
 	}
 }
 
+// hasStaleChildInRange reports whether a stale child of f was written after snapshot, and lies wholly in [start, end).
+func (g *generation) hasStaleChildInRange(f *folder, start, end []byte, snapshot uint32) bool {
+	for id, previous := f.firstStaleChild, folderID(0); id != previous; {
+		child := g.folders.getFolder(id)
+		if child.subtreeVersion > snapshot {
+			if path := g.folders.getPath(child); bytes.Compare(start, path) <= 0 && bytes.Compare(path, end) < 0 && !bytes.HasPrefix(end, path) {
+				return true
+			}
+		}
+		id, previous = child.nextStale, id
+	}
+	return false
+}
+
 // countCleanKeys returns how many leading keys, which are all in folder, were not written
 // after snapshot.
 func (g *generation) countCleanKeys(folder hashedPath, keys [][]byte, snapshot uint32) int {
@@ -148,7 +162,7 @@ func (g *generation) countCleanKeys(folder hashedPath, keys [][]byte, snapshot u
 	if f == nil || f.directVersion <= snapshot {
 		return len(keys)
 	}
-	g.scanChunks(f, path, snapshot, func(name []byte) { keys = keys[:countKeysBefore(keys, len(path), name)] })
+	g.scanChunks(f, path, snapshot, true, func(name []byte) { keys = keys[:countKeysBefore(keys, len(path), name)] })
 	folderNode := g.tree.findNewerNode(g.tree.getRoot(), path, snapshot)
 	for index := 0; folderNode != nil && index < len(keys); index++ {
 		if n := g.tree.findNewerNode(folderNode, keys[index][len(path):], snapshot); n != nil && n.keyVersion > snapshot {
@@ -172,18 +186,19 @@ func countKeysBefore(keys [][]byte, pathLength int, name []byte) int {
 //
 // A folder that is a prefix of neither bound lies wholly inside or wholly outside the range. So only
 // the prefixes of the bounds need their direct writes and their child folders examined.
-func (g *generation) isRangeWritten(folder hashedPath, start, end []byte, snapshot uint32) bool {
+// The names and folders that it moves to the tree are subtracted from indexBudget.
+func (g *generation) isRangeWritten(folder hashedPath, start, end []byte, snapshot uint32, indexBudget *int) bool {
 	path := folder.path
 	if g.folders.findNewerFolder(folder, snapshot) == nil {
 		return false
 	}
-	if g.scanFolders(start, len(path), start, end, snapshot) {
+	if g.scanFolders(start, len(path), start, end, snapshot, indexBudget) {
 		return true
 	}
 	if bytes.HasPrefix(end, path) {
 		// No key under a folder that equals end is in the range.
 		bound := end[:len(end)-1]
-		if pathLength := findNextFolder(bound, len(path)); pathLength > 0 && g.scanFolders(bound, pathLength, start, end, snapshot) {
+		if pathLength := findNextFolder(bound, len(path)); pathLength > 0 && g.scanFolders(bound, pathLength, start, end, snapshot, indexBudget) {
 			return true
 		}
 	}
@@ -191,21 +206,27 @@ func (g *generation) isRangeWritten(folder hashedPath, start, end []byte, snapsh
 }
 
 // scanFolders visits the folders that are prefixes of bound, from the one with pathLength bytes
-// down. It returns true if one has a pending write in [start, end) after snapshot. Otherwise the
-// tree has their other writes after snapshot and the versions of their child folders.
-func (g *generation) scanFolders(bound []byte, pathLength int, start, end []byte, snapshot uint32) (isWritten bool) {
+// down. It returns true if one has a pending write in [start, end) after snapshot. Otherwise any
+// such write is in the tree. Once indexBudget is spent, it compares the pending writes in place.
+func (g *generation) scanFolders(bound []byte, pathLength int, start, end []byte, snapshot uint32, indexBudget *int) (isWritten bool) {
 	for !isWritten {
 		path := bound[:pathLength]
 		f := g.folders.findNewerFolder(hashPath(path), snapshot)
 		if f == nil {
 			break
 		}
+		pendingCount, mayIndex := f.pendingCount, *indexBudget >= int(f.pendingCount)
 		if startName, endName, isOverlapping := clipBounds(path, start, end); isOverlapping && f.directVersion > snapshot {
-			g.scanChunks(f, path, snapshot, func(name []byte) {
+			g.scanChunks(f, path, snapshot, mayIndex, func(name []byte) {
 				isWritten = isWritten || bytes.Compare(startName, name) <= 0 && (len(endName) == 0 || bytes.Compare(name, endName) < 0)
 			})
 		}
-		g.indexStaleChildren(f, path)
+		if mayIndex {
+			g.indexStaleChildren(f, path)
+			*indexBudget -= int(pendingCount - f.pendingCount)
+		} else {
+			isWritten = isWritten || g.hasStaleChildInRange(f, start, end, snapshot)
+		}
 		if pathLength = findNextFolder(bound, pathLength); pathLength == 0 {
 			break
 		}

@@ -25,8 +25,8 @@ type limits struct {
 	generationBytes int
 	// baseFolderBytes is the budget for the folders and chunks of a generation without keys.
 	baseFolderBytes int
-	// pendingCount bounds what one check moves to the tree for one folder. Further writes to that
-	// folder go to the tree at once.
+	// pendingCount bounds what one range check moves to the tree, and the pending writes of a folder.
+	// Further writes to that folder go to the tree at once.
 	pendingCount int
 	// scanCount bounds the names that a check compares in one folder before it uses the tree instead.
 	scanCount int
@@ -102,11 +102,11 @@ func (h *History) IsRangeWritten(start, end []byte, snapshot keyspace.Version) b
 		return false
 	}
 	path, isWholeFolder := findEnclosingFolder(start, end)
-	folder := hashPath(path)
+	folder, indexBudget := hashPath(path), h.limits.pendingCount
 	for _, g := range slices.Backward(generations) {
 		relativeSnapshot := g.getRelativeSnapshot(snapshot)
 		if isWholeFolder && g.folders.findNewerFolder(folder, relativeSnapshot) != nil ||
-			!isWholeFolder && g.isRangeWritten(folder, start, end, relativeSnapshot) ||
+			!isWholeFolder && g.isRangeWritten(folder, start, end, relativeSnapshot, &indexBudget) ||
 			g.overflow.isRangeWritten(start, end, relativeSnapshot) {
 			return true
 		}
