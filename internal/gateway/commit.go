@@ -66,13 +66,12 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 // admitAndCertify sets the outcome of attempt, or returns an error.
 func (g *Gateway) admitAndCertify(ctx context.Context, request *quirev1.CommitRequest, attempt *commitAttempt) error {
 	requestBytes := request.SizeVT()
-	prepareContext := ctx
+	timeout := largePrepareTimeout
 	if isSmallCommit(request, requestBytes) {
-		startTime := time.Now()
-		bounded, cancel := context.WithTimeout(ctx, prepareTimeout)
-		defer cancel()
-		prepareContext, attempt.deadline = bounded, startTime.Add(commitTimeout)
+		timeout, attempt.deadline = prepareTimeout, time.Now().Add(commitTimeout)
 	}
+	prepareContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	tickets, err := g.admitCommit(prepareContext, request, requestBytes)
 	if err != nil {
 		return err

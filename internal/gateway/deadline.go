@@ -14,6 +14,8 @@ const (
 	commitTimeout = 4800 * time.Millisecond
 	// prepareTimeout is the part of it before the commit joins a batch, which it cannot leave.
 	prepareTimeout = commitTimeout - storeTimeout - 300*time.Millisecond
+	// largePrepareTimeout is that part of any other commit. It is twice the default conflict window.
+	largePrepareTimeout = time.Minute
 
 	maxSmallCommitBytes = 1 << 20
 	maxSmallWriteCount  = 1000
