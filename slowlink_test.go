@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -226,8 +225,19 @@ func TestTransactionThatAlwaysExpiresInTransitFails(t *testing.T) {
 	})
 }
 
-func TestKnownIssueTrialHedgeTimesOutOnAFasterLink(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected a failover within")
+func TestGetFailsOverToAFasterLimitedLink(t *testing.T) {
+	checkFailoverToLimitedLinks(t, func(ctx context.Context, client *quire.Client) error { _, err := client.Get(ctx, "video"); return err })
+}
+
+func TestPutFailsOverToAFasterLimitedLink(t *testing.T) {
+	body := createRandomBody(4 << 20)
+	checkFailoverToLimitedLinks(t, func(ctx context.Context, client *quire.Client) error {
+		_, err := client.Put(ctx, "video", body)
+		return err
+	})
+}
+
+func checkFailoverToLimitedLinks(t *testing.T, transferBody func(context.Context, *quire.Client) error) {
 	synctest.Test(t, func(t *testing.T) {
 		// One body takes 38 s on the slow link, and 5.2 s on each of the others.
 		const slowBytesPerSecond, fastBytesPerSecond, maxDuration = 110_000, 800_000, 15 * time.Second
@@ -242,10 +252,9 @@ func TestKnownIssueTrialHedgeTimesOutOnAFasterLink(t *testing.T) {
 		defer client.Close()
 		for range 32 {
 			startTime := time.Now()
-			_, err := client.Get(t.Context(), "video")
-			requireNoError(t, err)
+			requireNoError(t, transferBody(t.Context(), client))
 			if elapsed := time.Since(startTime); elapsed > maxDuration {
-				t.Fatalf("the get took %v of virtual time, expected a failover within %v", elapsed, maxDuration)
+				t.Fatalf("the transfer took %v of virtual time, expected a failover within %v", elapsed, maxDuration)
 			}
 		}
 	})

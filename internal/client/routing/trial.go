@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -17,6 +18,8 @@ const (
 	// trialTimeoutDivisor divides the transfer time of a call to give the timeout of its trial.
 	trialTimeoutDivisor = 4
 	maxExtraTrialCount  = 63
+	// A trial outlasts its timeout while it transfers over trialSpeedFactor times the bytes of the attempts that it hedges.
+	trialSpeedFactor = 2
 	// slowLinkDuration is how long a gateway that lost to a trial is not probed. A probe is too small
 	// to detect a slow link.
 	slowLinkDuration = 15 * time.Second
@@ -68,18 +71,47 @@ func (c *call[Request, Response]) startTrialIfDue() {
 		return
 	}
 	c.hasTrialInFlight = true
+	hedged := slices.Clone(c.records)
 	c.beginAttempt(target)
 	timeout := min(max(c.options.HedgeDelay, c.transferTime/trialTimeoutDivisor), c.router.timeout/2)
-	c.hedges.Go(func() { c.runTrial(target, timeout) })
+	c.hedges.Go(func() { c.runTrial(target, hedged, timeout) })
+}
+
+// waitWhileFaster returns when ctx ends, or after the first interval in which target is not clearly faster than hedged.
+// It reports whether target was faster in the last complete interval.
+func (c *call[Request, Response]) waitWhileFaster(ctx context.Context, target *Gateway, hedged []attemptRecord, interval time.Duration) (isFaster bool) {
+	measureLead := func() int64 {
+		leadBytes := int64(c.meter.GetTransferredBytes(target.peer))
+		for _, record := range hedged {
+			leadBytes -= trialSpeedFactor * int64(c.meter.GetTransferredBytes(record.gateway.peer))
+		}
+		return leadBytes
+	}
+	for previous := measureLead(); lifetime.Sleep(ctx, interval); {
+		current := measureLead()
+		if current <= previous {
+			return false
+		}
+		previous, isFaster = current, true
+	}
+	return isFaster
 }
 
 // runTrial removes the record of a failed trial, so that target remains available for a failover.
-func (c *call[Request, Response]) runTrial(target *Gateway, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(transport.WithRetireOnCancel(c.ctx), timeout)
-	defer cancel()
-	startTime := time.Now()
+func (c *call[Request, Response]) runTrial(target *Gateway, hedged []attemptRecord, timeout time.Duration) {
+	ctx, cancel := context.WithCancel(transport.WithRetireOnCancel(c.ctx))
+	startTime, isFaster := time.Now(), make(chan bool, 1)
+	go func() {
+		defer cancel()
+		isFaster <- c.waitWhileFaster(ctx, target, hedged, timeout)
+	}()
 	response, err := c.send(ctx, target.peer, c.request)
-	c.router.trials.endTrial(time.Since(startTime), err == nil)
+	cancel()
+	wastedTime := time.Since(startTime)
+	if <-isFaster && (err == nil || c.ctx.Err() != nil) {
+		wastedTime = 0
+	}
+	c.router.trials.endTrial(wastedTime, err == nil)
 	if err == nil {
 		c.endAttempt(target, response, nil)
 	}

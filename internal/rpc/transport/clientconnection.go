@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"sync"
@@ -131,7 +132,8 @@ func (c *clientConnection) readReplies(socket net.Conn) error {
 			}
 		case kindPong:
 			if reply.methodID > 0 {
-				c.addRequestTime(reply.callID, time.Duration(reply.methodID)*time.Millisecond)
+				byteCount, _ := binary.Uvarint(reply.payload)
+				c.addRequestTime(reply.callID, time.Duration(reply.methodID)*time.Millisecond, byteCount)
 			}
 		case kindFatal:
 			return fmt.Errorf("server closed the connection: %w", decodeError(reply.payload))

@@ -48,7 +48,7 @@ const (
 	kindResponse frameKind = 5
 	kindError    frameKind = 6 // the call failed
 	kindRefusal  frameKind = 7 // the call's handler did not run; a retry may succeed
-	kindPong     frameKind = 8 // answers a ping, or reports that bytes are arriving
+	kindPong     frameKind = 8 // answers a ping, or reports arriving bytes, whose count is its payload
 	kindFatal    frameKind = 9 // the server closes the connection for a protocol violation
 )
 

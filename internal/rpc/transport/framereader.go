@@ -32,9 +32,9 @@ type frameReader struct {
 
 // payloadProgress describes the reads of the source since the header of the current frame.
 type payloadProgress struct {
-	callID              uint64
-	receivedBytes       int
-	lastWait, totalWait time.Duration
+	callID                   uint64
+	lastBytes, receivedBytes int
+	lastWait, totalWait      time.Duration
 }
 
 func newFrameReader(source io.Reader, onReceive func()) *frameReader {
@@ -151,6 +151,7 @@ func (r *frameReader) readSource(destination []byte) (int, error) {
 	if isMeasured {
 		r.progress.lastWait = time.Since(startTime)
 		r.progress.totalWait += r.progress.lastWait
+		r.progress.lastBytes = length
 		r.progress.receivedBytes += length
 	}
 	if r.onReceive(); isMeasured {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -43,8 +44,9 @@ type serverConnection struct {
 	hasReportedDrops bool
 	// isReadingBody is true while GetBodyTimeout determines the read deadline.
 	isReadingBody bool
-	// unreportedWait is the time spent receiving payloads that no pong has reported.
-	unreportedWait time.Duration
+	// unreportedWait is the time spent receiving payloads that no pong has reported, and unreportedBytes their size.
+	unreportedWait  time.Duration
+	unreportedBytes uint64
 
 	mutex sync.Mutex
 	// calls maps the ids of running calls to their cancel functions. It is nil once closed.
@@ -151,10 +153,12 @@ func (c *serverConnection) handleReceive() {
 
 // handlePayloadRead feeds the caller's TransferMeter, and extends the deadline of a body.
 func (c *serverConnection) handlePayloadRead(progress payloadProgress) {
+	c.unreportedBytes += uint64(progress.lastBytes)
 	if c.unreportedWait += progress.lastWait; c.unreportedWait >= transferReportInterval {
 		report := frameHeader{kind: kindPong, callID: progress.callID, methodID: uint32(c.unreportedWait.Milliseconds())}
-		_ = c.queue.enqueue(report, rawPayload(nil), 0, overflowAccept, flushDirect)
-		c.unreportedWait %= time.Millisecond
+		payload := rawPayload(binary.AppendUvarint(nil, c.unreportedBytes))
+		_ = c.queue.enqueue(report, payload, len(payload), overflowAccept, flushDirect)
+		c.unreportedWait, c.unreportedBytes = c.unreportedWait%time.Millisecond, 0
 	}
 	if c.isReadingBody {
 		_ = c.socket.SetReadDeadline(time.Now().Add(min(baseBodyTimeout, GetBodyTimeout(progress.receivedBytes)-progress.totalWait)))

@@ -17,14 +17,16 @@ const (
 // transferState sums the time that the two ends of a connection have waited for payload bytes that then arrived.
 type transferState struct {
 	requestTime, replyTime time.Duration
+	byteCount              uint64
 	// The starts of the calls that last added to requestTime and replyTime.
 	requestCallStart, replyCallStart time.Time
 }
 
-func (c *clientConnection) addRequestTime(callID uint64, duration time.Duration) {
+func (c *clientConnection) addRequestTime(callID uint64, duration time.Duration, byteCount uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.transfer.requestTime += duration
+	c.transfer.byteCount += byteCount
 	if call := c.calls[callID]; call != nil {
 		c.transfer.requestCallStart = call.startTime
 	}
@@ -34,6 +36,7 @@ func (c *clientConnection) addReplyTime(progress payloadProgress) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.transfer.replyTime += progress.lastWait
+	c.transfer.byteCount += uint64(progress.lastBytes)
 	if call := c.calls[progress.callID]; call != nil {
 		c.transfer.replyCallStart = call.startTime
 	}
@@ -55,9 +58,10 @@ type TransferMeter struct {
 }
 
 type meteredCall struct {
-	connection *clientConnection
-	startTime  time.Time
-	seen       transferState
+	connection       *clientConnection
+	startTime        time.Time
+	seen             transferState
+	initialByteCount uint64
 }
 
 type transferMeterKey struct{}
@@ -90,6 +94,19 @@ func (m *TransferMeter) TakeTransferTime(maxHandlerTime time.Duration) (longest 
 	return longest
 }
 
+// GetTransferredBytes returns the payload bytes, in both directions, that the connection of the outstanding call
+// to peer has carried since that call began, or 0.
+func (m *TransferMeter) GetTransferredBytes(peer *Peer) uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, call := range m.calls {
+		if call.connection.peer == peer {
+			return call.connection.getTransferState().byteCount - call.initialByteCount
+		}
+	}
+	return 0
+}
+
 // addCall replaces any earlier call on connection. A nil meter is allowed.
 func (m *TransferMeter) addCall(connection *clientConnection) {
 	if m == nil {
@@ -98,7 +115,8 @@ func (m *TransferMeter) addCall(connection *clientConnection) {
 	m.removeCall(connection)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.calls = append(m.calls, meteredCall{connection: connection, startTime: time.Now(), seen: connection.getTransferState()})
+	state := connection.getTransferState()
+	m.calls = append(m.calls, meteredCall{connection: connection, startTime: time.Now(), seen: state, initialByteCount: state.byteCount})
 }
 
 // removeCall allows a nil meter.
