@@ -2,6 +2,7 @@ package quire
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ const maxRequestBytes = keyspace.MaxBundleBytes + maxEmbeddedTotalBytes
 //
 // A transaction without writes is logged only if it used WithID, DependOnKey or DependOnPrefix.
 func (t *Tx) Commit(ctx context.Context) (Result, error) {
-	t.isSealed = true
+	t.isSealed, t.session.isOverloaded = true, false
 	if t.err == nil && t.decision == nil && len(t.writes) == 0 && !t.isLogRequired {
 		if err := t.session.verifyVersion(ctx); err != nil {
 			return Result{}, err
@@ -34,7 +35,7 @@ func (t *Tx) Commit(ctx context.Context) (Result, error) {
 	if err == nil && t.decision == nil {
 		err = t.obtainDecision(ctx)
 	}
-	if err != nil {
+	if t.session.isOverloaded = errors.Is(err, ErrOverloaded); err != nil {
 		return Result{}, t.buildCommitError(err)
 	}
 	if t.decision.IdReused || !t.decision.Outcome.GetCommitted() {

@@ -22,6 +22,8 @@ const (
 	transactionSlotCount = 1280
 	minConflictBackoff   = 2 * time.Millisecond
 	maxConflictBackoff   = 128 * time.Millisecond
+	// overloadBackoff is long, because each retry adds to the overload.
+	overloadBackoff = time.Second
 	// slowCommitDuration is the shortest conflict window.
 	slowCommitDuration = time.Second
 	// maxTransitExpiryCount allows one attempt with embedded bodies, one that uploads them, and one
@@ -33,7 +35,7 @@ const (
 // become too old, it runs function again with a new Tx, until ctx ends; function should therefore
 // have no effect outside the Tx. Any other error, including one of function, ends the call. The
 // errors of the commit are those of Tx.Commit. It returns ErrSnapshotTooOld once three commit requests have
-// expired on a slow link.
+// expired on a slow link. If ctx has a deadline, ErrOverloaded from the Tx is retried until then.
 //
 // Every attempt reads a snapshot that includes all commits acknowledged before the call.
 //
@@ -86,6 +88,13 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 	var firstAbortTime time.Time
 	for {
 		result, isRetryable, err := t.runAttempt(ctx)
+		if isRetryable && errors.Is(err, ErrOverloaded) {
+			if isRetryable = waitAfterOverload(ctx); isRetryable {
+				// Only conflicts lead to turns and locks.
+				t.attemptCount--
+				continue
+			}
+		}
 		if !isRetryable {
 			return result, err
 		}
@@ -117,6 +126,12 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 	}
 }
 
+// waitAfterOverload reports whether a refused step should be repeated. Without a deadline, Config.Timeout has bounded it.
+func waitAfterOverload(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && lifetime.Sleep(ctx, lifetime.AddJitter(overloadBackoff)) && time.Now().Before(deadline)
+}
+
 func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryable bool, err error) {
 	t.attemptCount++
 	tx := t.client.Begin()
@@ -132,6 +147,10 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		tx.isLogRequired = false
 		commitTime := time.Now()
 		result, err = tx.Commit(ctx)
+		for err != nil && tx.session.isOverloaded && waitAfterOverload(ctx) {
+			commitTime = time.Now()
+			result, err = tx.Commit(ctx)
+		}
 		t.uploadsAllBodies = t.uploadsAllBodies || errors.Is(err, ErrSnapshotTooOld) && time.Since(commitTime) >= slowCommitDuration
 		if errors.Is(err, ErrSnapshotTooOld) && tx.transferTime >= slowCommitDuration {
 			t.transitExpiryCount++
@@ -152,7 +171,8 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		t.planPrefixLock(tx)
 	}
 	if functionErr != nil {
-		return Result{}, tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld), functionErr
+		isRetryable = tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld) || tx.session.isOverloaded && errors.Is(functionErr, ErrOverloaded)
+		return Result{}, isRetryable, functionErr
 	}
 	if err == nil {
 		result.Attempts = t.attemptCount

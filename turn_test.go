@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -72,4 +73,41 @@ func TestRecursiveWriteEndsItsRetriesAtTheTimeout(t *testing.T) {
 		_, err := client.MovePrefix(t.Context(), "source/", "archive/")
 		requireError(t, err, quire.ErrConflict)
 	})
+}
+
+func TestTransactWaitsForAnOverloadUntilItsDeadline(t *testing.T) {
+	const overloadDuration = 25 * time.Second
+	for name, testCase := range map[string]struct {
+		method  string
+		refusal interceptor
+	}{
+		"turn":   {"Read", replyWith(&quirev1.ReadResponse{TurnRefusal: "the queue exceeds the deadline"})},
+		"read":   {"Read", refuseWith(errcode.Overloaded)},
+		"commit": {"Commit", refuseWith(errcode.Overloaded)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+				startTime := time.Now()
+				mock.setInterceptor(func(ctx context.Context, call mockCall, serve func() (any, error)) (any, error) {
+					if call.method == testCase.method && time.Since(startTime) < overloadDuration {
+						return testCase.refusal(ctx, call, serve)
+					}
+					return serve()
+				})
+				transactWithin := func(timeout time.Duration) error {
+					ctx, cancel := context.WithTimeout(t.Context(), timeout)
+					defer cancel()
+					_, err := client.Transact(ctx, func(tx *quire.Tx) error {
+						_, err := tx.List(ctx, "hot/")
+						tx.Put("hot/manifest", nil)
+						return err
+					})
+					return err
+				}
+				requireError(t, transactWithin(15*time.Second), quire.ErrOverloaded)
+				requireEqual(t, "duration of the failed call", time.Since(startTime), 15*time.Second)
+				requireNoError(t, transactWithin(time.Minute))
+			})
+		})
+	}
 }
