@@ -119,25 +119,3 @@ func (f *fixture) drainNode(index int) uint64 {
 	}
 	return id
 }
-
-func (f *fixture) createToken(options quire.TokenOptions) quire.Token {
-	f.t.Helper()
-	token, err := f.client.CreateToken(f.t.Context(), options)
-	f.requireNoError(err)
-	return token
-}
-
-func (f *fixture) connectWithToken(token quire.Token) *quire.Client {
-	f.t.Helper()
-	config := f.GetClientConfig()
-	config.Token = token.Secret
-	return f.connectWithConfig(config)
-}
-
-func (f *fixture) connectWithConfig(config quire.Config) *quire.Client {
-	f.t.Helper()
-	client, err := quire.Connect(f.t.Context(), config)
-	f.requireNoError(err)
-	f.t.Cleanup(func() { _ = client.Close() })
-	return client
-}
