@@ -15,7 +15,14 @@ The slots now apply only while the process uses 45% of its processors (`TestIdle
 
 **Cost.** On such a node, transactions slower than 400 ms get about 200 turns a second from each processor.
 
-**Still open.** That build held 25,000/s without a failure only together with a faster spreading of hot shards, which is speed work and was left out. The kept part was not measured on separate machines. A tenant that
-exceeds its three replicas still gets `overloaded` until its shard has split.
+**Failures before the deadline.** A later model-made test ran three nodes on one core, with 80% of the load on three tenants. `Transact` failed at once when the predicted wait for a turn
+exceeded its deadline, and a mock showed that it gave up on `overloaded` after `Config.Timeout`, whatever its deadline. It now repeats the refused read or commit about once a second until
+that deadline (`TestTransactWaitsForAnOverloadUntilItsDeadline`). The cost is those extra requests, and that a caller learns of a lasting overload only at its deadline.
+
+With one processor for each node, 25,000/s offered for 4 s and a deadline of 120 s, no transaction failed, but none did with 0.3.0 either. With all three nodes on one shared core, 5,000/s for 6 s
+still failed 18,681 transactions, the first with `unavailable` because the leader no longer answered in time; 0.3.0 failed 19,266. That error still ends `Transact` after `Config.Timeout`.
+
+**Limit.** That build held 25,000/s without a failure only together with a faster spreading of hot shards, which is speed work and was left out. The kept part was not measured on separate machines. A tenant that
+exceeds its three replicas waits, and gets `overloaded` at its deadlines, until its shard has split.
 
 **Tests.** `TestBurstAtOneShardDelaysOnlyItsTenant`, `TestOneLongTurnRefusesNoWaiter`, `TestShortQueueAtASlowHomeRefusesNoWaiter`, `TestSilenceTimeoutDistinguishesBusyFromSilentPeers`.
