@@ -38,10 +38,19 @@ func (g *Gateway) lockPrefixes(ctx context.Context, ticket turn.Ticket, prefixes
 	}
 	defer g.startLockRenewals(ticket).Stop()
 	var calls sync.WaitGroup
-	for _, peer := range g.listLivePeers() {
+	earlierProposals, isAdded := g.addLock(request)
+	var peers []*transport.Peer
+	if isAdded {
+		peers = g.listLivePeers()
+	}
+	for _, peer := range peers {
 		calls.Go(func() {
 			ctx, cancel := peer.WithSilenceTimeout(ctx, homeTimeout, homeTimeout+busyHomeTimeout)
 			defer cancel()
+			if peer.GetTarget().NodeID == g.config.NodeID {
+				earlierProposals.WaitForEnd(ctx)
+				return
+			}
 			// A node without the lock can cause only a conflict.
 			_, _ = acquireLockMethod.Call(ctx, peer, request)
 		})
@@ -79,11 +88,16 @@ func (g *Gateway) broadcastLockUpdate(request *gatewaypb.UpdateLockRequest) {
 	}
 }
 
-func (g *Gateway) handleAcquireLock(ctx context.Context, request *gatewaypb.AcquireLockRequest) (*gatewaypb.LockResponse, error) {
-	g.locks.AcquireLock(ctx, turn.LockRequest{
+func (g *Gateway) addLock(request *gatewaypb.AcquireLockRequest) (earlierProposals turn.ProposalSet, isAdded bool) {
+	return g.locks.AddLock(turn.LockRequest{
 		Ticket: turn.Ticket(request.Ticket), Principal: request.Principal, Prefixes: request.Prefixes,
 		Hold: time.Duration(request.HoldMs) * time.Millisecond, Sequence: request.Sequence,
 	})
+}
+
+func (g *Gateway) handleAcquireLock(ctx context.Context, request *gatewaypb.AcquireLockRequest) (*gatewaypb.LockResponse, error) {
+	earlierProposals, _ := g.addLock(request)
+	earlierProposals.WaitForEnd(ctx)
 	return &gatewaypb.LockResponse{}, nil
 }
 

@@ -143,3 +143,23 @@ func TestAbandonedPrefixLockDelaysOnlyItsWriters(t *testing.T) {
 		}
 	})
 }
+
+// Otherwise one principal could fill the memory that each node has for the requests of its peers.
+func TestPrefixLockAboveTheLimitIsNotBroadcast(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		request := &quirev1.TakeTurnRequest{HoldMs: 8000}
+		for index := range turn.MaxLockedPrefixCount {
+			request.Prefixes = append(request.Prefixes, fmt.Sprint(index, "/"))
+		}
+		const sendDelay = 100 * time.Millisecond
+		leaderIndex := f.cluster.FindLeader()
+		f.cluster.Network.SetSendDelay(f.cluster.GetAddress((leaderIndex+1)%3), sendDelay)
+		for _, expectsBroadcast := range []bool{true, false} {
+			startTime := time.Now()
+			_, err := api.TakeTurn.Call(f.Context(), f.peers[leaderIndex], request)
+			if elapsed := time.Since(startTime); err != nil || (elapsed >= sendDelay) != expectsBroadcast {
+				f.Errorf("TakeTurn returned %v after %v of simulated time with expectsBroadcast = %v", err, elapsed, expectsBroadcast)
+			}
+		}
+	})
+}

@@ -68,10 +68,12 @@ type Proposal struct {
 	ended chan struct{}
 }
 
-// AcquireLock blocks later commits under the prefixes, and returns once the earlier ones or ctx have ended.
-// It ignores a request that would exceed MaxLockedPrefixCount.
-func (t *LockTable) AcquireLock(ctx context.Context, request LockRequest) {
-	for _, ended := range t.addLock(request) {
+// ProposalSet is the commits that a lock waits for.
+type ProposalSet []chan struct{}
+
+// WaitForEnd returns once all proposals of s or ctx have ended.
+func (s ProposalSet) WaitForEnd(ctx context.Context) {
+	for _, ended := range s {
 		select {
 		case <-ended:
 		case <-ctx.Done():
@@ -79,7 +81,9 @@ func (t *LockTable) AcquireLock(ctx context.Context, request LockRequest) {
 	}
 }
 
-func (t *LockTable) addLock(request LockRequest) (earlierProposals []chan struct{}) {
+// AddLock blocks later commits under the prefixes, and returns the earlier ones. It ignores a known ticket,
+// and a request that would exceed MaxLockedPrefixCount.
+func (t *LockTable) AddLock(request LockRequest) (earlierProposals ProposalSet, isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	prefixCount := len(request.Prefixes)
@@ -89,7 +93,7 @@ func (t *LockTable) addLock(request LockRequest) (earlierProposals []chan struct
 		}
 	}
 	if prefixCount > MaxLockedPrefixCount || t.locks[request.Ticket] != nil {
-		return nil
+		return nil, false
 	}
 	if t.locks == nil {
 		t.locks = map[Ticket]*prefixLock{}
@@ -108,7 +112,7 @@ func (t *LockTable) addLock(request LockRequest) (earlierProposals []chan struct
 			earlierProposals = append(earlierProposals, proposal.ended)
 		}
 	}
-	return earlierProposals
+	return earlierProposals, true
 }
 
 // GetNextSequence returns a LockRequest.Sequence above those of all current locks.

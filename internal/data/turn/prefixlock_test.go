@@ -16,7 +16,7 @@ func TestOnlyTheLockWithPriorityIsNotBlocked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table LockTable
 		for index, hold := range []time.Duration{time.Second, time.Second, 2 * time.Second} {
-			table.AcquireLock(t.Context(), LockRequest{Ticket: Ticket(3 - index), Prefixes: []string{"a/"}, Hold: hold, Sequence: table.GetNextSequence()})
+			table.AddLock(LockRequest{Ticket: Ticket(3 - index), Prefixes: []string{"a/"}, Hold: hold, Sequence: table.GetNextSequence()})
 		}
 		for _, expected := range []Ticket{1, 3, 2} {
 			for ticket := range Ticket(4) {
@@ -35,9 +35,10 @@ func TestLockWaitsForEarlierProposalsAndRenewalsAreBounded(t *testing.T) {
 		const proposalDuration = 100 * time.Millisecond
 		startTime, proposal := time.Now(), table.BeginProposal([]string{"a/b"}, 0)
 		time.AfterFunc(proposalDuration, func() { table.EndProposal(proposal) })
-		table.AcquireLock(t.Context(), LockRequest{Ticket: 1, Prefixes: []string{"a/"}, Hold: LockLease})
+		earlierProposals, _ := table.AddLock(LockRequest{Ticket: 1, Prefixes: []string{"a/"}, Hold: LockLease})
+		earlierProposals.WaitForEnd(t.Context())
 		if elapsed := time.Since(startTime); elapsed != proposalDuration {
-			t.Errorf("AcquireLock returned after %v, expected %v", elapsed, proposalDuration)
+			t.Errorf("WaitForEnd returned after %v, expected %v", elapsed, proposalDuration)
 		}
 		for table.HasLock(1) && time.Since(startTime) < time.Minute {
 			table.RenewLock(1)
@@ -54,7 +55,7 @@ func TestLockLimitAppliesToEachPrincipal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table LockTable
 		for index, principal := range []string{"acme", "acme", "beta"} {
-			table.AcquireLock(t.Context(), LockRequest{Ticket: Ticket(index + 1), Principal: principal, Prefixes: make([]string, MaxLockedPrefixCount), Hold: LockLease})
+			table.AddLock(LockRequest{Ticket: Ticket(index + 1), Principal: principal, Prefixes: make([]string, MaxLockedPrefixCount), Hold: LockLease})
 		}
 		if table.HasLock(2) || !table.HasLock(3) {
 			t.Errorf("HasLock is %v above the limit and %v for another principal", table.HasLock(2), table.HasLock(3))
