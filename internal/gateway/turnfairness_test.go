@@ -48,8 +48,9 @@ func runWithTurnWaiters(t *testing.T, callCount, folderCount int, test func(ctx 
 					_, _ = api.TakeTurn.Call(f.Context(), peer, &quirev1.TakeTurnRequest{Name: fmt.Sprintf("acme/%d/", index%folderCount), HoldMs: 2000})
 				})
 			}
+			// The calls that get a turn return first, so that they free no handler later.
+			time.Sleep(10 * time.Millisecond)
 		}
-		time.Sleep(10 * time.Millisecond)
 		ctx, cancel := context.WithTimeout(f.Context(), 500*time.Millisecond)
 		defer cancel()
 		test(ctx, f, neighbor)
