@@ -20,10 +20,12 @@ damage before the quorum rises. The planner changes a quorum only at the end of 
 | The index is rebuilt at the restart | No loss | `TestIndexRebuildAfterGrowthKeepsAnUnreadablePack` |
 | A bundle segment instead of a pack | No loss | `TestGrowthKeepsAnUnreadableBundleSegment` |
 | f rises while one holder is down and the other has EIO. The first returns with EIO, and counts against the new quorum | Loss | `TestQuorumRiseDuringAnOutageKeepsUnreadablePacks` |
+| One start sees no error and removes the stored quorum, and the next one sees it again. A later model-made test found this | Loss | `TestStartWithoutAReadErrorKeepsTheEarlierQuorum` |
 | The other holder has lost its copy without a trace | Loss | `TestUnreadableSegmentsAreKeptAfterAnUnnoticedLossOfTheOtherCopy` |
 
 Each repair of the counting had left another gap, so counting no longer removes a file that returns EIO. It only ends the report. The file stays, and is
 read again, until [an exact proof](bug-last-2-two-damaged-headers-never-heal.md) or the bundle floor releases it. Holders with unreadable data also
-adopt each other's lower quorum, which keeps the report in the third case. That costs the file's space for one upload lease, and one field in an RPC.
+adopt each other's lower quorum, and keep it until they have sent their items to a write quorum, which keeps the report in the third and the fourth case. Both variants of the reproduction script
+`record-1-restart-forgets-earlier-quorum` pass. That costs the file's space for one upload lease, and one field in an RPC.
 
-In the fourth case, which has two faults at f = 1, the status is healthy while the errors last. The handoff of a group that the node leaves still relies on counting.
+In the last case, which has two faults at f = 1, the status is healthy while the errors last. The handoff of a group that the node leaves still relies on counting.

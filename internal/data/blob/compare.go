@@ -42,7 +42,7 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	if slices.Contains(group.Members, h.env.NodeID) {
 		hasUnreadableData := h.hasUnreadableData(group.Id)
 		sources.addMember(wasVerified, hasUnreadableData)
-		state.mayHaveUnsentItems = state.mayHaveUnsentItems || hasUnreadableData || hasNewDamage
+		state.mayHaveUnsentItems.CompareAndSwap(false, hasUnreadableData || hasNewDamage)
 	}
 
 	// A stalled member counts as unreachable, but only a retry can tell when it has returned.
@@ -89,7 +89,7 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 		state.isCompared, state.comparedEpoch, state.isCopying, state.repairedCount = true, group.Epoch, false, damageCount
 		state.setVerified(sources.isProof(group) && !needsHandoff && state.damageCount == damageCount && unreadable.itemCount == 0 && sendErr == nil)
 	}
-	if state.mayHaveUnsentItems || state.verificationID == 0 && sources.unreadableCount+unreadable.itemCount > 0 {
+	if state.mayHaveUnsentItems.Load() || state.verificationID == 0 && sources.unreadableCount+unreadable.itemCount > 0 {
 		errs = append(errs, fmt.Errorf("%d members have unreadable data, and this node has %d unreadable items", sources.unreadableCount, unreadable.itemCount))
 	}
 	return unreachable, errors.Join(append(errs, stallErrs...)...)
@@ -98,7 +98,7 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 // sendRereadItems gives the other members the items that were unreadable during their comparisons. It returns an
 // error if fewer than write_quorum members have them.
 func (h *Holder) sendRereadItems(ctx context.Context, group *topologypb.BlobGroup, state *groupState, unreadable unreadableCounts) error {
-	if !state.mayHaveUnsentItems {
+	if !state.mayHaveUnsentItems.Load() {
 		return nil
 	}
 	copyCount := uint32(0)
@@ -110,7 +110,7 @@ func (h *Holder) sendRereadItems(ctx context.Context, group *topologypb.BlobGrou
 	if copyCount < group.WriteQuorum {
 		return fmt.Errorf("%d members have the items of this node, expected %d", copyCount, group.WriteQuorum)
 	}
-	state.mayHaveUnsentItems = unreadable != unreadableCounts{}
+	state.mayHaveUnsentItems.Store(unreadable != unreadableCounts{})
 	return nil
 }
 

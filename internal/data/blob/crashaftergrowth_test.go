@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"path"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,5 +105,31 @@ func TestUnreadableSegmentsAreKeptAfterAnUnnoticedLossOfTheOtherCopy(t *testing.
 		time.Sleep(2 * comparisonInterval)
 		f.waitForLocalChunks(2, chunks)
 		f.waitUntil("the batch is copied", func() bool { return f.hasLocalBatch(2, batch) })
+	})
+}
+
+func TestStartWithoutAReadErrorKeepsTheEarlierQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, devices := newFixture(t, 3, newGroup(1, 1, 1)), make([]faultfs.Device, 1)
+		chunks := f.putChunks(1, 1, 3, 1000)
+		devices[0].FailReads(isLogSegment)
+		f.restartOnDevices(devices)
+		f.publishGroup([]uint64{1, 2, 3})
+		f.stopNode(2)
+		f.stopNode(3)
+		f.restartOnDevices(make([]faultfs.Device, 1))
+		time.Sleep(time.Minute)
+		f.stopNode(1)
+		requireNoError(t, f.getFS(1).RemoveAll(path.Join(path.Dir(path.Dir(f.listFiles(1, "chunks/packs", ".wal")[0])), "index")))
+		f.startNode(1, devices[0].Mount(f.getFS(1)))
+		f.startNode(2, f.getFS(2))
+		f.startNode(3, f.getFS(3))
+		time.Sleep(5 * time.Minute)
+		if report := f.getReport(1); report.UnindexedSegmentCount == 0 {
+			t.Errorf("node 1 reports %v, expected unindexed segments", report)
+		}
+		devices[0].FailReads(nil)
+		f.waitForLocalChunks(2, chunks)
+		f.waitUntil("the earlier quorum is forgotten", func() bool { return f.holders[1].unindexedQuorum.Load() == 0 })
 	})
 }

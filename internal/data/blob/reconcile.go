@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -48,8 +49,8 @@ type groupState struct {
 	// former member still has.
 	unreadableItemCount int
 	// mayHaveUnsentItems is set from unreadable data, which other members cannot copy, to the next sendRereadItems
-	// that succeeds. It belongs to the group's goroutine.
-	mayHaveUnsentItems bool
+	// that succeeds. Only the group's goroutine changes it.
+	mayHaveUnsentItems atomic.Bool
 	// verificationID is 0 while the node's inventory is unverified.
 	verificationID uint64
 	// handoffEpoch is the last epoch at which write_quorum members had every local item, or 0.
@@ -156,7 +157,7 @@ func (h *Holder) startGroups(clusterMap *topology.Map) {
 	for _, groupID := range groupIDs {
 		if h.groups[groupID] == nil {
 			state := &groupState{wake: lifetime.NewSignal(), epoch: clusterMap.FindBlobGroup(groupID).GetEpoch(), cancelComparison: func() {}}
-			state.mayHaveUnsentItems = h.hadUnindexedSegments && slices.Contains(clusterMap.FindBlobGroup(groupID).GetMembers(), h.env.NodeID)
+			state.mayHaveUnsentItems.Store(h.hadUnindexedSegments && slices.Contains(clusterMap.FindBlobGroup(groupID).GetMembers(), h.env.NodeID))
 			h.groups[groupID] = state
 			h.tasks.Start(func(ctx context.Context) { h.maintainGroup(ctx, groupID, state) })
 		}
@@ -190,8 +191,12 @@ func (h *Holder) maintainGroup(ctx context.Context, groupID uint64, state *group
 			}
 		} else if group != nil || groupID < clusterMap.NextBlobGroupId { // A higher id is newer than the map.
 			if err = h.releaseGroup(ctx, groupID, group, state); err == nil && h.forgetGroup(groupID) {
+				h.updateUnindexedQuorumOrStop(ctx)
 				return
 			}
+		}
+		if h.unindexedQuorum.Load() != 0 {
+			h.updateUnindexedQuorumOrStop(ctx)
 		}
 		delay := comparisonInterval/2 + rand.N(comparisonInterval)
 		if err != nil {

@@ -52,6 +52,9 @@ func (h *Holder) updateUnindexedQuorum(maxQuorum uint32) error {
 	}
 	path := h.env.FS.PathJoin(h.directory, unindexedQuorumFileName)
 	if !hasSegments && !hasItems {
+		if !h.areRereadItemsSent() {
+			return nil
+		}
 		h.unindexedQuorum.Store(0)
 		return h.env.FS.RemoveAll(path)
 	}
@@ -71,6 +74,20 @@ func (h *Holder) updateUnindexedQuorum(maxQuorum uint32) error {
 	}
 	h.unindexedQuorum.Store(quorum)
 	return durable.WriteFile(h.env.FS, path, unindexedQuorumFormatVersion, binary.AppendUvarint(nil, uint64(quorum)))
+}
+
+// areRereadItemsSent reports whether the items that were unreadable have the current write quorum of copies. Until
+// then, the next error must be counted against the earlier quorum.
+func (h *Holder) areRereadItemsSent() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for groupID, state := range h.groups {
+		if !h.isAssigned(h.findGroup(groupID)) || state.mayHaveUnsentItems.Load() || state.damageCount != state.repairedCount {
+			return false
+		}
+	}
+	// There are no groups before startGroups.
+	return len(h.groups) > 0
 }
 
 func (h *Holder) updateUnindexedQuorumOrStop(ctx context.Context) {
