@@ -44,6 +44,8 @@ type batchItem struct {
 	// bundle is nil for a record that cannot commit.
 	record, bundle []byte
 	recipients     []topology.NodeID
+	// putBytes is this commit's part of blob.Batch.PutBytes.
+	putBytes int
 	// deadline is zero for a commit that is not small.
 	deadline time.Time
 	// registrations are sent while the bundle is stored. If one is then pending, or hasOtherChecks is set,
@@ -183,6 +185,7 @@ func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 	batch.bundles.Bundles = append(batch.bundles.Bundles, item.bundle)
 	batch.bundles.Recipients = append(batch.bundles.Recipients, item.recipients)
 	batch.bundles.NewestSnapshot = max(batch.bundles.NewestSnapshot, item.snapshot)
+	batch.bundles.PutBytes += item.putBytes
 	batch.byteCount += byteCount
 	batch.deadline = selectEarlierDeadline(batch.deadline, item.deadline)
 	b.mutex.Unlock()

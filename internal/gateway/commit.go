@@ -177,6 +177,11 @@ func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutati
 		bundle:     object.AppendBundle(make([]byte, 0, keyBytes/2+descriptorBytes+128), mutations),
 		recipients: appendRecipients(make([]topology.NodeID, 0, 6), g.config.View.GetState(), mutations),
 	}
+	for _, mutation := range mutations {
+		if len(mutation.Descriptor) > 0 {
+			item.putBytes += len(mutation.Key) + len(mutation.Descriptor)
+		}
+	}
 	if len(item.bundle) > keyspace.MaxBundleBytes {
 		return batchItem{}, newBundleLimitError(len(item.bundle))
 	}

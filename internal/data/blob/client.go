@@ -104,7 +104,7 @@ func (c *Client) writeChunks(ctx context.Context, leaseEpoch uint64, bodies [][]
 	for index, body := range bodies {
 		items[index] = newItem(itemID{leaseEpoch, firstSequence + uint64(index)}, body)
 	}
-	groupID, err := c.writeItems(ctx, &c.bulkLane, blobpb.Kind_KIND_CHUNK, items, nil)
+	groupID, err := c.writeItems(ctx, &c.bulkLane, blobpb.Kind_KIND_CHUNK, items, 0, nil)
 	for index, item := range items {
 		refs[index] = object.ChunkRef{
 			GroupID: groupID, ID: object.ChunkID{LeaseEpoch: leaseEpoch, Sequence: item.Sequence},
@@ -120,6 +120,8 @@ type Batch struct {
 	// bundle floor is above it.
 	NewestSnapshot uint64
 	Bundles        [][]byte
+	// PutBytes is the size of the keys and descriptors that the bundles put.
+	PutBytes int
 	// Recipients has, for each bundle, the nodes that will apply or relay it. It may be nil.
 	Recipients [][]topology.NodeID
 }
@@ -141,7 +143,7 @@ func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, er
 	if len(items[0].Data) > maxBundleLaneBytes {
 		lane = &c.bulkLane
 	}
-	groupID, err := c.writeItems(ctx, lane, blobpb.Kind_KIND_BATCH, items, func(group *topologypb.BlobGroup) {
+	groupID, err := c.writeItems(ctx, lane, blobpb.Kind_KIND_BATCH, items, batch.PutBytes, func(group *topologypb.BlobGroup) {
 		c.pushBundles(batchID, batch, group.Members)
 	})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 	"github.com/palisade-docs/quire/internal/storage/wal"
@@ -137,6 +138,10 @@ func (s *chunkStore) removePacks(ctx context.Context, victims []packUsage) error
 		return err
 	}
 	for _, victim := range victims {
+		// A copy that waits for space would block deletes, and so wait for ever.
+		if !s.env.Disk.HasRoomForCopy(victim.liveBytes) {
+			return errcode.New(errcode.NoSpace, "the disk has no room to copy the %d live bytes of pack %d", victim.liveBytes, victim.Number)
+		}
 		entries := entriesByPack[victim.Number]
 		slices.SortFunc(entries, func(a, b chunkEntry) int { return cmp.Compare(a.position.Offset, b.position.Offset) })
 		isRetained := victim.isUnindexed

@@ -102,7 +102,6 @@ func TestUnreadableSegmentsAreKeptAfterAnUnnoticedLossOfTheOtherCopy(t *testing.
 		f.setBundleFloor(5)
 		f.sweepWithProof(5, chunks)
 		devices[0].FailReads(nil)
-		time.Sleep(2 * comparisonInterval)
 		f.waitForLocalChunks(2, chunks)
 		f.waitUntil("the batch is copied", func() bool { return f.hasLocalBatch(2, batch) })
 	})

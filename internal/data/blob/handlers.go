@@ -12,6 +12,9 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
+// maxUncheckedPutBytes covers the bucket marker that accompanies a delete, which may use the reserve of a disk.
+const maxUncheckedPutBytes = 4 << 10
+
 const (
 	// mapTimeout bounds the wait for a map that another node already has.
 	mapTimeout = time.Second
@@ -97,6 +100,9 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 		return nil, err
 	}
 	defer limits.writes.Release(ticket)
+	if request.PutBytes > maxUncheckedPutBytes && !h.env.Disk.AdmitPuts(request.PutBytes) {
+		return nil, errcode.New(errcode.NoSpace, "the disk of node %d is too full for puts of %d bytes; delete objects, or add space or nodes", h.env.NodeID, request.PutBytes)
+	}
 	if isBatch && request.IsDeferred {
 		err = h.batches.storeDeferred(request.GroupId, request.Items)
 	} else {

@@ -150,21 +150,24 @@ func (h *Holder) useInventory(kind blobpb.Kind, operation func(inventory) error)
 
 // maintainChunks rebuilds a damaged index, and frees the space of swept chunks and dropped groups.
 func (h *Holder) maintainChunks(ctx context.Context) {
+	// quiet fires once no garbage has appeared, and no compaction has failed, for two read windows.
+	var quiet <-chan time.Time
 	compactPacks := func(livePercent int64) {
-		if err := h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, livePercent) }); err != nil && ctx.Err() == nil {
+		err := h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, livePercent) })
+		if err != nil && ctx.Err() == nil {
 			h.env.Logger.Warn("compaction of chunk packs failed", "error", err)
 		}
+		if err != nil || livePercent != quietMaxLivePercent {
+			readWindowMs := cmp.Or(h.env.View.GetState().Map.Settings.GetReadWindowMs(), topology.NewDefaultSettings().ReadWindowMs)
+			quiet = time.After(2 * time.Duration(readWindowMs) * time.Millisecond)
+		}
 	}
-	// quiet fires once no garbage has appeared for two read windows.
-	var quiet <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-h.compactionRequested:
 			compactPacks(maxLivePercent)
-			readWindowMs := cmp.Or(h.env.View.GetState().Map.Settings.GetReadWindowMs(), topology.NewDefaultSettings().ReadWindowMs)
-			quiet = time.After(2 * time.Duration(readWindowMs) * time.Millisecond)
 		case <-quiet:
 			compactPacks(quietMaxLivePercent)
 		case <-h.indexDamaged:

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
@@ -39,6 +40,8 @@ type unindexedSegment struct {
 type unindexedSegments struct {
 	mutex    sync.Mutex
 	segments map[uint64]*unindexedSegment
+	// hasRereadReplacedSegment is set when a segment with isReplaced has become readable.
+	hasRereadReplacedSegment atomic.Bool
 }
 
 // obtainSegment creates the entry if needed. The caller holds u.mutex.
@@ -167,7 +170,9 @@ func (u *unindexedSegments) rescanSegments(ctx context.Context, log *wal.Log, in
 			if number == scanned && errors.Is(err, wal.ErrCorrupt) {
 				segment.hasReadError = errors.Is(err, syscall.EIO)
 			}
-			return number == scanned && err == nil
+			isIndexed := number == scanned && err == nil
+			u.hasRereadReplacedSegment.CompareAndSwap(false, isIndexed && segment.isReplaced)
+			return isIndexed
 		})
 	}
 }

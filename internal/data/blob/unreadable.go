@@ -90,6 +90,12 @@ func (h *Holder) runRereads(ctx context.Context) {
 func (h *Holder) rereadInventory(ctx context.Context, store inventory) (isFound bool, err error) {
 	if isFound = len(store.getUnindexedSegments().listRetainedSegments()) > 0; isFound {
 		store.resolveUnindexedSegments(ctx, h.areUnindexedItemsReplaced(ctx))
+		if store.getUnindexedSegments().hasRereadReplacedSegment.Swap(false) {
+			// The other members may lack its items after all.
+			for _, groupID := range store.listGroups() {
+				h.requestComparison(groupID, true)
+			}
+		}
 		// The newly indexed items may belong to groups that the node has left.
 		h.startGroups(h.env.View.GetState().Map)
 	}

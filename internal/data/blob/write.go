@@ -57,7 +57,9 @@ type write struct {
 	kind      blobpb.Kind
 	items     []*blobpb.Item
 	byteCount int
-	finished  chan *memberCall
+	// putBytes is Batch.PutBytes.
+	putBytes int
+	finished chan *memberCall
 	// returned is closed when nothing receives from finished any more.
 	returned chan struct{}
 
@@ -69,9 +71,9 @@ type write struct {
 
 // writeItems returns the group in which the items have write_quorum synced copies. It calls
 // beforeSend, if not nil, with the first group that it tries.
-func (c *Client) writeItems(ctx context.Context, lane *writeLane, kind blobpb.Kind, items []*blobpb.Item, beforeSend func(*topologypb.BlobGroup)) (groupID uint64, err error) {
+func (c *Client) writeItems(ctx context.Context, lane *writeLane, kind blobpb.Kind, items []*blobpb.Item, putBytes int, beforeSend func(*topologypb.BlobGroup)) (groupID uint64, err error) {
 	w := &write{
-		client: c, lane: lane, kind: kind, items: items, finished: make(chan *memberCall, 8), returned: make(chan struct{}),
+		client: c, lane: lane, kind: kind, items: items, putBytes: putBytes, finished: make(chan *memberCall, 8), returned: make(chan struct{}),
 		lastErr: errcode.New(errcode.Unavailable, "no blob group accepts writes"),
 	}
 	for _, item := range items {
@@ -183,7 +185,7 @@ func (w *write) startAttempt(group *topologypb.BlobGroup) {
 
 func (w *write) runCall(ctx context.Context, call *memberCall) {
 	group := call.attempt.group
-	request := &blobpb.PutRequest{GroupId: group.Id, GroupEpoch: group.Epoch, Kind: w.kind, Items: w.items, IsDeferred: call.isDeferred}
+	request := &blobpb.PutRequest{GroupId: group.Id, GroupEpoch: group.Epoch, Kind: w.kind, Items: w.items, IsDeferred: call.isDeferred, PutBytes: uint64(w.putBytes)}
 	err, isMemberAtFault := call.err, false
 	if err == nil {
 		var response *blobpb.PutResponse

@@ -74,7 +74,7 @@ func (r *Replica) advanceCheckpoints(ctx context.Context) error {
 		return errCheckpointBlocked
 	}
 	deferring, canDefer := r.store.(store.DeferringStore)
-	isDue := r.findWritingCheckpoint() == nil && r.isCheckpointDue()
+	isDue := r.findWritingCheckpoint() == nil && r.isCheckpointDue() && r.env.Disk.HasRoomForCopy(r.env.Disk.GetPendingBytes())
 	if isDue && !canDefer || r.store.GetCheckpointNeed() == store.CheckpointUrgent || r.hasNewJournalDamage() {
 		return r.replaceCheckpoints(ctx)
 	}
@@ -130,7 +130,11 @@ func (r *Replica) hasNewJournalDamage() bool {
 
 func (r *Replica) shouldDeferCheckpoint() bool {
 	deferring, canDefer := r.store.(store.DeferringStore)
-	return canDefer && deferring.GetUnwrittenBytes() >= r.options.MinDeferredBytes
+	minBytes := r.options.MinDeferredBytes
+	if usage := r.env.Disk.GetUsage(); usage.TotalBytes > 0 {
+		minBytes = min(minBytes, int64(usage.AvailBytes/4)+1)
+	}
+	return canDefer && deferring.GetUnwrittenBytes() >= minBytes
 }
 
 // finishReadyCheckpoint finishes the newest checkpoint that has nothing to wait for, or else the oldest

@@ -2,10 +2,14 @@ package disk
 
 import (
 	"errors"
-	"io/fs"
+	"os"
+	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// Another program that fills the disk also takes the space that the node releases. Most of the ballast
+// is therefore released only as writes fail for lack of it.
 
 const (
 	// BallastFileName is the file in the data directory that holds space for deletes, in case
@@ -15,9 +19,22 @@ const (
 	// fullBallastWriteBytes. A node that stores little then takes little space.
 	minBallastBytes       = 8 << 20
 	fullBallastWriteBytes = 256 << 20
+	// minBallastStepBytes is released when a write first fails. Each further failure doubles that.
+	minBallastStepBytes = 4 << 10
 )
 
-// adjustBallast removes the ballast when the disk is nearly full, and restores it once there is room.
+func (g *Guard) getBallastPath() string { return g.PathJoin(g.config.Directory, BallastFileName) }
+
+func (g *Guard) measureBallast() int64 {
+	info, err := g.Stat(g.getBallastPath())
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+// adjustBallast releases a quarter of the ballast when the disk becomes nearly full, for the file systems that need
+// space in a sync. It restores the ballast once there is room. Only pollUsage calls it.
 func (g *Guard) adjustBallast(usage vfs.DiskUsage) {
 	maxBytes := getMaxBallastBytes(usage)
 	targetBytes := int64(maxBytes)
@@ -25,29 +42,63 @@ func (g *Guard) adjustBallast(usage vfs.DiskUsage) {
 		targetBytes = min(targetBytes, minBallastBytes)
 	}
 	switch {
-	case usage.AvailBytes < maxBytes/2:
-		g.releaseBallast()
+	case usage.AvailBytes < maxBytes/2 && !g.isBallastReduced:
+		g.isBallastReduced = true
+		g.shrinkBallast(g.measureBallast() / 4)
 	case usage.AvailBytes >= 2*maxBytes && g.ballastBytes.Load() < targetBytes:
 		// A file system that cannot preallocate runs without a ballast, and is not asked again.
 		g.ballastBytes.Store(targetBytes)
-		if err := g.allocateBallast(targetBytes); err != nil {
+		g.isBallastReduced = false
+		g.ballastLock <- struct{}{}
+		defer func() { <-g.ballastLock }()
+		if err := g.resizeBallast(max(targetBytes, g.measureBallast())); err != nil {
 			g.config.Logger.Warn("allocating the ballast file failed", "bytes", targetBytes, "error", err)
 		}
 	}
 }
 
-func (g *Guard) allocateBallast(byteCount int64) error {
-	file, err := g.FS.OpenReadWrite(g.PathJoin(g.config.Directory, BallastFileName), vfs.WriteCategoryUnspecified)
+// resizeBallast makes byteCount both the size and the allocation of the file. The caller holds ballastLock.
+func (g *Guard) resizeBallast(byteCount int64) error {
+	path, currentBytes := g.getBallastPath(), g.measureBallast()
+	file, err := g.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Preallocate(0, byteCount), file.Close())
+	// vfs preallocates only on Linux, where that leaves the size unchanged, and it cannot truncate.
+	isLinuxFile := runtime.GOOS == "linux" && file.Fd() != vfs.InvalidFd
+	if byteCount >= currentBytes {
+		err = file.Preallocate(0, byteCount)
+	}
+	switch err = errors.Join(err, file.Close()); {
+	case err != nil:
+		return err
+	case isLinuxFile:
+		return os.Truncate(path, byteCount)
+	case byteCount < currentBytes:
+		if err := g.FS.Remove(path); err != nil {
+			return err
+		}
+		return g.resizeBallast(byteCount)
+	}
+	return nil
 }
 
-func (g *Guard) releaseBallast() {
-	err := g.FS.Remove(g.PathJoin(g.config.Directory, BallastFileName))
+// shrinkBallast frees up to byteCount bytes, and reports whether there was a ballast. It removes a file
+// of size 0, in which releases through 0.3.0 have their whole allocation.
+func (g *Guard) shrinkBallast(byteCount int64) (isShrunk bool) {
+	g.ballastLock <- struct{}{}
+	defer func() { <-g.ballastLock }()
 	g.ballastBytes.Store(0)
-	if !errors.Is(err, fs.ErrNotExist) {
-		g.config.Logger.Warn("the disk is nearly full; removing the ballast file", "error", err)
+	info, err := g.Stat(g.getBallastPath())
+	if err != nil {
+		return false
 	}
+	remainingBytes := info.Size() - byteCount
+	if remainingBytes > 0 && g.resizeBallast(remainingBytes) == nil {
+		return true
+	}
+	if isShrunk = g.FS.Remove(g.getBallastPath()) == nil; isShrunk {
+		g.config.Logger.Warn("the disk is full, and the ballast file is used up")
+	}
+	return isShrunk
 }

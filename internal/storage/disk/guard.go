@@ -38,8 +38,14 @@ type Guard struct {
 
 	usage        atomic.Pointer[vfs.DiskUsage]
 	writtenBytes atomic.Int64
-	ballastBytes atomic.Int64
-	syncFailure  atomic.Pointer[error]
+	pendingBytes atomic.Int64
+	recentPuts   recentPuts
+	// ballastBytes is the size of the last allocation, or 0 if the ballast has shrunk since. ballastLock is a
+	// semaphore for changes of the file.
+	ballastBytes     atomic.Int64
+	ballastLock      chan struct{}
+	isBallastReduced bool
+	syncFailure      atomic.Pointer[error]
 	// waitingCount is the number of writes that wait for space.
 	waitingCount atomic.Int64
 
@@ -57,7 +63,7 @@ type Guard struct {
 
 // NewGuard wraps config.FS. The caller must call Stop.
 func NewGuard(config Config) *Guard {
-	g := &Guard{FS: config.FS, config: config, tasks: lifetime.NewGroup()}
+	g := &Guard{FS: config.FS, config: config, tasks: lifetime.NewGroup(), ballastLock: make(chan struct{}, 1)}
 	g.usage.Store(&vfs.DiskUsage{})
 	g.nextStall.Store(new(make(chan struct{})))
 	return g
@@ -85,19 +91,21 @@ func (g *Guard) StartMonitoring() {
 func (g *Guard) Stop() { g.tasks.Stop() }
 
 func (g *Guard) pollUsage() {
-	usage, err := g.GetDiskUsage(g.config.Directory)
+	defer g.recentPuts.beginInterval()
+	measured, err := g.GetDiskUsage(g.config.Directory)
 	if err != nil {
 		return
 	}
+	usage := g.computeEffectiveUsage(measured)
 	previous := g.usage.Swap(&usage)
 	if level := GetSpaceLevel(usage); level > GetSpaceLevel(*previous) {
 		g.config.Logger.Warn("the disk is full; this node takes no new objects",
 			"free_bytes", usage.AvailBytes, "reserved_bytes", GetReservedBytes(usage), "accepts_deletes", level < SpaceExhausted)
 	}
-	g.adjustBallast(usage)
+	g.adjustBallast(measured)
 }
 
-// GetUsage returns the last known usage, which is zero if the file system reports none.
+// GetUsage returns the last result of computeEffectiveUsage, which is zero if the file system reports none.
 func (g *Guard) GetUsage() vfs.DiskUsage {
 	if g == nil {
 		return vfs.DiskUsage{}
@@ -122,7 +130,7 @@ func (g *Guard) beginOperation() *atomic.Int64 {
 // runWrite repeats write until it does not fail for lack of space.
 func (g *Guard) runWrite(write func() error) error {
 	defer g.beginOperation().Add(-1)
-	for hasReleased, hasWaited := false, false; ; {
+	for stepBytes, hasWaited := int64(minBallastStepBytes), false; ; {
 		if failure := g.syncFailure.Load(); failure != nil {
 			return *failure
 		}
@@ -130,9 +138,9 @@ func (g *Guard) runWrite(write func() error) error {
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
-		if !hasReleased {
-			hasReleased = true
-			g.releaseBallast()
+		// Another write may just have released the rest of the ballast.
+		if g.shrinkBallast(stepBytes) || stepBytes == minBallastStepBytes {
+			stepBytes = min(2*stepBytes, maxBallastBytes)
 			continue
 		}
 		if !hasWaited && g.tasks.GetContext().Err() == nil {

@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"log/slog"
-	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -78,18 +77,4 @@ func TestFailedSyncFailsEveryLaterWrite(t *testing.T) {
 			t.Errorf("OnFatal was called %d times, expected once", fatalCount)
 		}
 	})
-}
-
-func TestBallastFollowsFreeSpace(t *testing.T) {
-	guard := NewGuard(Config{FS: vfs.Default, Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
-	defer guard.Stop()
-	for _, step := range []struct {
-		freeBytes  uint64
-		isExpected bool
-	}{{100 << 20, false}, {1 << 30, true}, {100 << 20, true}, {1 << 20, false}, {65 << 20, false}, {128 << 20, true}} {
-		guard.adjustBallast(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: step.freeBytes})
-		if _, err := os.Stat(guard.PathJoin(guard.config.Directory, BallastFileName)); (err == nil) != step.isExpected {
-			t.Errorf("with %d free bytes the ballast has error %v, expected to exist: %t", step.freeBytes, err, step.isExpected)
-		}
-	}
 }

@@ -30,10 +30,14 @@ func getMaxBallastBytes(usage vfs.DiskUsage) uint64 {
 	return min(maxBallastBytes, GetReservedBytes(usage)/4)
 }
 
+func getExhaustedBytes(usage vfs.DiskUsage) uint64 {
+	return min(getMaxBallastBytes(usage), minBallastBytes) / 4
+}
+
 // GetSpaceLevel classifies usage. The zero usage, which stands for an unknown one, is SpaceAvailable.
 func GetSpaceLevel(usage vfs.DiskUsage) SpaceLevel {
 	switch {
-	case usage.AvailBytes < min(getMaxBallastBytes(usage), minBallastBytes)/4:
+	case usage.AvailBytes < getExhaustedBytes(usage):
 		return SpaceExhausted
 	case usage.AvailBytes < GetReservedBytes(usage):
 		return SpaceReserved

@@ -2,12 +2,15 @@ package disktest
 
 import (
 	"fmt"
+	"path"
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/storage/disk"
 	"github.com/palisade-docs/quire/internal/testing/chaos"
 	"github.com/palisade-docs/quire/internal/testing/history"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 const (
@@ -126,9 +129,14 @@ func TestExhaustedDisksRefuseEveryCommit(t *testing.T) {
 	runScenario(t, scenario.Options{NodeCount: 3, Seed: 12, DiskBytes: diskBytes}, func(t *testing.T, f *fixture) {
 		client := f.ConnectClient()
 		objects := f.putObjects(client, 4, noteBytes)
-		// The first fill releases the ballast.
-		for range 2 {
+		// The second round stands for logs that have used up the ballast.
+		for round := range 2 {
 			for _, index := range f.ListNodesExcept() {
+				if round == 1 {
+					if err := f.Cluster.GetFS(index).Remove(path.Join(testcluster.DataDirectory, disk.BallastFileName)); err != nil {
+						t.Fatal(err)
+					}
+				}
 				f.Cluster.GetDisk(index).Fill(400 << 10)
 			}
 			f.requireNoSpace(client)

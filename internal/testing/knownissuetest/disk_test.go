@@ -2,7 +2,6 @@ package knownissuetest
 
 import (
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -15,20 +14,7 @@ import (
 const (
 	diskBytes   = 48 << 20
 	objectBytes = 200_000
-
-	failedDeleteMessage = "no delete succeeded"
 )
-
-func (f *fixture) requireDelete(key string) {
-	f.t.Helper()
-	err := retryUntilSuccess(func() error {
-		_, err := f.client.Delete(f.t.Context(), key)
-		return err
-	})
-	if err != nil {
-		f.t.Fatalf("%s for key %q within %v: %v", failedDeleteMessage, key, recoveryTimeout, err)
-	}
-}
 
 func TestKnownIssueEmptyNodesDoNotEndNoSpace(t *testing.T) {
 	knownissue.ExpectFailure(t, "three empty nodes have joined: no_space")
@@ -61,19 +47,6 @@ func TestKnownIssueFullNodeCannotBeDrained(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDeleteFailsOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
-	knownissue.ExpectFailure(t, failedDeleteMessage)
-	runClusterWithDiskBytes(t, diskBytes, testcluster.Options{NodeCount: 1}, func(_ *testing.T, f *fixture) {
-		f.putObjects(20, objectBytes)
-		// The later fills take the space of the released ballast.
-		for range 50 {
-			f.faults.GetDisk(0).Fill(0)
-			time.Sleep(100 * time.Millisecond)
-		}
-		f.requireDelete("objects/0")
-	})
-}
-
 func (f *fixture) putMetadataObjects(prefix string, objectCount int) error {
 	tx := f.client.Begin()
 	for index := range objectCount {
@@ -81,17 +54,4 @@ func (f *fixture) putMetadataObjects(prefix string, objectCount int) error {
 	}
 	_, err := tx.Commit(f.t.Context())
 	return err
-}
-
-func TestKnownIssueDeleteFailsOnADiskThatMetadataHasFilled(t *testing.T) {
-	knownissue.ExpectFailure(t, failedDeleteMessage)
-	runClusterWithDiskBytes(t, 64<<20, testcluster.Options{NodeCount: 1}, func(_ *testing.T, f *fixture) {
-		var err error
-		for index := 0; !errors.Is(err, quire.ErrNoSpace) && !errors.Is(err, quire.ErrOutcomeUnknown); index++ {
-			f.requireNoError(err)
-			err = f.putMetadataObjects(fmt.Sprintf("objects/%d/", index), 100)
-		}
-		time.Sleep(30 * time.Second)
-		f.requireDelete("objects/0/0")
-	})
 }

@@ -146,7 +146,9 @@ type PutRequest struct {
 	Kind       Kind                   `protobuf:"varint,3,opt,name=kind,proto3,enum=quire.internal.blob.Kind" json:"kind,omitempty"`
 	Items      []*Item                `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
 	// The writer expects its quorum from other members, so a batch may wait to share a sync with later ones.
-	IsDeferred    bool `protobuf:"varint,5,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	IsDeferred bool `protobuf:"varint,5,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	// The uncompressed size of the keys and descriptors that a batch puts.
+	PutBytes      uint64 `protobuf:"varint,6,opt,name=put_bytes,json=putBytes,proto3" json:"put_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *PutRequest) GetIsDeferred() bool {
 		return x.IsDeferred
 	}
 	return false
+}
+
+func (x *PutRequest) GetPutBytes() uint64 {
+	if x != nil {
+		return x.PutBytes
+	}
+	return 0
 }
 
 type PutResponse struct {
@@ -1273,7 +1282,7 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x06R\bsequence\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xc9\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xe6\x01\n" +
 	"\n" +
 	"PutRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
@@ -1282,7 +1291,8 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\x04kind\x18\x03 \x01(\x0e2\x19.quire.internal.blob.KindR\x04kind\x12/\n" +
 	"\x05items\x18\x04 \x03(\v2\x19.quire.internal.blob.ItemR\x05items\x12\x1f\n" +
 	"\vis_deferred\x18\x05 \x01(\bR\n" +
-	"isDeferred\"*\n" +
+	"isDeferred\x12\x1b\n" +
+	"\tput_bytes\x18\x06 \x01(\x04R\bputBytes\"*\n" +
 	"\vPutResponse\x12\x1b\n" +
 	"\tis_fenced\x18\x01 \x01(\bR\bisFenced\"D\n" +
 	"\vPushRequest\x12\x19\n" +

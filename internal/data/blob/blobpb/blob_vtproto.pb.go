@@ -53,6 +53,7 @@ func (m *PutRequest) CloneVT() *PutRequest {
 	r.GroupEpoch = m.GroupEpoch
 	r.Kind = m.Kind
 	r.IsDeferred = m.IsDeferred
+	r.PutBytes = m.PutBytes
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -568,6 +569,11 @@ func (m *PutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PutBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PutBytes))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsDeferred {
 		i--
@@ -1579,6 +1585,9 @@ func (m *PutRequest) SizeVT() (n int) {
 	if m.IsDeferred {
 		n += 2
 	}
+	if m.PutBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PutBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2192,6 +2201,25 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeferred = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutBytes", wireType)
+			}
+			m.PutBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4454,6 +4482,25 @@ func (m *PutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDeferred = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutBytes", wireType)
+			}
+			m.PutBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -87,6 +87,10 @@ func (s *Store) flushStep() (hasMore bool, err error) {
 // isWriteDue reports whether sealed must be written although it fits into memory.
 func (s *Store) isWriteDue(sealed *segment) bool {
 	memoryBytes, usage := s.history.memoryBytes.Load(), s.config.Disk.GetUsage()
+	// The history of deletes is as large as what they remove, so on a full disk it expires in memory.
+	if disk.GetSpaceLevel(usage) != disk.SpaceAvailable {
+		return false
+	}
 	// A checkpoint may need all unwritten history at any time, and must not take that space from the
 	// disk's reserve: the drop of a range, which frees a full disk, waits for a checkpoint.
 	isSpaceShort := usage.TotalBytes > 0 && usage.AvailBytes < disk.GetReservedBytes(usage)+uint64(memoryBytes)
@@ -170,6 +174,7 @@ func (b *pageBatch) writePages() error {
 		}
 		p.mutex.Lock()
 		if p.revision == item.revision {
+			b.store.config.Disk.AddPendingBytes(-p.getDirtyBytes())
 			if p.location = stored; b.shouldEvict {
 				b.store.evictPage(p)
 			}

@@ -55,7 +55,15 @@ type page struct {
 // newPage returns a page that no running checkpoint needs. The caller is the writer.
 func (s *Store) newPage(keyRange keyspace.Range, generation uint64, image pageImage) *page {
 	s.cachedBytes.Add(int64(cap(image.data)))
+	s.config.Disk.AddPendingBytes(image.getDirtyBytes())
 	return &page{pageImage: image, epoch: s.epoch, isReferenced: true, envelope: newEnvelope(keyRange), keyRange: keyRange, generation: generation}
+}
+
+func (i *pageImage) getDirtyBytes() int {
+	if i.isDirty() {
+		return i.size
+	}
+	return 0
 }
 
 // setData replaces the buffer of p, and returns the old one. The caller holds p.mutex.
@@ -85,6 +93,7 @@ func (s *Store) replaceImage(p *page, image pageImage, isRetired bool) (old []by
 		}
 		p.captured, p.epoch = new(previous), s.epoch
 	}
+	s.config.Disk.AddPendingBytes(image.getDirtyBytes() - previous.getDirtyBytes())
 	p.pageImage, p.isRetired, p.isReferenced = image, isRetired, true
 	p.revision++
 	return old

@@ -1,0 +1,75 @@
+package disk
+
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// An accepted put takes its space in steps: in the bundle log, in the change journal, and at the next checkpoint in the
+// shard store. The later steps must not use up the reserve, which deletes need.
+
+// putCopyCount is the number of those steps.
+const putCopyCount = 3
+
+// recentPuts has the bytes that AdmitPuts has accepted in the last poll intervals, which the usage may lack.
+type recentPuts struct {
+	mutex      sync.Mutex
+	byteCounts [2]uint64
+}
+
+func (r *recentPuts) beginInterval() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.byteCounts = [2]uint64{0, r.byteCounts[0]}
+}
+
+// AddPendingBytes changes the size of the data that is in memory and will be written. A nil Guard is allowed.
+func (g *Guard) AddPendingBytes(difference int) {
+	if g != nil && difference != 0 {
+		g.pendingBytes.Add(int64(difference))
+	}
+}
+
+// computeEffectiveUsage counts the pending bytes as used, except in the part of the reserve that decides
+// whether deletes are accepted. There the ballast counts as free.
+func (g *Guard) computeEffectiveUsage(usage vfs.DiskUsage) vfs.DiskUsage {
+	deleteBytes := min(usage.AvailBytes+uint64(g.measureBallast()), getMaxBallastBytes(usage))
+	usage.AvailBytes = uint64(max(int64(usage.AvailBytes)-g.pendingBytes.Load(), int64(deleteBytes)))
+	return usage
+}
+
+// AdmitPuts reports whether keys and descriptors of byteCount bytes leave half of the reserve free. Gateways refuse
+// puts as soon as they use the reserve, but learn of that only after two heartbeats. A nil Guard is allowed.
+func (g *Guard) AdmitPuts(byteCount uint64) bool {
+	usage := g.GetUsage()
+	if usage.TotalBytes == 0 {
+		return true
+	}
+	recent := &g.recentPuts
+	recent.mutex.Lock()
+	defer recent.mutex.Unlock()
+	isAdmitted := usage.AvailBytes >= GetReservedBytes(usage)/2+putCopyCount*(recent.byteCounts[0]+recent.byteCounts[1]+byteCount)
+	if isAdmitted {
+		recent.byteCounts[0] += byteCount
+	}
+	return isAdmitted
+}
+
+// GetPendingBytes returns the sum of the arguments of AddPendingBytes. A nil Guard is allowed.
+func (g *Guard) GetPendingBytes() int64 {
+	if g == nil {
+		return 0
+	}
+	return g.pendingBytes.Load()
+}
+
+// HasRoomForCopy reports whether the free space and the ballast suffice for byteCount bytes, and for the logs
+// meanwhile. A copy that does not fit frees nothing, and takes the space of deletes. A nil Guard is allowed.
+func (g *Guard) HasRoomForCopy(byteCount int64) bool {
+	if g == nil {
+		return true
+	}
+	usage, err := g.GetDiskUsage(g.config.Directory)
+	return err != nil || usage.TotalBytes == 0 || int64(usage.AvailBytes)+g.measureBallast() >= byteCount+min(byteCount, int64(getExhaustedBytes(usage)))
+}
