@@ -1,11 +1,32 @@
-# A cluster whose data is intact gets no leader
+# A cluster whose data was intact got no leader
 
-**Found by** a model-made check of the known limits. **Open.**
+A model-made check of the known limits found three cases.
 
-| How it shows | Cause | The fix to try | Test |
-|---|---|---|---|
-| All nodes lose power just after a join, and the leader does not return. `cluster recover` is refused with "have seen committed entries that no reachable voter has" | `ServeJoins` sends the new map without its log position, so the joining node cannot show that the voters have all that it has seen | Done: it sends a position that covers the map | `TestRecoveryAfterAPowerCutDuringAJoin` |
-| Two of three voters each have one flipped bit, in different Raft records. The error advises a restore | A damaged voter counts as if it had lost its whole log | Keep its term, vote and last index, and fetch only the damaged records from a peer | `TestKnownIssueDamageToDifferentRecordsOfTwoVotersStopsCommits` |
-| `--join` lists an address that never was a member. It is accepted, and after the next full restart there is no leader | A silent seed may have become a voter since an old image was taken, so recovery waits for it | Report such a seed as a problem while there is a leader. Ignoring it needs another proof against old images | `TestKnownIssueSeedThatIsNoMemberBlocksAFullRestart` |
+## A power cut just after a join
 
-The causes come from reading the code. The reproduction scripts `recover-refused-after-join`, `disjoint-damage-on-two-voters-stops-cluster` and `stale-seed-blocks-restart` still fail.
+The leader did not return, and `cluster recover` was refused with "have seen committed entries that no reachable voter has". The joining node had received its map without a
+log position, so it could not show that the voters had all that it had seen. The admission now carries one.
+`TestRecoveryAfterAPowerCutDuringAJoin` and the reproduction script `recover-refused-after-join` pass.
+
+## Different damaged records on two voters
+
+Each voter cut its log at its first damaged record, so a majority counted as damaged, and the error advised a restore.
+
+The replay now continues after damage, and notes the next intact entry. Any log with that entry's index and term has the entries before it. A voter without a leader fetches those from any
+peer, also a recovering one, and opens its log again with them. The recovery rule is unchanged. Counting a damaged voter whose last entry an intact one has was rejected,
+because it fails if the intact voter lags.
+
+`TestVotersRepairDifferentDamagedRecords` and the reproduction script `disjoint-damage-on-two-voters-stops-cluster` pass. Each round of repair takes 5 s. A damaged last entry, segment
+header or checkpoint still needs a leader, so such damage on a majority needs a restore.
+
+## A seed that never was a member: open
+
+`--join` lists such an address, and after the next restart of all voters there is no leader. A silent seed may have become a voter since an old image was taken, so the recovery waits for it.
+
+No safe automatic fix was found. A cluster whose listed nodes never joined has the same disks and flags as the images of one whose listed nodes joined later and are now unreachable.
+Recording the seed as unused was rejected, because the images would have that record too, and would lead a second cluster. Refusing the seed was rejected, because nodes may be listed before they start.
+
+Two things changed. The status names such a seed while there is a leader (`TestStatusNamesASeedThatIsNoMember`). And a node remembers which member answered at a seed with another spelling, such as a
+DNS name. Such a seed had blocked the growth of a sole voter, and each restart while its member was dead (`TestSeedAliasesCountAsMembers`).
+
+`TestKnownIssueSeedThatIsNoMemberBlocksAFullRestart` and the reproduction script `stale-seed-blocks-restart` still fail.

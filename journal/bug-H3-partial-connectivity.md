@@ -1,15 +1,22 @@
-# Partial connectivity stops commits or searches
+# Partial connectivity stopped commits or searches
 
-**Found by** a model-made test of membership. **Open**, except for the join.
+Found by a model-made test of membership.
 
-| How it shows | Cause | The fix to try | Tests |
-|---|---|---|---|
-| The leader reaches a quorum of voters, but only 2 of 4 or 3 of 9 nodes. It keeps its role, and the connected majority commits nothing | The sequencer refuses commits without a majority of the nodes, and never hands over | Transfer the leadership to a voter that reaches such a majority | `TestKnownIssueLeaderThatReachesOnlyOneOfThreePeersKeepsItsRole`, `TestKnownIssueLeaderThatReachesOnlyVotersKeepsItsRole` |
-| A member's port begins to refuse connections, while the member can still open its own. Every search of the whole store fails with `index_unavailable` | Its heartbeats arrive, so it counts as up and keeps its index partitions | Count a node as up only while the leader can also dial it | `TestKnownIssueMemberThatBecomesUndialableStopsSearches` |
+## A leader without a majority of the nodes
 
-The reproduction script `leader-without-node-majority-stays` still fails.
+The leader reached a quorum of voters, but only 2 of 4 or 3 of 9 nodes. It refused commits and kept its role, so the connected majority committed nothing.
 
-## A port that is closed at the join: fixed
+Every voter receives all heartbeats. After two passes without a majority, the leader now asks the others, and hands over to one that hears a majority, or else to one that reaches such a voter.
+Stepping down without a successor was rejected: while most nodes are dead, the operator needs a leader to remove them.
 
-The leader now dials a node before it admits it (`VerifyAddress`), which came with [the check of every map change](bug-L2-join-retires-running-member.md).
-`TestJoinOfAnUndialableNodeStopsNoSearch` and the reproduction script `undialable-node-stops-service` pass.
+`TestLeaderThatReachesOnlyOneOfThreePeersHandsOver`, `TestLeaderThatReachesOnlyVotersHandsOver`, `TestLeadershipPassesThroughAVoterWithoutAMajority` and the reproduction script
+`leader-without-node-majority-stays` pass.
+
+## A member that cannot be dialed
+
+A member's port refused connections while it could open its own. It counted as up and kept its index partitions, so every search of the whole store failed.
+
+The leader dials a node before it admits it ([the check of every map change](bug-L2-join-retires-running-member.md)). It also calls each member once a second, which is the cost, and counts one as down after five
+consecutive failures. Such a member still counts toward the majority that commits need, since it is on the leader's side of any partition.
+
+`TestJoinOfAnUndialableNodeStopsNoSearch`, `TestMemberThatBecomesUndialableStopsNoSearch` and the reproduction script `undialable-node-stops-service` pass.

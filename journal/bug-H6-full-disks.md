@@ -1,13 +1,13 @@
-# Neither new nodes nor deletes always relieve full disks
+# New nodes did not relieve full ones
 
-**Found by** model-made tests of storage and of the known limits. **Open.** The causes come from reading the code, except where stated.
+Found by model-made tests of storage. [Deletes on full disks](bug-H6-deletes-on-full-disks.md) have their own entry.
 
-| How it shows | Cause | The fix to try | Test |
-|---|---|---|---|
-| Three empty nodes join three full ones, and puts still get `no_space` | The planner takes a full member for a fit one, so it keeps its vote and its replicas | Move votes and shards off full nodes, and create groups on the empty ones | `TestKnownIssueEmptyNodesDoNotEndNoSpace` |
-| The drain of a full node never ends | The move of its blob group waits for the full member, which cannot copy the chunks that it lacks | Finish a move once its final members are complete | `TestKnownIssueFullNodeCannotBeDrained` |
+| How it showed | Cause | Fix |
+|---|---|---|
+| Three empty nodes joined three full ones, and puts still got `no_space` | Gateways refuse puts while most voters or replicas are full, and the planner took a full member for a fit one | Votes and replicas move until the full ones are no majority. Moving all was rejected: one full disk stops nothing, and freed space would draw them back |
+| The drain of a full node never ended | The move of a blob group waited for a member that had no space for the chunks that it lacked | The move ends at the quorum that the other members provide, and that member is replaced |
 
-In the simulation, disks that puts alone had filled mostly accepted puts again after the joins, so the first test fills them into the reserve directly.
-On real processes, the reproduction script `added-nodes-do-not-end-no-space` still fails with puts alone.
+With only two new nodes the first fix failed: f rose to 2, so that every write needed a full disk. It now rises only as far as f+1 nodes have free space.
 
-[Deletes on full disks](bug-H6-deletes-on-full-disks.md) have their own entry.
+`TestEmptyNodesEndNoSpace`, `TestFullNodeIsDrained` and the reproduction scripts `added-nodes-do-not-end-no-space` and `full-member-blocks-group-move` pass.
+The cost is that a full node's blob groups may also move after its restart, since it then cannot yet show that they are complete.

@@ -1,12 +1,22 @@
-# Blob groups without enough complete members are never repaired
+# Blob groups without enough complete members were never repaired
 
-**Found by** model-made tests of the operator's tools and of the known limits. **Open.**
+Found by model-made tests of the operator's tools and of the known limits. See [bug-H7-shard-repairs.md](bug-H7-shard-repairs.md) for shards.
 
-`startMove` starts no move of a group whose running, complete members may lack one of its chunks. In two cases nothing ends that state.
+## After forced removals
 
-| How it shows | The fix to try | Test |
-|---|---|---|
-| Two of a group's three members are destroyed, replaced and removed with `--force`. The surviving copy stays the only one, and the status advises starting the removed nodes | After a forced removal, take the surviving members' chunks as the whole group | `TestKnownIssueSurvivingCopyIsNotRepairedAfterForcedRemovals` |
-| A storage node dies, and a peer restarts cleanly before the repair. The peer cannot compare its chunks with the dead node's, so `cluster remove` needs `--force` | Copy the union of the running members' chunks at once. To drop `--force` too, the peer needs a proof that its disk is no old image | `TestKnownIssuePeerRestartMakesARemovalNeedForce` |
+Two of a group's three members were destroyed and removed with `--force`. The surviving copy stayed the only one, and the status advised starting the removed nodes. No move
+starts while the running members of a group may lack one of its chunks, and nothing ended that state.
 
-The reproduction scripts `forced-removal-never-repairs` and `peer-restart-needs-forced-removal` still fail. See [bug-H7-shard-repairs.md](bug-H7-shard-repairs.md) for shards.
+A forced removal now gives each such group its remaining holders as members, with a write quorum of 1. That is true of the items that remain, takes no writes, and is repaired like a group of a cluster that grows from one node.
+A replacement at the same address does not do that by itself, since the status would become healthy after an unnoticed loss. The status names the command, which accepts a retired id.
+
+`TestSurvivingCopyIsRepairedAfterForcedRemovals` and the reproduction script `forced-removal-never-repairs` pass.
+
+## After a peer's restart: open
+
+A storage node dies, and a peer restarts cleanly before the repair. All data is repaired, but `cluster remove` needs `--force`.
+
+A chunk may have been on only those two nodes, and the peer cannot tell its disk from an old image, so the refusal is true. Two proofs were rejected on paper. A counter in heartbeats misses the writes
+after the last one. A token from the clean shutdown is also on an image of the stopped node, unless each start commits its withdrawal before it acknowledges a write.
+
+`TestKnownIssuePeerRestartMakesARemovalNeedForce` and the reproduction script `peer-restart-needs-forced-removal` still fail.

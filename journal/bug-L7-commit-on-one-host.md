@@ -26,5 +26,5 @@ Writes are refused while too few storage hosts are up. A group with a shared hos
 delays commits by over 2 s, until the leader has added a group. A model-made test of the fix found that a stalled disk there stopped commits for good; the planner
 now treats it like a full one (`TestStalledMemberOfEveryQuorumGetsNoWrites`).
 
-The delay stays open (`TestKnownIssueRestartInSharedZoneDelaysWrites`). Permanent groups of two would avoid it, and were rejected because their data would keep two
+The delay remains [only after a crash](bug-membership-refusals-and-delays.md). Permanent groups of two would avoid it, and were rejected because their data would keep two
 copies. Avoiding it with three needs quorums by domain in the writer, the comparisons and the planner, which was not attempted.

@@ -1,12 +1,11 @@
-# A removal right after a drain drops the change journal
+# A removal right after a drain dropped the change journal
 
-**Found by** a model-made test of the operator's tools. **Open.**
+Found by a model-made test of the operator's tools. A cluster of one node moved to a new node by `drain --wait` and `remove`. A watch from a position that was 25 s old then got
+`journal_truncated`, with a retention of 600 s.
 
-A cluster of one node moves to a new node by `drain --wait` and `remove`. A watch from a position that is 25 s old then gets `journal_truncated`, with a retention of 600 s. No object is lost.
-The reproduction script `drain-drops-change-journal` still fails.
+**Cause.** A new replica copies the journal in the background, after the objects. The old node counted as drained as soon as the map assigned it nothing.
 
-**Cause.** A new replica copies the journal in the background, after the objects. The old node counts as drained as soon as the map assigns it nothing.
+**Fix.** A running node is drained only once it has released its ranges, which it does when a successor has their journal. Replicas also report the ranges whose journal they are still
+copying, so that a removal without a drain is refused too. The cost is that a drain lasts as long as that copy.
 
-**The fix to try.** Replicas report unfinished journal copies in their heartbeats, and a node stays `draining` until none is left.
-
-**Test.** `TestKnownIssueRemovalAfterADrainDropsTheChangeJournal`. It passes with 2 minutes between the drain and the removal.
+`TestRemovalKeepsTheChangeJournal` and the reproduction script `drain-drops-change-journal` pass.

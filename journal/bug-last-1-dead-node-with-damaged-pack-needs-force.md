@@ -1,10 +1,11 @@
-# A node that dies with a damaged pack needs a forced removal
+# A node that died with a damaged pack needed a forced removal
 
-**Open**, and a regression against 0.3.0. A model-made test restarted one of four nodes with a zeroed record header, and killed it as soon as the status
-reported that. After the repair all 40 bodies were readable, but `cluster remove` answered that data would be lost (2 of 2 runs). The removal succeeded with
-0.3.0, and without the damage. In a cluster of three, an empty node at the same address replaced such a node.
+A model-made test restarted one of four nodes with a zeroed record header, and killed it as soon as the status reported that. After the repair all 40 bodies were readable, but
+`cluster remove` answered that data would be lost.
 
-By reading, `addPendingHandoffs` and `validateRetirement` use the dead node's last report of unreadable data, even if all other members are verified.
-No fix was attempted: those members may lack items from before a rise of the write quorum, so the report would have to state that quorum.
+**Cause.** The leader kept using the dead node's last report of unreadable data, which only that node could withdraw.
 
-`TestKnownIssueDeadNodeWithAnUnindexedPackNeedsForcedRemoval` shows it.
+**Fix.** The leader counts the copies for a node that is down, as the node would have: fewer holders than the write quorum are down, unverified or damaged. The report now has the quorum
+from before the damage, since the members may lack older items after a rise. With a quorum of 1 the removal still needs `--force`.
+
+`TestDeadNodeWithAnUnindexedPackNeedsNoForcedRemoval` and `TestDeadNodeWithPossiblyOnlyCopiesNeedsForcedRemoval` show both. The case was not repeated on real processes.

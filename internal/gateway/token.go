@@ -36,9 +36,19 @@ func (g *Gateway) sealToken(ctx context.Context, token *gatewaypb.UploadToken) (
 func (g *Gateway) openToken(ctx context.Context, parameter string, sealed []byte) (*gatewaypb.UploadToken, error) {
 	token := &gatewaypb.UploadToken{}
 	contentLength := len(sealed) - sha256.Size
-	if contentLength < 1 || sealed[0] != tokenFormatVersion ||
-		!hmac.Equal(sealed[contentLength:], g.appendSignature(ctx, nil, sealed[:contentLength])) ||
-		token.UnmarshalVT(sealed[1:contentLength]) != nil {
+	isWellFormed := contentLength >= 1 && sealed[0] == tokenFormatVersion
+	hasValidSignature := func() bool {
+		return isWellFormed && hmac.Equal(sealed[contentLength:], g.appendSignature(ctx, nil, sealed[:contentLength]))
+	}
+	isSigned := hasValidSignature()
+	if isWellFormed && !isSigned {
+		// Only a node that reaches the leader is known to have the cluster's recovery digest.
+		if _, err := g.config.Sequencer.BeginReadVersion().WaitForVersion(ctx); err != nil {
+			return nil, err
+		}
+		isSigned = hasValidSignature()
+	}
+	if !isSigned || token.UnmarshalVT(sealed[1:contentLength]) != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "%s was not issued by this cluster to this principal, was altered, or predates a forced recovery", parameter)
 	}
 	return token, nil

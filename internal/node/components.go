@@ -147,8 +147,11 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		indexes.FillReport(report)
 		n.fillResourceUsage(report)
 		reportRewind(report)
+		n.discovery.FillReport(report)
+		report.IsStopping = n.isStopping.Load()
 	}, n.member.SaveMap)
 	n.deferClose(heartbeats.Close)
+	n.view.Store(env.View)
 	n.discovery.Start(n.isLeader, heartbeats.HasHeardLeader, heartbeats.FetchMapFrom)
 	n.deferClose(n.discovery.Close)
 

@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
@@ -48,6 +49,9 @@ type Node struct {
 	voter atomic.Pointer[voter]
 	// holder is nil until the storage is open.
 	holder atomic.Pointer[blob.Holder]
+	// view is nil until the node sends heartbeats, and isStopping is NodeReport.IsStopping.
+	view       atomic.Pointer[topology.View]
+	isStopping atomic.Bool
 	// aggregator is nil until the components have started.
 	aggregator atomic.Pointer[statistics.Aggregator]
 	// voterDamage receives at most one error from each run of the voter.
@@ -184,8 +188,9 @@ func (n *Node) Done() <-chan struct{} { return n.failure.Done() }
 // Err returns the failure that closed Done, or nil.
 func (n *Node) Err() error { return context.Cause(n.failure) }
 
-// Close hands over the leadership if the node has it, and stops the node.
+// Close hands over the writes and the leadership if the node has them, and stops the node.
 func (n *Node) Close() error {
+	n.handOverWrites()
 	if voter := n.voter.Load(); voter != nil && n.Err() == nil && n.tasks.GetContext().Err() == nil && voter.log.IsLeader() {
 		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 		defer cancel()

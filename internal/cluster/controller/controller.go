@@ -41,8 +41,8 @@ type Config struct {
 	CheckLeaderMap func(readCurrent func() (*topologypb.ClusterMap, error)) error
 	// VerifyAddress is that of membership.Member.
 	VerifyAddress func(context.Context, *topologypb.Node) error
-	// Seeds are those of this node.
-	Seeds []string
+	// ResolveSeeds is that of membership.Member.
+	ResolveSeeds func() []string
 	// PlanNextMap defaults to placement.PlanNextMap.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }
@@ -73,7 +73,10 @@ func Start(config Config) *Controller {
 	outcomeImportMethod.Handle(config.Server, c.serveOutcomeImport)
 	describeVoterMethod.Handle(config.Server, c.describeVoter)
 	tokenregistry.Leader{ReadIndex: config.Log.ReadIndex, GetMap: config.Machine.GetMap, ChangeMap: c.editMap}.Serve(config.Server)
+	findMajorityMethod.Handle(config.Server, c.findMajority)
 	c.tasks.Start(c.serveMarkRequests)
+	c.tasks.Start(c.runHandovers)
+	c.tasks.StartPeriodic(heartbeat.ProbeInterval, config.Heartbeats.ProbeMembers)
 	c.tasks.StartPeriodic(passInterval, func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, passTimeout)
 		defer cancel()
@@ -130,12 +133,12 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 	status := c.config.Log.GetStatus()
 	input := placement.Input{
 		Map: c.config.Machine.GetMap(), Watermarks: c.config.Machine.GetWatermarks(), Health: placement.Health{},
-		RaftVoters: status.Voters, RaftLearners: status.Learners, LeaderID: c.config.NodeID, LeaderSeeds: c.config.Seeds,
+		RaftVoters: status.Voters, RaftLearners: status.Learners, LeaderID: c.config.NodeID, LeaderSeeds: c.config.ResolveSeeds(),
 	}
 	for id, observation := range c.config.Heartbeats.ObserveMembers(input.Map) {
 		input.Health[id] = placement.NodeHealth{
 			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report, ArrivalVersion: observation.ArrivalVersion,
-			HeldRanges: topology.DecodeRangeSet(observation.Report.GetHeldRanges()), SlowEvidence: observation.SlowEvidence,
+			HeldRanges: topology.DecodeRangeSet(observation.Report.GetHeldRanges()), SlowEvidence: observation.SlowEvidence, IsUndialable: observation.IsUndialable,
 		}
 	}
 	return input, nil

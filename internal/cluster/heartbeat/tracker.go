@@ -62,6 +62,8 @@ type Observation struct {
 	ArrivalVersion uint64
 	// SlowEvidence is nil unless the member is marked as slow.
 	SlowEvidence *outlier.Evidence
+	// IsUndialable means that the member reports, and that Silence comes from the failures of ProbeMembers.
+	IsUndialable bool
 }
 
 // IsUp reports whether the member has reported recently.
@@ -82,6 +84,8 @@ type Tracker struct {
 
 	mutex sync.Mutex
 	beats map[topology.NodeID]lastBeat
+	// probeFailures has each member's consecutive failures in ProbeMembers.
+	probeFailures map[topology.NodeID]failureSpan
 	// The liveness of the members, as of countedAt.
 	countedAt            time.Time
 	downNodes            []topology.NodeID
@@ -135,7 +139,12 @@ func (t *Tracker) observeMember(id topology.NodeID, now time.Time) Observation {
 		beat.at = now
 		t.beats[id] = beat
 	}
-	return Observation{Report: beat.report, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
+	observation := Observation{Report: beat.report, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
+	if span := t.probeFailures[id]; span.count >= maxProbeFailureCount {
+		observation.IsUndialable = observation.IsUp()
+		observation.Silence = max(observation.Silence, now.Sub(span.startTime))
+	}
+	return observation
 }
 
 // countLiveness requires the mutex.
@@ -160,6 +169,10 @@ func (t *Tracker) countLiveness() {
 			}
 		} else if observation.Silence >= silenceLimit {
 			t.downNodes = append(t.downNodes, member.Id)
+			// It is on this side of any partition.
+			if observation.IsUndialable {
+				t.upCount++
+			}
 		}
 	}
 }

@@ -88,9 +88,8 @@ func (d *Discovery) listPendingSeeds(clusterMap *topology.Map) []string {
 	// Other voters would know of a later promotion of a member. A sole voter can ask only the member.
 	isSoleVoter := len(clusterMap.GetVoterIDs()) == 1
 	return slices.DeleteFunc(slices.Clone(d.member.config.Seeds), func(seed string) bool {
-		member := findMemberAt(clusterMap.ClusterMap, seed)
-		wasMember := slices.Contains(clusterMap.RetiredAddresses, seed) || findMemberAt(d.member.getIdentity().InitialMap, seed) != nil
-		if member != nil && !member.IsDraining && isSoleVoter || member == nil && !wasMember {
+		member := findMemberAt(clusterMap.ClusterMap, d.member.resolveSeed(seed))
+		if member != nil && !member.IsDraining && isSoleVoter || d.member.isUnknownSeed(clusterMap, seed) {
 			return !d.probes[seed].answeredAt.Before(d.recoveryStart)
 		}
 		return !d.probes[seed].completedAt.Before(d.recoveryStart)
@@ -117,6 +116,13 @@ func (d *Discovery) startProbes(isLeader, hasHeardLeader bool) {
 			addresses = append(addresses, seed)
 		}
 	}
+	if state.Map.FindNode(d.env.NodeID).GetIsVoter() {
+		for _, seed := range seeds {
+			if d.member.isUnknownSeed(state.Map, seed) && time.Since(d.probes[seed].completedAt) >= unknownSeedProbeInterval {
+				addresses = append(addresses, seed)
+			}
+		}
+	}
 	if isLeader {
 		for _, index := range rand.Perm(len(state.DownNodes))[:min(len(state.DownNodes), maxDownProbeCount)] {
 			addresses = append(addresses, state.Map.FindNode(state.DownNodes[index]).GetAddress())
@@ -137,12 +143,15 @@ func (d *Discovery) probeAddress(ctx context.Context, address string) {
 	startTime := time.Now()
 	response, err := d.member.describeNode(ctx, address)
 	own := d.member.describeLineage()
+	if err == nil && areComparable(own, response.Lineage) {
+		d.member.saveSeedAddress(address, response.Node.GetAddress())
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	probe := probeState{completedAt: startTime, answeredAt: d.probes[address].answeredAt}
 	// The map of a node with other forced recoveries counts only once the Fence has reconciled them.
 	// A member that has lost its disk cannot say whether it had become a voter.
-	isMember := findMemberAt(d.env.View.GetState().Map.ClusterMap, address) != nil
+	isMember := findMemberAt(d.env.View.GetState().Map.ClusterMap, d.member.resolveSeed(address)) != nil
 	if err == nil && (response.ClusterId != own.Map.ClusterId && !isMember || areComparable(own, response.Lineage)) {
 		probe.answeredAt = startTime
 	}

@@ -105,7 +105,9 @@ func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 	assignments := make(map[topology.NodeID]*Assignment, len(p.members))
 	for _, m := range p.members {
 		assignment := &counts[m.index]
-		assignment.IsEmpty = *assignment == Assignment{} && !m.IsVoter && !m.hasUnreadableData()
+		// A replica keeps a range until a successor has its journal too.
+		hasJournal := m.IsUp && len(m.HeldRanges) > 0
+		assignment.IsEmpty = *assignment == Assignment{} && !m.IsVoter && !hasJournal && !m.hasUncountedData()
 		assignments[m.Id] = assignment
 	}
 	return assignments
@@ -132,10 +134,14 @@ func (p *planner) assessNodes(a *Assessment) {
 		case handoffCounts[m] > 0:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v, and may have the only copy of data in %d blob groups, which were repaired from restarted nodes; "+
 				"start it, or run `quire cluster remove --force %d` if its disk is gone", name, silence, handoffCounts[m], m.Id))
+		case m.IsUndialable:
+			problems = append(problems, name+" sends heartbeats, but the leader's calls do not reach it, so it counts as down; check its port and the network, or stop it")
 		case !m.IsUp:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v; %s", name, silence, p.describeRepair(m, a.Assignments[m.Id])))
 		case m.Report.IsDiskStalled:
 			problems = append(problems, name+" has a stalled disk, and syncs nothing; check the device and its free space, or stop the node so that it is repaired")
+		case m.Report.IsReplicaStuck:
+			problems = append(problems, name+" cannot fetch the next commits of its shards; check its log, and start the nodes that are down")
 		case len(m.Report.IncompleteGroups) > 0:
 			problems = append(problems, fmt.Sprintf("%s is checking or copying the data of %d blob groups; keep it running until that ends", name, len(m.Report.IncompleteGroups)))
 		case len(m.Report.UnverifiedGroups) > 0:
@@ -146,6 +152,10 @@ func (p *planner) assessNodes(a *Assessment) {
 		}
 		if evidence := m.SlowEvidence; m.IsUp && evidence != nil {
 			notices = append(notices, fmt.Sprintf("%s is slow, so traffic avoids it: %s; %s, or run `quire cluster drain %d`", name, evidence.DescribeReason(), evidence.DescribeNextStep(), m.Id))
+		}
+		if seeds := m.Report.GetUnknownSeeds(); m.IsUp && len(seeds) > 0 {
+			notices = append(notices, fmt.Sprintf("%s has %v in --join, which never were members and do not answer, so it would wait for them after a restart of all voters; "+
+				"start those nodes, or remove them from that flag", name, seeds))
 		}
 		if m.IsUp && m.isFull {
 			notices = append(notices, fmt.Sprintf("%s has only %d bytes of free disk space, and receives no further shards or blob groups", name, m.Report.DiskFreeBytes))
@@ -200,14 +210,11 @@ func (p *planner) assessSets(a *Assessment, sets []*replicaSet, noun string) (co
 		counts.DegradedCount += convertBool(isDegraded)
 		repairingCount += convertBool(isDegraded && set.isMoving())
 		if counts.UnavailableCount += convertBool(margin < 0); margin < 0 && firstUnavailable == "" {
-			if firstUnavailable = fmt.Sprintf("group %d", set.id); set.shard != nil {
-				firstUnavailable = "range " + set.keyRange.String()
-			}
-			firstUnavailable += fmt.Sprintf(" on nodes %v", getSortedIDs(set.members))
+			firstUnavailable = set.describeUnavailability()
 		}
 	}
 	if counts.UnavailableCount > 0 {
-		a.addProblem("%d of %d %s have data that no running node can supply, such as %s; start those nodes on their current disks", counts.UnavailableCount, len(sets), noun, firstUnavailable)
+		a.addProblem("%d of %d %s have data that no running node can supply, such as %s", counts.UnavailableCount, len(sets), noun, firstUnavailable)
 	}
 	switch {
 	case misplacedCount > 0 && misplacedCount == counts.DegradedCount:

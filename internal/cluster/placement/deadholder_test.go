@@ -2,12 +2,9 @@ package placement
 
 import (
 	"testing"
-
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
-func TestKnownIssueDeadNodeWithAnUnindexedPackNeedsForcedRemoval(t *testing.T) {
-	knownissue.ExpectFailure(t, "data would be lost")
+func TestDeadNodeWithAnUnindexedPackNeedsNoForcedRemoval(t *testing.T) {
 	m := newModel(t, 1, 7, 1, new(uint32(1)))
 	m.settle()
 	m.nodes[7].isRunning = false
@@ -15,5 +12,24 @@ func TestKnownIssueDeadNodeWithAnUnindexedPackNeedsForcedRemoval(t *testing.T) {
 	m.settle()
 	if err := validateRetirement(m.input, 7); err != nil {
 		t.Errorf("validateRetirement returned %v after the repair, expected nil", err)
+	}
+}
+
+func TestDeadNodeWithPossiblyOnlyCopiesNeedsForcedRemoval(t *testing.T) {
+	m := newModel(t, 1, 7, 1, new(uint32(1)))
+	m.settle()
+	m.nodes[7].isRunning = false
+	m.input.Health[7].Report.UnindexedSegmentCount = 1
+	m.runSteps(3)
+	for id := range m.input.Health {
+		m.input.Health[id].Report.UnindexedSegmentCount = 1
+	}
+	if validateRetirement(m.input, 7) == nil {
+		t.Error("validateRetirement returned nil, although the other holders have unreadable data too")
+	}
+	m.input.Health[7].Report.UnindexedQuorum = 1
+	m.settle()
+	if validateRetirement(m.input, 7) == nil {
+		t.Error("validateRetirement returned nil, although the unreadable data had a write quorum of 1")
 	}
 }

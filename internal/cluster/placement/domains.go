@@ -142,6 +142,17 @@ func ListWritableGroups(clusterMap *topologypb.ClusterMap) []*topologypb.BlobGro
 	})
 }
 
+// IsInEveryRaisedQuorum reports whether no writable blob group has a write quorum without the member at address,
+// and one has a higher quorum than the fault tolerance requires.
+func IsInEveryRaisedQuorum(clusterMap *topologypb.ClusterMap, address string) bool {
+	index, groups := slices.IndexFunc(clusterMap.Nodes, func(node *topologypb.Node) bool { return node.Address == address }), ListWritableGroups(clusterMap)
+	return index >= 0 && isEvery(groups, func(group *topologypb.BlobGroup) bool {
+		return len(subtractItems(group.Members, clusterMap.Nodes[index].Id)) < int(group.WriteQuorum)
+	}) && slices.ContainsFunc(groups, func(group *topologypb.BlobGroup) bool {
+		return int(group.WriteQuorum) > GetWriteQuorum(clusterMap.FaultTolerance, len(group.Members))
+	})
+}
+
 // updateHostTolerance lowers the map's host tolerance at once, and raises it as far as the placement provides it.
 func (p *planner) updateHostTolerance() {
 	// Further voters on the same hosts may give fewer hosts a majority.

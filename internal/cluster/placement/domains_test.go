@@ -13,7 +13,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 var layoutSeedCount = flag.Uint64("layout-seeds", 60, "number of seeds of the tests over random layouts")
@@ -381,12 +380,18 @@ func TestRemovalReliesOnNoStalledDisk(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestartInSharedZoneDelaysWrites(t *testing.T) {
-	knownissue.ExpectFailure(t, "needs node 1")
-	groups := ListWritableGroups(newLayoutModel(t, "a b c dv", "xxyz").input.Map)
-	if !slices.ContainsFunc(groups, func(group *topologypb.BlobGroup) bool {
-		return len(subtractItems(group.Members, 1)) >= int(group.WriteQuorum)
-	}) {
-		t.Errorf("each of the groups %v needs node 1", groups)
+func TestStalledNodesCountTowardTheMajorityInARemoval(t *testing.T) {
+	m := newModelWithLayout(t, 1, 9, 1, new(uint32(0)), func(index int, node *topologypb.Node) {
+		if index > 0 {
+			node.DeclaredRole = RoleGateway
+		}
+	})
+	m.settle()
+	for _, id := range []topology.NodeID{2, 3, 4, 5} {
+		m.input.Health[id].Report.IsDiskStalled = true
+	}
+	m.input.Map.BlobGroups = filterItems(m.input.Map.BlobGroups, func(group *topologypb.BlobGroup) bool { return !group.IsForBundles })
+	if _, err := RemoveNode(m.input, 9, false); err != nil {
+		t.Errorf("the removal returned %v, expected nil", err)
 	}
 }

@@ -1,6 +1,12 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+)
 
 // A member that has restarted may run on an older image of its disk, so a repair that copied only from such
 // members and from members that missed a write does not prove that it has every item. The move still ends,
@@ -17,12 +23,29 @@ func (m *member) hasUnreadableData() bool {
 	return m.Report.GetUnreadableItemCount()+m.Report.GetUnindexedSegmentCount() > 0
 }
 
+// hasUncountedData is hasUnreadableData, except for a node that is down and whose data was written with a second
+// copy. It cannot withdraw its last report, so mayHaveUnreadableOnlyCopy counts the copies for it.
+func (m *member) hasUncountedData() bool {
+	return m.hasUnreadableData() && (m.IsUp || m.isStalled || m.Report.UnindexedQuorum == 1)
+}
+
+// mayHaveUnreadableOnlyCopy reports whether the unreadable data of m may include an item of set that no other holder can supply.
+func (set *replicaSet) mayHaveUnreadableOnlyCopy(m *member) bool {
+	if set.group == nil || !m.hasUnreadableData() {
+		return false
+	}
+	doubtfulCount := countIf(slices.Concat(set.members, subtractItems(set.pendingHandoffs, set.members...)), func(holder *member) bool {
+		return !set.isVerifiedOn(holder) || holder.hasUnreadableData()
+	})
+	return m.hasUncountedData() || doubtfulCount >= int(min(set.group.WriteQuorum, cmp.Or(m.Report.UnindexedQuorum, set.group.WriteQuorum)))
+}
+
 // addPendingHandoffs precedes the successful end of the move of a group.
 func (set *replicaSet) addPendingHandoffs() {
 	hasVerifiedCopy := func(m *member) bool { return set.hasCopy(m) && set.isVerifiedOn(m) }
 	remaining := filterItems(subtractItems(set.members, set.leaving...), set.isVerifiedOn)
 	isComplete := slices.ContainsFunc(set.getFinalMembers(), hasVerifiedCopy) || set.getMargin(remaining) >= 0
-	if !isComplete || !isEvery(set.joining, hasVerifiedCopy) || slices.ContainsFunc(set.leaving, (*member).hasUnreadableData) {
+	if !isComplete || !isEvery(set.joining, hasVerifiedCopy) || slices.ContainsFunc(set.leaving, set.mayHaveUnreadableOnlyCopy) {
 		ids := slices.Concat(set.group.PendingHandoffs, set.group.Leaving)
 		set.group.PendingHandoffs = slices.Compact(slices.Sorted(slices.Values(ids)))
 	}
@@ -50,6 +73,15 @@ func (set *replicaSet) mayHaveOnlyCopy(m *member) bool {
 	if set.group != nil {
 		others = filterItems(others, set.isVerifiedOn)
 	}
-	return slices.Contains(set.pendingHandoffs, m) || slices.Contains(set.members, m) && set.getMargin(others) < 0 ||
+	return slices.Contains(set.pendingHandoffs, m) || slices.Contains(set.members, m) && (set.getMargin(others) < 0 || !m.hasUncountedData() && set.mayHaveUnreadableOnlyCopy(m)) ||
 		slices.Contains(set.joining, m) && set.getMargin(set.members) < 0
+}
+
+// hasOnlyJournal reports whether m is up and has journal entries of the shard of set that every other replica is still copying.
+func (set *replicaSet) hasOnlyJournal(m *member) bool {
+	hasJournal := func(holder *member) bool {
+		shardRanges := keyspace.RangeSet{set.keyRange}
+		return holder.IsUp && len(holder.HeldRanges.Intersect(shardRanges)) > 0 && len(topology.DecodeRangeSet(holder.Report.JournalGapRanges).Intersect(shardRanges)) == 0
+	}
+	return hasJournal(m) && !slices.ContainsFunc(subtractItems(set.members, m), hasJournal)
 }

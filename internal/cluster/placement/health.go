@@ -25,6 +25,10 @@ type NodeHealth struct {
 	// IsOutdated means that Report may overstate what the member holds, and IsVoterBehind that its voter may be
 	// unable to take part in a quorum. Only an Assessment uses them.
 	IsOutdated, IsVoterBehind bool
+	// IsUndialable means that the member sends heartbeats, and is down because it answers no call.
+	IsUndialable bool
+	// isStalled is set instead of IsUp during a removal. Such a member still counts toward the majority of nodes.
+	isStalled bool
 }
 
 // Health has an entry for each member. An id that has left the cluster yields the zero NodeHealth.
@@ -34,7 +38,7 @@ type Health map[topology.NodeID]NodeHealth
 func (h Health) HasMajority() bool {
 	upCount := 0
 	for _, health := range h {
-		upCount += convertBool(health.IsUp)
+		upCount += convertBool(health.IsUp || health.isStalled)
 	}
 	return 2*upCount > len(h)
 }

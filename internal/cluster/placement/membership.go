@@ -93,6 +93,9 @@ func SetDraining(current *topologypb.ClusterMap, id topology.NodeID, isDraining 
 func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.ClusterMap, error) {
 	index, err := findNodeIndex(input.Map, id)
 	if err != nil && id > 0 && id < input.Map.NextNodeId {
+		if next := beginNextMap(input.Map); isForced && newPlanner(input, next).acceptLostItems(id) {
+			return next, nil
+		}
 		return input.Map, nil
 	} else if err != nil {
 		return nil, err
@@ -100,7 +103,8 @@ func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.Clu
 	// A node with a stalled disk can neither supply data nor take part in a quorum.
 	input.Health = maps.Clone(input.Health)
 	for memberID, health := range input.Health {
-		health.IsUp = health.IsUp && !health.Report.IsDiskStalled
+		health.isStalled = health.IsUp && health.Report.IsDiskStalled
+		health.IsUp = health.IsUp && !health.isStalled
 		input.Health[memberID] = health
 	}
 	next := beginNextMap(input.Map)
@@ -112,13 +116,16 @@ func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.Clu
 		// Without the successor among the desired voters, Raft would reduce the configuration by another voter.
 		newPlanner(input, next).assignVoters()
 	}
+	if isForced {
+		newPlanner(input, next).acceptLostItems(id)
+	}
 	if !isForced && input.Health[id].IsUp && slices.Contains(input.RaftVoters, id) {
 		next, err = handOverVote(input, next)
 	} else {
 		err = ValidateChange(input, next, id*uint64(convertBool(isForced)))
 	}
 	if err != nil {
-		code := errcode.InvalidArgument
+		code := errcode.From(err).Code
 		if slices.ContainsFunc(newPlanner(input, input.Map).members, func(m *member) bool { return m.isStarting }) {
 			// The first reports to a new leader may end the refusal.
 			code = errcode.Unavailable

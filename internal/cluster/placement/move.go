@@ -15,7 +15,7 @@ func (p *planner) canFinishMove(set *replicaSet, joining, leaving []*member, isA
 	switch {
 	case !isEvery(joining, isAvailable) || set.shard != nil && !p.keepsShardHosts(set, final, isAvailable):
 		return false
-	case isEvery(final, isAvailable):
+	case isEvery(final, isAvailable) && !slices.ContainsFunc(final, set.cannotComplete):
 		return set.shard != nil || p.keepsGroupHosts(set, final, len(final))
 	case len(joining) < countIf(leaving, isAvailable):
 		return false
@@ -110,7 +110,8 @@ func (p *planner) checkCopies(set *replicaSet) (writeQuorum int, isComplete bool
 	if writeQuorum <= len(final)-countIf(final, (*member).isUp) || !p.keepsGroupHosts(set, final, writeQuorum) {
 		return 0, false
 	}
-	return writeQuorum, writeQuorum == targetQuorum || writeQuorum >= p.getRequiredQuorum() && !isEvery(final, (*member).isUp)
+	isBlocked := !isEvery(final, (*member).isUp) || len(set.joining) > 0 && slices.ContainsFunc(final, set.cannotComplete)
+	return writeQuorum, writeQuorum == targetQuorum || writeQuorum >= p.getRequiredQuorum() && isBlocked
 }
 
 // endMove changes only the map, since it runs before the sets are collected.

@@ -27,7 +27,7 @@ type Input struct {
 	// RaftVoters and RaftLearners are the committed Raft configuration.
 	RaftVoters, RaftLearners []topology.NodeID
 	LeaderID                 topology.NodeID
-	// LeaderSeeds are the addresses in the leader's --join.
+	// LeaderSeeds are the advertised addresses of the nodes in the leader's --join.
 	LeaderSeeds []string
 }
 
@@ -50,7 +50,9 @@ func (m *member) isResponsive() bool { return !m.isFailed && m.Silence < abortDe
 
 func (m *member) isUp() bool { return m.IsUp }
 
-func (m *member) acceptsData() bool { return !m.isFull && !m.Report.GetIsDiskStalled() }
+func (m *member) acceptsData() bool {
+	return !m.isFull && !m.Report.GetIsDiskStalled() && !m.Report.GetIsStopping()
+}
 
 // isMember is false for a retired id.
 func (m *member) isMember() bool { return m.Address != "" }

@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
 // repairSets starts moves for the sets with a wrong member, member count or write quorum, those with
@@ -37,13 +39,13 @@ func (p *planner) hasWrongQuorum(set *replicaSet) bool {
 // because it keeps the voters and the blob holders from reclaiming space.
 func (p *planner) isFit(set *replicaSet, m *member) bool {
 	getLag := func(m *member) uint64 {
-		return p.Watermarks.Version - min(p.Watermarks.Version, m.Report.GetDurableVersion())
+		return topology.CountCommits(p.Map, m.Report.GetDurableVersion(), p.Watermarks.Version)
 	}
 	if set.shard != nil && getLag(m) > 2*maxLagVersions && set.isServedBy(m) &&
 		slices.ContainsFunc(set.members, func(other *member) bool { return set.isServedBy(other) && getLag(other) < maxLagVersions }) {
 		return false
 	}
-	return set.pool.hasCandidate(m)
+	return set.pool.hasCandidate(m) && !set.isBlockedByFullMember(m)
 }
 
 func (p *planner) repairSet(set *replicaSet) {

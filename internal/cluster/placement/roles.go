@@ -57,10 +57,13 @@ func canTakeRole(node *topologypb.Node, role string) bool {
 	return !node.IsDraining && (node.DeclaredRole == "" || node.DeclaredRole == role)
 }
 
-// computeTargetTolerance lets a failure neither lower the fault tolerance nor count toward a rise.
+// computeTargetTolerance lets a failure neither lower the fault tolerance nor count toward a rise. It does not rise so far that
+// every write would need a full disk.
 func (p *planner) computeTargetTolerance() uint32 {
 	liveNodes := filterItems(p.next.Nodes, func(node *topologypb.Node) bool { return !p.getMember(node.Id).isFailed })
-	return min(p.capacity.getTolerance(), max(p.next.FaultTolerance, countCapacity(liveNodes, p.capacity.stated).getTolerance()))
+	writableCount := countIf(liveNodes, func(node *topologypb.Node) bool { return !p.getMember(node.Id).isFull })
+	reachable := min(countCapacity(liveNodes, p.capacity.stated).getTolerance(), uint32(max(0, writableCount-1)))
+	return min(p.capacity.getTolerance(), max(p.next.FaultTolerance, reachable))
 }
 
 func (p *planner) assignRoles() {
@@ -128,6 +131,11 @@ func (p *planner) chooseVoters(voters []*member, f uint32) []*member {
 			break
 		}
 	}
+	for _, m := range listExcessFullMembers(kept, len(kept)) {
+		if successor := p.findBestVoter(subtractItems(kept, m), f); successor != nil && !successor.isFull {
+			kept[slices.Index(kept, m)] = successor
+		}
+	}
 	return kept
 }
 
@@ -163,8 +171,9 @@ func (p *planner) findWorstVoter(candidates, voters []*member) *member {
 
 // findBestVoter returns nil if no other node that is up is a safe voter.
 func (p *planner) findBestVoter(voters []*member, f uint32) *member {
+	hasFullHalf := countIf(voters, func(m *member) bool { return m.IsUp && m.isFull }) >= int(f)
 	candidates := filterItems(p.members, func(m *member) bool {
-		return m.IsUp && canTakeRole(m.Node, RoleVoter) && (m.IsVoter || !m.isFull) && !slices.Contains(voters, m) && p.isSafeVoter(m, voters, f)
+		return m.IsUp && canTakeRole(m.Node, RoleVoter) && (m.IsVoter && !hasFullHalf || !m.isFull) && !slices.Contains(voters, m) && p.isSafeVoter(m, voters, f)
 	})
 	if len(candidates) == 0 {
 		return nil

@@ -65,6 +65,7 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 	defer h.mutex.Unlock()
 	report.CopiedGroups, report.EmptyGroups, report.IncompleteGroups, report.UnverifiedGroups, report.HandedOffGroups = nil, nil, nil, nil, nil
 	report.UnreadableItemCount, report.UnindexedSegmentCount = 0, uint64(h.countUnindexedSegments())
+	report.UnindexedQuorum = h.unindexedQuorum.Load()
 	for _, state := range h.groups {
 		report.UnreadableItemCount += uint64(state.unreadableItemCount)
 	}

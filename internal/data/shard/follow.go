@@ -71,6 +71,7 @@ func (r *Replica) followFeed(ctx context.Context) error {
 		default:
 			return err
 		}
+		r.isStuck.Store(stalledDuration >= stallWarningDelay)
 	}
 	return nil
 }

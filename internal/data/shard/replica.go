@@ -108,6 +108,8 @@ type Replica struct {
 	feedFloor atomic.Uint64
 	// isStalled is set while the feed or the bundle source fails.
 	isStalled atomic.Bool
+	// isStuck is set once isStalled has lasted for stallWarningDelay.
+	isStuck atomic.Bool
 	// stallCount rises whenever detectStalls fails the long polls.
 	stallCount atomic.Uint64
 	// isDamaged is set from the detection of corruption in the store until its repair or reset. damage is
@@ -229,6 +231,8 @@ func (r *Replica) FillReport(report *topologypb.NodeReport) {
 	held, report.AppliedVersion, report.DurableVersion = r.getDurableState()
 	held = held.Subtract(r.getDamagedRanges())
 	report.HeldRanges, report.Shards = topology.EncodeRangeSet(held), r.shardReports.Load()
+	report.JournalGapRanges = topology.EncodeRangeSet(r.getJournalGaps().GetNonzeroRanges().Subtract(r.backfills.Load().lostGaps.GetNonzeroRanges()))
+	report.IsReplicaStuck = r.isStuck.Load() && len(held) > 0
 }
 
 // getDurableState returns the held ranges that would survive a power loss, and their versions.

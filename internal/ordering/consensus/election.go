@@ -226,3 +226,12 @@ func (n *Node) TransferLeadership(ctx context.Context) error {
 		}
 	}
 }
+
+// TransferLeadershipTo starts a transfer to the voter id, if the node leads and that voter is live.
+func (n *Node) TransferLeadershipTo(id uint64) {
+	n.runLocked(func() {
+		if n.leadership != nil && n.isVoter(id) && n.getPeer(id).silentTicks < electionTicks {
+			n.raft.TransferLeader(id)
+		}
+	})
+}

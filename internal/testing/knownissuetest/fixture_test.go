@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -21,7 +20,6 @@ const recoveryTimeout = 45 * time.Second
 // fixture is a simulated cluster and a client that discovers all its nodes.
 type fixture struct {
 	*testcluster.Cluster
-	faults *scenario.Cluster
 	t      *testing.T
 	client *quire.Client
 	random *rand.ChaCha8
@@ -29,10 +27,6 @@ type fixture struct {
 
 // runCluster runs test in a bubble, on disks that never fill.
 func runCluster(t *testing.T, options testcluster.Options, test func(*testing.T, *fixture)) {
-	runClusterWithDiskBytes(t, 0, options, test)
-}
-
-func runClusterWithDiskBytes(t *testing.T, diskBytes int64, options testcluster.Options, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		options.LogLevel = slog.LevelWarn
 		options.OnNodeFailure = func(index int, err error) {
@@ -40,10 +34,10 @@ func runClusterWithDiskBytes(t *testing.T, diskBytes int64, options testcluster.
 				t.Errorf("node %d failed: %v", index, err)
 			}
 		}
-		cluster := scenario.StartCluster(t, diskBytes, options)
+		cluster := testcluster.Start(t, options)
 		// A node halts by waiting on a mutex for its HTTP handlers, which stops the simulated clock. So they end first.
 		t.Cleanup(func() { time.Sleep(5 * time.Second) })
-		test(t, &fixture{Cluster: cluster.Cluster, faults: cluster, t: t, client: cluster.Connect(), random: rand.NewChaCha8([32]byte{})})
+		test(t, &fixture{Cluster: cluster, t: t, client: cluster.Connect(), random: rand.NewChaCha8([32]byte{})})
 	})
 }
 
@@ -102,20 +96,4 @@ func (f *fixture) getNodeStatus(index int) quire.NodeStatus {
 	hasAddress := func(member quire.NodeStatus) bool { return member.Endpoint == f.GetAddress(index) }
 	status := f.WaitForStatus(recoveryTimeout, func(status *quire.ClusterStatus) bool { return slices.ContainsFunc(status.Nodes, hasAddress) })
 	return status.Nodes[slices.IndexFunc(status.Nodes, hasAddress)]
-}
-
-const unfinishedDrainMessage = "the drain did not finish"
-
-// drainNode is `quire cluster drain --wait`, and returns the id of the node.
-func (f *fixture) drainNode(index int) uint64 {
-	f.t.Helper()
-	const drainTimeout = 2 * time.Minute
-	id := f.getNodeStatus(index).ID
-	f.requireNoError(f.client.DrainNode(f.t.Context(), id))
-	for deadline := time.Now().Add(drainTimeout); f.getNodeStatus(index).State != "drained"; time.Sleep(500 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.t.Fatalf("%s within %v on node %d", unfinishedDrainMessage, drainTimeout, id)
-		}
-	}
-	return id
 }

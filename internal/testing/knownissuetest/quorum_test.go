@@ -1,11 +1,9 @@
 package knownissuetest
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
@@ -21,40 +19,6 @@ func TestKnownIssueSeedThatIsNoMemberBlocksAFullRestart(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		f.visitNodes(f.Stop)
 		f.visitNodes(f.Restart)
-		f.requireCommit()
-	})
-}
-
-// partitionLeader blocks the leader's links to every node without a vote, and to voterCount voters.
-func (f *fixture) partitionLeader(voterCount int) {
-	f.t.Helper()
-	leader := f.FindLeader()
-	var voters, nonVoters []int
-	f.visitNodes(func(index int) {
-		if !slices.Contains(f.getNodeStatus(index).Roles, "voter") {
-			nonVoters = append(nonVoters, index)
-		} else if index != leader {
-			voters = append(voters, index)
-		}
-	})
-	f.Partition([]int{leader}, slices.Concat(nonVoters, voters[:voterCount]))
-	time.Sleep(10 * time.Second)
-}
-
-// The other three nodes are a connected majority with two of the three voters.
-func TestKnownIssueLeaderThatReachesOnlyOneOfThreePeersKeepsItsRole(t *testing.T) {
-	knownissue.ExpectFailure(t, noCommitMessage)
-	runCluster(t, testcluster.Options{NodeCount: 4, Init: quire.InitOptions{RepairDelay: 5 * time.Second}}, func(_ *testing.T, f *fixture) {
-		f.partitionLeader(1)
-		f.requireCommit()
-	})
-}
-
-func TestKnownIssueLeaderThatReachesOnlyVotersKeepsItsRole(t *testing.T) {
-	knownissue.ExpectFailure(t, noCommitMessage)
-	options := testcluster.Options{NodeCount: 9, Init: quire.InitOptions{FaultTolerance: new(1), RepairDelay: 5 * time.Second}}
-	runCluster(t, options, func(_ *testing.T, f *fixture) {
-		f.partitionLeader(0)
 		f.requireCommit()
 	})
 }

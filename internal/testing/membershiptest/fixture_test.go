@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -154,4 +155,22 @@ func (f *fixture) retryUntilSuccess(operation func() error) {
 func (f *fixture) requireCommit(client *quire.Client) {
 	f.t.Helper()
 	f.retryUntilSuccess(func() error { return f.putObject(client) })
+}
+
+func (f *fixture) getNodeStatus(index int) quire.NodeStatus {
+	f.t.Helper()
+	hasAddress := func(member quire.NodeStatus) bool { return member.Endpoint == f.GetAddress(index) }
+	status := f.WaitForStatus(recoveryTimeout, func(status *quire.ClusterStatus) bool { return slices.ContainsFunc(status.Nodes, hasAddress) })
+	return status.Nodes[slices.IndexFunc(status.Nodes, hasAddress)]
+}
+
+// drainNode is `quire cluster drain --wait`, and returns the id of the node.
+func (f *fixture) drainNode(index int) uint64 {
+	f.t.Helper()
+	id := f.getNodeStatus(index).ID
+	f.requireNoError(f.Connect().DrainNode(f.t.Context(), id))
+	f.WaitForStatus(2*time.Minute, func(status *quire.ClusterStatus) bool {
+		return slices.ContainsFunc(status.Nodes, func(member quire.NodeStatus) bool { return member.ID == id && member.State == "drained" })
+	})
+	return id
 }

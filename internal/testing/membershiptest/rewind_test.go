@@ -1,6 +1,7 @@
 package membershiptest
 
 import (
+	"context"
 	"path"
 	"slices"
 	"strings"
@@ -10,7 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // The retained log ends with a commit that its voter has not applied. The dropped history has an election, and
@@ -188,5 +193,27 @@ func TestRecoveryAfterAPowerCutDuringAJoin(t *testing.T) {
 			return client.ForceRecovery(t.Context(), plan)
 		})
 		f.requireCommit(client)
+	})
+}
+
+func TestFencedNodeDoesNotCallAnUploadInvalid(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		f.Partition([]int{holderIndex}, []int{revertedIndex, laggingIndex})
+		f.restartNodes(revertedIndex, laggingIndex)
+		f.forceRecovery(laggingIndex)
+		f.requireCommit(f.Connect(laggingIndex))
+		pool := transport.NewPool(transport.PoolConfig{Path: transport.ClientPath, Dial: f.Network.NewDialer(testcluster.ClientAddress)})
+		defer pool.Close()
+		uploadPart := func(index int, previousPart []byte) (*quirev1.UploadPartResponse, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+			defer cancel()
+			return api.UploadPart.Call(ctx, pool.GetPeer(transport.Target{Address: f.GetAddress(index)}), &quirev1.UploadPartRequest{Data: []byte("data"), PreviousPart: previousPart})
+		}
+		first, err := uploadPart(laggingIndex, nil)
+		f.requireNoError(err)
+		if _, err := uploadPart(holderIndex, first.Part); !errcode.Has(err, errcode.Unavailable) {
+			t.Errorf("the second part returned %v, expected unavailable", err)
+		}
 	})
 }

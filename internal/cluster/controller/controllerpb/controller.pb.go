@@ -595,6 +595,104 @@ func (x *OutcomeImportResponse) GetIsSuspended() bool {
 	return false
 }
 
+// FindMajorityRequest asks a voter whether it hears a majority of all members.
+type FindMajorityRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A voter that does not asks the other voters.
+	ShouldAskPeers bool `protobuf:"varint,1,opt,name=should_ask_peers,json=shouldAskPeers,proto3" json:"should_ask_peers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FindMajorityRequest) Reset() {
+	*x = FindMajorityRequest{}
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindMajorityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindMajorityRequest) ProtoMessage() {}
+
+func (x *FindMajorityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindMajorityRequest.ProtoReflect.Descriptor instead.
+func (*FindMajorityRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FindMajorityRequest) GetShouldAskPeers() bool {
+	if x != nil {
+		return x.ShouldAskPeers
+	}
+	return false
+}
+
+type FindMajorityResponse struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	HasMajority         bool                   `protobuf:"varint,1,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
+	HasPeerWithMajority bool                   `protobuf:"varint,2,opt,name=has_peer_with_majority,json=hasPeerWithMajority,proto3" json:"has_peer_with_majority,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *FindMajorityResponse) Reset() {
+	*x = FindMajorityResponse{}
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindMajorityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindMajorityResponse) ProtoMessage() {}
+
+func (x *FindMajorityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindMajorityResponse.ProtoReflect.Descriptor instead.
+func (*FindMajorityResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FindMajorityResponse) GetHasMajority() bool {
+	if x != nil {
+		return x.HasMajority
+	}
+	return false
+}
+
+func (x *FindMajorityResponse) GetHasPeerWithMajority() bool {
+	if x != nil {
+		return x.HasPeerWithMajority
+	}
+	return false
+}
+
 var File_internal_cluster_controller_controllerpb_controller_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "" +
@@ -639,7 +737,12 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x15OutcomeImportResponse\x12%\n" +
 	"\x0eprincipal_name\x18\x01 \x01(\tR\rprincipalName\x12#\n" +
 	"\raccepts_pages\x18\x02 \x01(\bR\facceptsPages\x12!\n" +
-	"\fis_suspended\x18\x03 \x01(\bR\visSuspendedBIZGgithub.com/palisade-docs/quire/internal/cluster/controller/controllerpbb\x06proto3"
+	"\fis_suspended\x18\x03 \x01(\bR\visSuspended\"?\n" +
+	"\x13FindMajorityRequest\x12(\n" +
+	"\x10should_ask_peers\x18\x01 \x01(\bR\x0eshouldAskPeers\"n\n" +
+	"\x14FindMajorityResponse\x12!\n" +
+	"\fhas_majority\x18\x01 \x01(\bR\vhasMajority\x123\n" +
+	"\x16has_peer_with_majority\x18\x02 \x01(\bR\x13hasPeerWithMajorityBIZGgithub.com/palisade-docs/quire/internal/cluster/controller/controllerpbb\x06proto3"
 
 var (
 	file_internal_cluster_controller_controllerpb_controller_proto_rawDescOnce sync.Once
@@ -653,7 +756,7 @@ func file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(
 	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescData
 }
 
-var file_internal_cluster_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_cluster_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_controller_controllerpb_controller_proto_goTypes = []any{
 	(*AdmitRequest)(nil),              // 0: quire.internal.controller.AdmitRequest
 	(*AdmitResponse)(nil),             // 1: quire.internal.controller.AdmitResponse
@@ -664,17 +767,19 @@ var file_internal_cluster_controller_controllerpb_controller_proto_goTypes = []a
 	(*SkipVersionsRequest)(nil),       // 6: quire.internal.controller.SkipVersionsRequest
 	(*OutcomeImportRequest)(nil),      // 7: quire.internal.controller.OutcomeImportRequest
 	(*OutcomeImportResponse)(nil),     // 8: quire.internal.controller.OutcomeImportResponse
-	(*topologypb.Node)(nil),           // 9: quire.internal.topology.Node
-	(*topologypb.ClusterMap)(nil),     // 10: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 11: quire.internal.topology.CommitPosition
+	(*FindMajorityRequest)(nil),       // 9: quire.internal.controller.FindMajorityRequest
+	(*FindMajorityResponse)(nil),      // 10: quire.internal.controller.FindMajorityResponse
+	(*topologypb.Node)(nil),           // 11: quire.internal.topology.Node
+	(*topologypb.ClusterMap)(nil),     // 12: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 13: quire.internal.topology.CommitPosition
 }
 var file_internal_cluster_controller_controllerpb_controller_proto_depIdxs = []int32{
-	9,  // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
-	10, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
-	11, // 2: quire.internal.controller.AdmitResponse.position:type_name -> quire.internal.topology.CommitPosition
-	11, // 3: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
-	11, // 4: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
-	11, // 5: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
+	11, // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
+	12, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
+	13, // 2: quire.internal.controller.AdmitResponse.position:type_name -> quire.internal.topology.CommitPosition
+	13, // 3: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
+	13, // 4: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
+	13, // 5: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -693,7 +798,7 @@ func file_internal_cluster_controller_controllerpb_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_controller_controllerpb_controller_proto_rawDesc), len(file_internal_cluster_controller_controllerpb_controller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

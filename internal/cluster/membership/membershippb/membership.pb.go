@@ -45,8 +45,10 @@ type Identity struct {
 	TermEnds []*topologypb.TermEnd `protobuf:"bytes,10,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	// The addresses of the nodes whose joins a recovery dropped, and that may have the only copies of retained chunks.
 	DroppedHolderAddresses []string `protobuf:"bytes,11,rep,name=dropped_holder_addresses,json=droppedHolderAddresses,proto3" json:"dropped_holder_addresses,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The advertised address of a member that has answered at a seed, for each seed that differs from it.
+	SeedAddresses map[string]string `protobuf:"bytes,12,rep,name=seed_addresses,json=seedAddresses,proto3" json:"seed_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -152,6 +154,13 @@ func (x *Identity) GetTermEnds() []*topologypb.TermEnd {
 func (x *Identity) GetDroppedHolderAddresses() []string {
 	if x != nil {
 		return x.DroppedHolderAddresses
+	}
+	return nil
+}
+
+func (x *Identity) GetSeedAddresses() map[string]string {
+	if x != nil {
+		return x.SeedAddresses
 	}
 	return nil
 }
@@ -701,7 +710,7 @@ var File_internal_cluster_membership_membershippb_membership_proto protoreflect.
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xfd\x04\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\x9e\x06\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
@@ -717,7 +726,11 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\x06rewind\x18\t \x01(\v2!.quire.internal.membership.RewindR\x06rewind\x12=\n" +
 	"\tterm_ends\x18\n" +
 	" \x03(\v2 .quire.internal.topology.TermEndR\btermEnds\x128\n" +
-	"\x18dropped_holder_addresses\x18\v \x03(\tR\x16droppedHolderAddresses\"a\n" +
+	"\x18dropped_holder_addresses\x18\v \x03(\tR\x16droppedHolderAddresses\x12]\n" +
+	"\x0eseed_addresses\x18\f \x03(\v26.quire.internal.membership.Identity.SeedAddressesEntryR\rseedAddresses\x1a@\n" +
+	"\x12SeedAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
 	"\x06Rewind\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12=\n" +
 	"\x06answer\x18\x02 \x01(\v2%.quire.internal.membership.RecoveriesR\x06answer\"\xa8\x01\n" +
@@ -772,7 +785,7 @@ func file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(
 	return file_internal_cluster_membership_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []any{
 	(*Identity)(nil),                  // 0: quire.internal.membership.Identity
 	(*Rewind)(nil),                    // 1: quire.internal.membership.Rewind
@@ -784,34 +797,36 @@ var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []a
 	(*Recoveries)(nil),                // 7: quire.internal.membership.Recoveries
 	(*DecideRequest)(nil),             // 8: quire.internal.membership.DecideRequest
 	(*Empty)(nil),                     // 9: quire.internal.membership.Empty
-	(*topologypb.ClusterMap)(nil),     // 10: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 11: quire.internal.topology.CommitPosition
-	(*topologypb.TermEnd)(nil),        // 12: quire.internal.topology.TermEnd
-	(*topologypb.Node)(nil),           // 13: quire.internal.topology.Node
+	nil,                               // 10: quire.internal.membership.Identity.SeedAddressesEntry
+	(*topologypb.ClusterMap)(nil),     // 11: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 12: quire.internal.topology.CommitPosition
+	(*topologypb.TermEnd)(nil),        // 13: quire.internal.topology.TermEnd
+	(*topologypb.Node)(nil),           // 14: quire.internal.topology.Node
 }
 var file_internal_cluster_membership_membershippb_membership_proto_depIdxs = []int32{
-	10, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
-	10, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
+	11, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
+	11, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
 	2,  // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
-	11, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
+	12, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
 	1,  // 4: quire.internal.membership.Identity.rewind:type_name -> quire.internal.membership.Rewind
-	12, // 5: quire.internal.membership.Identity.term_ends:type_name -> quire.internal.topology.TermEnd
-	7,  // 6: quire.internal.membership.Rewind.answer:type_name -> quire.internal.membership.Recoveries
-	11, // 7: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
-	10, // 8: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
-	3,  // 9: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
-	13, // 10: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
-	3,  // 11: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
-	13, // 12: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
-	2,  // 13: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
-	10, // 14: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
-	11, // 15: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
-	2,  // 16: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 5: quire.internal.membership.Identity.term_ends:type_name -> quire.internal.topology.TermEnd
+	10, // 6: quire.internal.membership.Identity.seed_addresses:type_name -> quire.internal.membership.Identity.SeedAddressesEntry
+	7,  // 7: quire.internal.membership.Rewind.answer:type_name -> quire.internal.membership.Recoveries
+	12, // 8: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
+	11, // 9: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
+	3,  // 10: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
+	14, // 11: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
+	3,  // 12: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
+	14, // 13: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
+	2,  // 14: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
+	11, // 15: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
+	12, // 16: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
+	2,  // 17: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_membership_membershippb_membership_proto_init() }
@@ -825,7 +840,7 @@ func file_internal_cluster_membership_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_membership_membershippb_membership_proto_rawDesc), len(file_internal_cluster_membership_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

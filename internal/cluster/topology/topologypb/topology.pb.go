@@ -1744,6 +1744,16 @@ type NodeReport struct {
 	Signals         *NodeSignals            `protobuf:"bytes,40,opt,name=signals,proto3" json:"signals,omitempty"`
 	// Why data that a forced recovery retained may be unreadable after the node's rewind. Each is a clause.
 	RewindProblems []string `protobuf:"bytes,90,rep,name=rewind_problems,json=rewindProblems,proto3" json:"rewind_problems,omitempty"`
+	// The held ranges whose retained journal entries the node is still copying.
+	JournalGapRanges []*KeyRange `protobuf:"bytes,91,rep,name=journal_gap_ranges,json=journalGapRanges,proto3" json:"journal_gap_ranges,omitempty"`
+	// The write quorum under which the node's unreadable blob data was written, or 0 for the current one.
+	UnindexedQuorum uint32 `protobuf:"varint,92,opt,name=unindexed_quorum,json=unindexedQuorum,proto3" json:"unindexed_quorum,omitempty"`
+	// A voter's seeds that never were members and do not answer. Its next recovery without a leader would wait for them.
+	UnknownSeeds []string `protobuf:"bytes,93,rep,name=unknown_seeds,json=unknownSeeds,proto3" json:"unknown_seeds,omitempty"`
+	// The process is about to exit.
+	IsStopping bool `protobuf:"varint,94,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// The shard replica has failed to fetch the next commits or their bundles for several seconds.
+	IsReplicaStuck bool `protobuf:"varint,95,opt,name=is_replica_stuck,json=isReplicaStuck,proto3" json:"is_replica_stuck,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1951,6 +1961,41 @@ func (x *NodeReport) GetRewindProblems() []string {
 		return x.RewindProblems
 	}
 	return nil
+}
+
+func (x *NodeReport) GetJournalGapRanges() []*KeyRange {
+	if x != nil {
+		return x.JournalGapRanges
+	}
+	return nil
+}
+
+func (x *NodeReport) GetUnindexedQuorum() uint32 {
+	if x != nil {
+		return x.UnindexedQuorum
+	}
+	return 0
+}
+
+func (x *NodeReport) GetUnknownSeeds() []string {
+	if x != nil {
+		return x.UnknownSeeds
+	}
+	return nil
+}
+
+func (x *NodeReport) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
+func (x *NodeReport) GetIsReplicaStuck() bool {
+	if x != nil {
+		return x.IsReplicaStuck
+	}
+	return false
 }
 
 // NodeSignals describes a node's speed in about the last second.
@@ -2517,7 +2562,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xd3\t\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xbf\v\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2547,7 +2592,13 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x06shards\x18\x0e \x01(\v2%.quire.internal.topology.ShardReportsR\x06shards\x12X\n" +
 	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\x12>\n" +
 	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\x12'\n" +
-	"\x0frewind_problems\x18Z \x03(\tR\x0erewindProblems\"\xfa\x01\n" +
+	"\x0frewind_problems\x18Z \x03(\tR\x0erewindProblems\x12O\n" +
+	"\x12journal_gap_ranges\x18[ \x03(\v2!.quire.internal.topology.KeyRangeR\x10journalGapRanges\x12)\n" +
+	"\x10unindexed_quorum\x18\\ \x01(\rR\x0funindexedQuorum\x12#\n" +
+	"\runknown_seeds\x18] \x03(\tR\funknownSeeds\x12\x1f\n" +
+	"\vis_stopping\x18^ \x01(\bR\n" +
+	"isStopping\x12(\n" +
+	"\x10is_replica_stuck\x18_ \x01(\bR\x0eisReplicaStuck\"\xfa\x01\n" +
 	"\vNodeSignals\x12C\n" +
 	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
 	"roundTrips\x12&\n" +
@@ -2643,13 +2694,14 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	21, // 21: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
 	19, // 22: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
 	17, // 23: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	18, // 24: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	22, // 25: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	0,  // 24: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	18, // 25: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	22, // 26: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }

@@ -1,0 +1,54 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+)
+
+// listLostMembers returns the retired members of set if some of its data may have been only on them, and otherwise nil.
+func (set *replicaSet) listLostMembers() []*member {
+	retired := filterItems(set.members, func(m *member) bool { return !m.isMember() })
+	if len(retired) < len(set.members) && (set.shard != nil || len(retired) < int(set.group.WriteQuorum)) {
+		return nil
+	}
+	return retired
+}
+
+// acceptLostItems follows the forced removal of id. Each of its groups that has lost a write quorum gets the remaining
+// holders as its members, and a quorum of 1. That stops its writes, and lets a repair copy the union of their items.
+func (p *planner) acceptLostItems(id topology.NodeID) (isChanged bool) {
+	p.createPools()
+	for _, group := range p.next.BlobGroups {
+		set := p.newGroupSet(group)
+		if !slices.Contains(group.Members, id) || set.listLostMembers() == nil {
+			continue
+		}
+		holders := filterItems(slices.Concat(set.members, set.joining), (*member).isMember)
+		if len(holders) == 0 {
+			target, _ := set.chooseTarget(nil)
+			if target == nil {
+				continue
+			}
+			holders = []*member{target}
+		}
+		set.endMove(holders, 1)
+		isChanged = true
+	}
+	return isChanged
+}
+
+// describeUnavailability names set, of which no running node can supply some data, and says what an operator can do.
+func (set *replicaSet) describeUnavailability() string {
+	name, nextStep := fmt.Sprintf("group %d", set.id), "start those nodes on their current disks"
+	if set.shard != nil {
+		name = "range " + set.keyRange.String()
+	}
+	if lost := set.listLostMembers(); lost != nil && set.shard != nil {
+		nextStep = "they have left the cluster, so restore a backup into a new one"
+	} else if lost != nil {
+		nextStep = fmt.Sprintf("nodes %v have left the cluster, and `quire cluster remove --force %d` gives up their data and repairs the rest", getSortedIDs(lost), lost[0].Id)
+	}
+	return fmt.Sprintf("%s on nodes %v; %s", name, getSortedIDs(set.members), nextStep)
+}

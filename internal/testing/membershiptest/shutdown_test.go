@@ -1,0 +1,33 @@
+package membershiptest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+// Two of the three storage nodes share a zone, so each write needs all three.
+func TestStopInASharedZoneDelaysNoWrite(t *testing.T) {
+	configureNode := func(index int, config *node.Config) {
+		config.Host, config.Zone, config.Role = fmt.Sprint("host", index), "xxyz"[index:index+1], []string{"storage", "", "", "voter"}[index]
+	}
+	runCluster(t, testcluster.Options{NodeCount: 4, ConfigureNode: configureNode}, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		f.waitUntilSettled(4)
+		client := f.Connect(1)
+		for range 2 {
+			f.Stop(0)
+			// The time is simulated.
+			startTime := time.Now()
+			if f.requireNoError(f.putObject(client)); time.Since(startTime) > time.Second {
+				t.Errorf("the put took %v, expected at most 1s", time.Since(startTime))
+			}
+			f.Restart(0)
+			f.waitUntilSettled(4)
+		}
+		f.requireObjects()
+	})
+}
