@@ -75,6 +75,9 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	}
 	t.session.turn.addSealedSources(request.Writes)
 	t.session.gateway = t.session.client.router.PickCommitGateway(t.session.gateway)
+	if request.WriteGroup = api.GetWriteGroup(ctx, request.Snapshot); request.WriteGroup != nil {
+		t.session.gateway = t.session.client.router.PickGroupGateway(t.session.gateway, request.WriteGroup.Id)
+	}
 	request.Id, request.TurnTicket, t.request = t.ID(), t.session.turn.ticket, request
 	return nil
 }

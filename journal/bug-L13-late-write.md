@@ -28,7 +28,7 @@ Rejected:
 - The signed date, which may be 15 minutes off, and the change time of the target. The latter was tried; it depends on wall clocks and misses a newer delete.
 
 A request that is delayed before it reaches the gateway, and whose disconnect stays hidden, still looks like a new one.
-The Go client's `Put` and `Delete` and JSON commits stay blind, since their callers have an id to resolve.
+The Go client's `Put` and `Delete` stay blind, since their callers have an id to resolve.
 [A second test](bug-L13-stalls-and-false-refusals.md) found gaps in this fix. That entry also says why these two limits remain.
 
 ## Tests

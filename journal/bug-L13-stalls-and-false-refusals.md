@@ -20,12 +20,23 @@ The reproduction scripts `stall-in-body-read-is-not-counted`, `slow-link-put-get
 `upgrade-changes-etag` pass. `hot-key-puts-get-503` passes in seven of its eight loads. With 192 HTTP writers on three nodes,
 155 of 1,507 puts still got 503 (422 of 1,666 before).
 
+## Write groups
+
+A write that had waited for over a second still got 503 if another gateway then wrote its key. That write may be the same caller's, so the fix
+removes the wait. The holder of a key's lock invites the unconditional writes behind it. Each checks its connection, and sends its own transaction at the
+holder's snapshot. The node makes them consecutive records of one entry. The certifier commits each if its predecessor has committed, and otherwise aborts it,
+so the result equals that of the serial queue.
+
+Tests: `TestBurstOfPutsOfOneKeyThroughSeveralNodesCommits`, `TestBurstOfPutsOfOneKeyThroughSeveralGatewaysCommits`, `TestEachGroupedWriteIsATransactionOfItsOwn` and
+`TestChainedRecordCommitsOnlyAfterItsPredecessor`. `hot-key-puts-get-503` passes: 192 writers made 16,292 HTTP and 13,087 S3 puts in 6 s each, and none was refused (one run).
+The cost is a new mark in records, and a wait of 150 ms for a member that has left.
+
 ## What stays open
 
-**A write that has waited for over a second gets 503 if another gateway then writes its key.**
-`TestKnownIssueBurstOfPutsOfOneKeyThroughSeveralNodes` shows it. The other write may be that of the same caller, after a hidden
-disconnect. Telling them apart needs one order of arrival for all gateways. Send the write again, or send a hot key's writes to one gateway. Rejected:
+**Conditional writes, S3 copies and S3 deletes form no groups**, since their reads decide their effect. Hundreds of them through several gateways can still get 503:
+see `TestKnownIssueBurstOfConditionalPutsThroughSeveralNodes`. Rejected, also for puts:
 
+- One transaction for a whole queue. Watches would miss acknowledged puts.
 - Exempting the queue, or doing so while a fresh unconditional write is behind. The latter passed the script in one of two runs, but
   an abandoned write could replace a newer one until that successor commits.
 - Success without effect. An HTTP response names a version, and the stored data does not say whether the newer write had a condition.
@@ -38,6 +49,8 @@ The gateway gets the same bytes at the same times, and must commit in the second
 aborts a transaction that has not committed. The Go client does that by itself before it next writes one of the keys
 (`TestPutWithAnUnknownOutcomeIsResolvedBeforeANewerWriteOfItsKey`). Making each `Put` depend on its key was rejected, since concurrent puts would
 abort each other. A `quire txn` without an id, a snapshot or reads depends on the first 1,000 keys that it writes.
+Such a JSON commit is guarded like an HTTP write, by its first 16 keys (`TestStalledWriteUndoesNoNewerWrite`), unless it has a recursive write. With several keys, its wait for
+a turn is no stall (`TestBurstOfBlindCommitsOfTheSameKeysCommits`). A Go program that exits without resolving a blind write can still have it commit late.
 
 [A third test](bug-L13-slow-body-after-a-stall.md) showed that a stall must never end, and removed the limit of the retention below.
 

@@ -6,6 +6,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // typicalKeyCount covers the keys of a folder transaction.
@@ -20,6 +21,8 @@ type commitAttempt struct {
 	// deadline is zero for a commit that is not small.
 	deadline   time.Time
 	turnTicket turn.Ticket
+	// group is nil for most commits.
+	group *quirev1.WriteGroup
 	// isContended reports that transactions queue for a folder or key that the commit writes.
 	isContended bool
 

@@ -55,7 +55,10 @@ type batchItem struct {
 	finishChecks   func() error
 	// beginProposal is nil for a record that cannot commit. A blocked proposal makes the record late too.
 	beginProposal func() *turn.Proposal
+	// followers are chained records. They directly follow the item in its batch and in its log entry.
+	followers []batchItem
 	// isLate receives one value: true when the batch leaves the record out, or false when the batch has ended.
+	// It is nil for a follower.
 	isLate chan bool
 }
 
@@ -143,21 +146,30 @@ func (b *batcher) getMeanDuration() time.Duration { return time.Duration(b.meanD
 // submit returns the outcome of item and the version after its log entry. It takes no context: a batch
 // serves many callers, and every step of it has a timeout. It returns only after the batch has ended.
 func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, error) {
+	result, index := b.submitChain(item)
+	return result.getOutcome(index)
+}
+
+// submitChain returns the result of the log entry with item and its followers, and the index of item there.
+func (b *batcher) submitChain(item batchItem) (entryResult, int) {
 	item.isLate = make(chan bool, 1)
 	batch, index := b.addItem(item)
 	if isLate := <-item.isLate; !isLate {
-		return batch.result.getOutcome(index)
+		return batch.result, index
 	}
 	defer func() { <-batch.done }()
 	if err := item.finishChecks(); err != nil {
-		return certifier.Outcome{}, 0, err
+		return entryResult{err: err}, index
 	}
-	return b.proposeLateRecord(batch, index).getOutcome(index)
+	return b.proposeLateRecord(batch, index), index
 }
 
 // addItem returns the batch that item has joined, and its index there.
 func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 	queue, byteCount := &b.withBundles, len(item.record)+len(item.bundle)
+	for _, follower := range item.followers {
+		byteCount += len(follower.record) + len(follower.bundle)
+	}
 	if item.bundle == nil {
 		queue = &b.withoutBundles
 	}
@@ -184,6 +196,11 @@ func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 	}
 	batch.bundles.Bundles = append(batch.bundles.Bundles, item.bundle)
 	batch.bundles.Recipients = append(batch.bundles.Recipients, item.recipients)
+	for _, follower := range item.followers {
+		batch.items = append(batch.items, follower)
+		batch.bundles.Bundles = append(batch.bundles.Bundles, follower.bundle)
+		batch.bundles.Recipients = append(batch.bundles.Recipients, follower.recipients)
+	}
 	batch.bundles.NewestSnapshot = max(batch.bundles.NewestSnapshot, item.snapshot)
 	batch.bundles.PutBytes += item.putBytes
 	batch.byteCount += byteCount
@@ -224,7 +241,7 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 	b.metrics.batchRecords.Observe(float64(readyCount))
 	batch.result = b.proposeRecords(batch, records, batch.deadline)
 	for index, item := range batch.items {
-		if records[index] != nil {
+		if records[index] != nil && item.isLate != nil {
 			item.isLate <- false
 		}
 	}
@@ -249,6 +266,9 @@ func (b *batcher) collectRecords(batch *commitBatch) (records [][]byte, readyCou
 	}
 	records = make([][]byte, len(batch.items))
 	for index, item := range batch.items {
+		if item.isLate == nil && records[index-1] == nil {
+			continue
+		}
 		if item.hasOtherChecks || slices.ContainsFunc(item.registrations, registration.isPending) || item.beginProposal != nil && item.beginProposal().IsBlocked() {
 			item.isLate <- true
 		} else {

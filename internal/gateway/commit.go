@@ -18,7 +18,7 @@ import (
 // Commit decides a transaction.
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	startTime := time.Now()
-	attempt := &commitAttempt{id: request.Id, turnTicket: turn.Ticket(request.TurnTicket)}
+	attempt := &commitAttempt{id: request.Id, group: request.WriteGroup, turnTicket: turn.Ticket(request.TurnTicket)}
 	response, err := g.decideRequest(ctx, request, attempt)
 	g.endOwnTurn(attempt)
 	// After these refusals the caller resends its ticket, and a hedge may be in progress elsewhere.

@@ -39,6 +39,7 @@ type Gateway struct {
 	shards  shardReader
 	metrics *metrics
 	batcher *batcher
+	groups  writeGroups
 	queues
 	sealer descriptorSealer
 	probe  quorumProbe

@@ -30,6 +30,9 @@ func (b *batcher) proposeLateRecord(batch *commitBatch, index int) entryResult {
 		batch.openLateEntry = entry
 	}
 	entry.records[index], entry.deadline = batch.items[index].record, selectEarlierDeadline(entry.deadline, batch.items[index].deadline)
+	for offset, follower := range batch.items[index].followers {
+		entry.records[index+1+offset] = follower.record
+	}
 	b.mutex.Unlock()
 	if isOwner {
 		b.runLateEntry(batch, entry)

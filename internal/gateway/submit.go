@@ -11,6 +11,10 @@ import (
 // at the homes of the folders that it writes into, and checks that the unchecked keys of its plan are
 // absent. It then waits for prefix locks, and proposes the record.
 func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item batchItem) (err error) {
+	if attempt.group.GetIndex() > 0 {
+		attempt.outcome, attempt.nextSnapshot, err = g.submitFollower(attempt, item)
+		return err
+	}
 	registrations, otherKeys := g.planRegistrations(g.config.View.GetState(), attempt)
 	defer g.endRegistrations(attempt, registrations)
 	item.registrations, item.hasOtherChecks = registrations, len(otherKeys) > 0
@@ -35,6 +39,6 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 		}
 		return cmp.Or(err, checkPrepareDeadline(ctx))
 	}
-	attempt.outcome, attempt.nextSnapshot, err = g.batcher.submit(item)
+	attempt.outcome, attempt.nextSnapshot, err = g.submitWithFollowers(attempt, item)
 	return err
 }

@@ -33,13 +33,13 @@ func addTombstones(ctx context.Context, written []keyState, writes []write) []ke
 	return written
 }
 
-// dependOnTombstones adds the tombstones of the folders above each key that the plan stores, and on which it
+// dependOnTombstones adds the tombstones of the folders above each key that the plan writes, and on which it
 // depends as a range of one key.
 func (p *planner) dependOnTombstones() {
 	tombstones, commonPrefix := map[string]bool{}, ""
 	for _, readRange := range p.reads.ranges {
 		key := readRange.Start
-		if index, isKnown := p.findIndex(key); !isKnown || !p.states[index].isWritten || !p.states[index].exists() ||
+		if index, isKnown := p.findIndex(key); !isKnown || !p.states[index].isWritten ||
 			readRange.End != keyspace.GetSuccessor(key) || keyspace.IsHidden(key) {
 			continue
 		}

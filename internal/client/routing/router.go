@@ -116,6 +116,14 @@ func (r *Router) PickCommitGateway(current *Gateway) *Gateway {
 	return preferred[uint64(time.Since(r.readSliceOrigin)/readSliceDuration)%uint64(len(preferred))]
 }
 
+// PickGroupGateway returns the same gateway for all commits of the write group with groupID.
+func (r *Router) PickGroupGateway(current *Gateway, groupID uint64) *Gateway {
+	if preferred := r.list.Load().preferred; len(preferred) > 0 {
+		return preferred[groupID%uint64(len(preferred))]
+	}
+	return current
+}
+
 func (r *Router) fetchEndpoints(ctx context.Context) (*quirev1.GetEndpointsResponse, error) {
 	return Call(ctx, r, &Options{}, api.GetEndpoints.Call, &quirev1.GetEndpointsRequest{})
 }

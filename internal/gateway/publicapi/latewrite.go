@@ -65,7 +65,11 @@ func (o *objectServer) checkJournal(ctx context.Context, write *objectWrite, sna
 	}
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	for _, prefix := range []string{write.key, keyspace.PrefixTombstonePrefix} {
+	keys := write.getKeys()
+	affectsKey := func(change *quirev1.Change) bool {
+		return slices.ContainsFunc(keys, func(key string) bool { return keyspace.IsAffectedByChange(key, change.Key) })
+	}
+	for _, prefix := range append(write.getKeys(), keyspace.PrefixTombstonePrefix) {
 		for after := write.guard.GetKnownVersion(); after < snapshot; {
 			// The tombstones are outside the prefix of the caller's token.
 			response, err := callWithRetry(ctx, backend.Watch, &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: journalWaitMs})
@@ -73,7 +77,7 @@ func (o *objectServer) checkJournal(ctx context.Context, write *objectWrite, sna
 				return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because the check for a newer one failed; send it again (%v)", write.key, err)
 			}
 			for _, transaction := range response.Transactions {
-				if slices.ContainsFunc(transaction.Changes, func(change *quirev1.Change) bool { return keyspace.IsAffectedByChange(write.key, change.Key) }) {
+				if slices.ContainsFunc(transaction.Changes, affectsKey) {
 					return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because version %d overtook it; send it again", write.key, transaction.Version)
 				}
 			}

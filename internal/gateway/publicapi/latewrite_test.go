@@ -1,9 +1,13 @@
 package publicapi_test
 
 import (
+	"encoding/base64"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,7 +21,7 @@ import (
 
 // The node is cut off at each stage of a write. Its caller's connection stays open, as behind a proxy.
 func TestStalledWriteUndoesNoNewerWrite(t *testing.T) {
-	for _, test := range [][3]string{{http.MethodDelete, "", "new"}, {http.MethodPut, "late", "new"}, {http.MethodPut, "late", ""}} {
+	for _, test := range [][3]string{{http.MethodDelete, "", "new"}, {http.MethodPut, "late", "new"}, {http.MethodPut, "late", ""}, {http.MethodPost, `{"writes": [{"delete": {"key": "acme/b"}}, {"delete": {"key": "acme/a"}}]}`, "new"}} {
 		method, body, expected := test[0], test[1], test[2]
 		runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 			f.root = f.cluster.Connect(1, 2)
@@ -25,7 +29,7 @@ func TestStalledWriteUndoesNoNewerWrite(t *testing.T) {
 			for delay := time.Millisecond; delay < 24*time.Millisecond; delay += 4 * time.Millisecond {
 				f.cluster.WaitUntilHealthy(time.Minute)
 				var request sync.WaitGroup
-				request.Go(func() { f.sendRequest(f.newRequest(method, "/v1/objects/acme/a", strings.NewReader(body))) })
+				request.Go(func() { f.sendRequest(f.newWriteRequest(method, body)) })
 				time.Sleep(delay)
 				f.cluster.Partition([]int{0}, []int{1, 2})
 				time.Sleep(1100 * time.Millisecond)
@@ -130,8 +134,7 @@ func TestNoNodeLosesEveryConflictOnOneKey(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBurstOfPutsOfOneKeyThroughSeveralNodes(t *testing.T) {
-	knownissue.ExpectFailure(t, "puts were refused")
+func TestBurstOfPutsOfOneKeyThroughSeveralNodesCommits(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 		if refusedCount := f.countRefusedPuts(3, 200, 1); refusedCount > 0 {
 			f.Errorf("%d puts were refused, expected 0", refusedCount)
@@ -235,6 +238,92 @@ func TestOnlyARemovalOfItsOwnPrefixRefusesALateWrite(t *testing.T) {
 			if (status != http.StatusOK) != test.isRefused {
 				f.Errorf("%s: the status is %d, expected a refusal: %v", name, status, test.isRefused)
 			}
+		}
+	})
+}
+
+// newWriteRequest returns a JSON commit for a POST, and otherwise a write of "acme/a".
+func (f *fixture) newWriteRequest(method, body string) *http.Request {
+	if method != http.MethodPost {
+		return f.newRequest(method, objects+"acme/a", strings.NewReader(body))
+	}
+	request := f.newRequest(method, "/quire.v1.StoreService/Commit", strings.NewReader(body))
+	request.Header.Set("Content-Type", "application/json")
+	return request
+}
+
+func TestEachGroupedWriteIsATransactionOfItsOwn(t *testing.T) {
+	const writerCount = 600
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		first, err := f.root.Put(f.Context(), "acme/a", nil)
+		f.requireNoError(err)
+		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		var writers sync.WaitGroup
+		var sizesByVersion sync.Map
+		for index := range writerCount {
+			writers.Go(func() {
+				request := f.newWriteRequest(http.MethodPut, strings.Repeat("x", index))
+				if index%2 == 0 {
+					request = f.newWriteRequest(http.MethodPost, `{"writes": [{"put": {"key": "acme/a", "body": "`+base64.StdEncoding.EncodeToString(make([]byte, index))+`"}}]}`)
+				}
+				request.URL.Host = f.cluster.GetAddress(index % 3)
+				response := f.sendRequest(request)
+				if match := regexp.MustCompile(`"version": ?"(\d+)"`).FindStringSubmatch(response.body); match == nil {
+					f.Errorf("write %d has status %d and body %q, expected a version", index, response.status, response.body)
+				} else {
+					sizesByVersion.Store(match[1], int64(index))
+				}
+			})
+		}
+		if writers.Wait(); f.Failed() {
+			return
+		}
+		eventCount := 0
+		for event, err := range f.root.Watch(f.Context(), "acme/a", quire.AfterVersion(first.Version)) {
+			f.requireNoError(err)
+			if expected, _ := sizesByVersion.Load(strconv.FormatUint(event.Version, 10)); expected != event.Changes[0].Object.Size {
+				f.Errorf("version %d has size %d, expected %v", event.Version, event.Changes[0].Object.Size, expected)
+			}
+			if eventCount++; eventCount == writerCount {
+				break
+			}
+		}
+	})
+}
+
+// countRefusedWrites sends 300 concurrent requests of newWriteRequest, with header, through three nodes.
+func (f *fixture) countRefusedWrites(method, body string, header http.Header) int64 {
+	f.putText("acme/a", "first")
+	f.cluster.WaitUntilHealthy(time.Minute)
+	f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+	var writers sync.WaitGroup
+	var refusedCount atomic.Int64
+	for index := range 300 {
+		writers.Go(func() {
+			request := f.newWriteRequest(method, body)
+			maps.Copy(request.Header, header)
+			if request.URL.Host = f.cluster.GetAddress(index % 3); !regexp.MustCompile(`"committed": ?true`).MatchString(f.sendRequest(request).body) {
+				refusedCount.Add(1)
+			}
+		})
+	}
+	writers.Wait()
+	return refusedCount.Load()
+}
+
+func TestBurstOfBlindCommitsOfTheSameKeysCommits(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		if refusedCount := f.countRefusedWrites(http.MethodPost, `{"writes": [{"put": {"key": "acme/a"}}, {"put": {"key": "acme/b"}}]}`, nil); refusedCount > 0 {
+			f.Errorf("%d commits were refused, expected 0", refusedCount)
+		}
+	})
+}
+
+func TestKnownIssueBurstOfConditionalPutsThroughSeveralNodes(t *testing.T) {
+	knownissue.ExpectFailure(t, "puts were refused")
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		if refusedCount := f.countRefusedWrites(http.MethodPut, "body", http.Header{"If-Match": {"*"}}); refusedCount > 0 {
+			f.Errorf("%d puts were refused, expected 0", refusedCount)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -26,9 +27,13 @@ const maxEmbeddedBodyBytes = 256 << 10
 // turnHoldMs bounds how long the turn of a write that has lost a conflict delays the others.
 const turnHoldMs = 350
 
-// objectWrite is a transaction with one put or delete.
+// objectWrite is a transaction whose caller has no id to resolve.
 type objectWrite struct {
-	key      string
+	// The transaction depends on key and otherKeys.
+	key       string
+	otherKeys []string
+	// isRPC is set for a call of Commit, which reports a failure without retries.
+	isRPC    bool
 	expected conditions
 	writes   []*quirev1.Write
 	guard    *latewrite.Guard
@@ -65,9 +70,9 @@ func (o *objectServer) deleteObject(writer http.ResponseWriter, request *http.Re
 	if err := validateFraming(request); err != nil {
 		return err
 	}
-	outcome, err := o.commitWrite(request.Context(), writer.Header(), write)
+	response, err := o.commitWrite(request.Context(), writer.Header(), write)
 	if err == nil {
-		writeOutcome(writer, outcome)
+		writeOutcome(writer, response.Outcome)
 	}
 	return err
 }
@@ -107,10 +112,10 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	outcome, err := o.commitWrite(ctx, writer.Header(), write)
+	response, err := o.commitWrite(ctx, writer.Header(), write)
 	if err == nil {
 		writer.Header().Set("Etag", formatETag(&quirev1.ObjectInfo{Sha256: digest, ContentType: put.ContentType, ContentTypeDeclared: put.ContentType != "", Metadata: put.Metadata}))
-		writeOutcome(writer, outcome)
+		writeOutcome(writer, response.Outcome)
 	}
 	return err
 }
@@ -149,6 +154,18 @@ func (o *objectServer) receiveBody(ctx context.Context, body *requestBody, put *
 
 // checkConditions returns a fresh snapshot at which the conditions of write hold.
 func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) (snapshot uint64, err error) {
+	if write.isRPC {
+		backend, err := o.getBackend()
+		if err != nil {
+			return 0, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, rpcWaitTimeout)
+		defer cancel()
+		if snapshot, err = backend.ChooseSnapshot(ctx, 0); err != nil && ctx.Err() != nil {
+			err = errcode.New(errcode.Unavailable, "this node has not reached a leader with a majority within %v", rpcWaitTimeout)
+		}
+		return snapshot, err
+	}
 	response, err := callWithRetry(ctx, o.read, &quirev1.ReadRequest{Gets: []*quirev1.Get{{Key: write.key}}})
 	if err != nil {
 		return 0, err
@@ -162,11 +179,20 @@ func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) 
 	return response.Snapshot, write.expected.checkWrite(write.key, current)
 }
 
-// buildDependencies returns a range of the written key, which also conflicts with a recursive delete. Only a
+func (w *objectWrite) isSingleKey() bool {
+	return len(w.writes) == 1 && cmp.Or(w.writes[0].GetMove(), w.writes[0].GetCopy()) == nil
+}
+
+func (w *objectWrite) getKeys() []string { return append([]string{w.key}, w.otherKeys...) }
+
+// buildDependencies returns a range of each key, which also conflicts with a recursive delete. Only a
 // conditional write has read the key, whose body is then taken for a manifest and stored inline.
 func (w *objectWrite) buildDependencies() []*quirev1.ReadDependency {
-	keyRange := &quirev1.KeyRange{Start: []byte(w.key), End: []byte(keyspace.GetSuccessor(w.key))}
-	reads := []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Range{Range: keyRange}}}
+	var reads []*quirev1.ReadDependency
+	for _, key := range w.getKeys() {
+		keyRange := &quirev1.KeyRange{Start: []byte(key), End: []byte(keyspace.GetSuccessor(key))}
+		reads = append(reads, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Range{Range: keyRange}})
+	}
 	if w.expected.isEmpty() {
 		return reads
 	}
@@ -175,13 +201,47 @@ func (w *objectWrite) buildDependencies() []*quirev1.ReadDependency {
 
 // commitWrite commits write if its conditions hold at the commit, and evaluates them again after a
 // conflict. It names the last attempt in header, so that the caller can resolve an unknown outcome.
-func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (committed *quirev1.Outcome, err error) {
-	unlock, err := o.writeLocks.LockKey(ctx, write.key, write.guard, retryTimeout)
+func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (decision *quirev1.CommitResponse, err error) {
+	if !write.isSingleKey() {
+		return o.runAttempts(ctx, header, write)
+	}
+	var groupErr error
+	if write.expected.isEmpty() {
+		write.guard.JoinGroup = func(invitation latewrite.Invitation) bool {
+			response, err := o.sendAttempt(ctx, header, write, &quirev1.CommitRequest{Snapshot: invitation.Snapshot, WriteGroup: invitation.Group})
+			if response.GetOutcome().GetCommitted() || errcode.Has(err, errcode.OutcomeUnknown) || errcode.Has(err, errcode.Internal) {
+				decision, groupErr = response, err
+			}
+			return decision != nil || groupErr != nil
+		}
+	}
+	lockTimeout := retryTimeout
+	if write.isRPC {
+		lockTimeout = rpcWaitTimeout
+	}
+	unlock, err := o.writeLocks.LockKey(ctx, write.key, write.guard, lockTimeout)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { unlock(committed.GetVersion()) }()
-	reads := write.buildDependencies()
+	defer func() { unlock(decision.GetOutcome().GetVersion()) }()
+	if decision != nil || groupErr != nil {
+		return decision, groupErr
+	}
+	return o.runAttempts(ctx, header, write)
+}
+
+// sendAttempt completes request, which has its snapshot.
+func (o *objectServer) sendAttempt(ctx context.Context, header http.Header, write *objectWrite, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
+	request.Id, request.Reads, request.Writes = keyspace.FormatGeneratedID(request.Snapshot, rand.Uint32(), rand.Uint64()), write.buildDependencies(), write.writes
+	if write.isRPC {
+		return o.commit(ctx, request)
+	}
+	header.Set(transactionIDHeader, request.Id)
+	return o.obtainOutcome(ctx, request)
+}
+
+// runAttempts is commitWrite for the holder of the key's lock.
+func (o *objectServer) runAttempts(ctx context.Context, header http.Header, write *objectWrite) (*quirev1.CommitResponse, error) {
 	var turnTicket uint64
 	defer func() {
 		if turnTicket != 0 {
@@ -189,6 +249,12 @@ func (o *objectServer) commitWrite(ctx context.Context, header http.Header, writ
 			_, _ = o.endTurn(ctx, &quirev1.EndTurnRequest{Ticket: turnTicket, IsAbandoned: true})
 		}
 	}()
+	// Without turns the node with the shortest commits would win every conflict. They are advisory.
+	waitForTurn := func(name string) bool {
+		turn, err := o.takeTurn(ctx, &quirev1.TakeTurnRequest{Name: name, HoldMs: turnHoldMs})
+		turnTicket = turn.GetTicket()
+		return err == nil
+	}
 	for deadline := time.Now().Add(retryTimeout); ; {
 		snapshot, err := o.checkConditions(ctx, write)
 		if err != nil {
@@ -197,23 +263,21 @@ func (o *objectServer) commitWrite(ctx context.Context, header http.Header, writ
 		if snapshot, err = o.chooseSnapshot(ctx, write, snapshot); err != nil {
 			return nil, err
 		}
-		id := keyspace.FormatGeneratedID(snapshot, rand.Uint32(), rand.Uint64())
-		header.Set(transactionIDHeader, id)
-		response, err := o.obtainOutcome(ctx, &quirev1.CommitRequest{Id: id, Snapshot: snapshot, Reads: reads, Writes: write.writes, TurnTicket: turnTicket})
+		response, err := o.sendAttempt(ctx, header, write, &quirev1.CommitRequest{Snapshot: snapshot, TurnTicket: turnTicket, WriteGroup: write.guard.StartGroup(snapshot)})
 		outcome := response.GetOutcome()
 		turnTicket = 0
 		switch {
-		case err != nil || outcome.Committed:
-			return outcome, err
+		case err != nil || outcome.Committed || write.isRPC && (outcome.Reason == string(errcode.UploadExpired) || time.Now().After(deadline)):
+			return response, err
 		case outcome.Reason == string(errcode.UploadExpired):
 			return nil, errcode.New(errcode.UploadExpired, "the lease of the body expired before the commit; send it again")
 		case time.Now().After(deadline):
 			return nil, errcode.New(errcode.Aborted, "every attempt within %v was aborted, the last with the reason %s", retryTimeout, outcome.Reason)
+		case response.Contention != nil && write.isSingleKey():
+			waitForTurn(response.Contention.Name)
 		case response.Contention != nil:
-			// Without turns the node with the shortest commits would win every conflict. They are advisory.
-			if turn, err := o.takeTurn(ctx, &quirev1.TakeTurnRequest{Name: response.Contention.Name, HoldMs: turnHoldMs}); err == nil {
-				turnTicket = turn.Ticket
-			}
+			// Such transactions form no groups, so their queue for a hot key may be long.
+			write.guard.RunExemptWait(func() bool { return waitForTurn(response.Contention.Name) })
 		}
 	}
 }

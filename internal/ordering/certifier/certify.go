@@ -35,6 +35,9 @@ func (m *Machine) applyBatch(batch Batch, entry []byte) ([]Outcome, []uint32, er
 		m.prefetchRecords(records)
 		for position := range records {
 			outcome := &outcomes[index]
+			if index > 0 && batch.Records[index].isChained() {
+				m.linkRecord(&records[position], &outcomes[index-1])
+			}
 			if err := m.applyRecord(&records[position], entry[0], index, outcome); err != nil {
 				return nil, nil, err
 			}

@@ -14,6 +14,10 @@ const DefaultStallThreshold = time.Second
 
 // Guard holds the state of one request. It is not safe for concurrent use.
 type Guard struct {
+	// JoinGroup is nil for a conditional write. It makes one attempt, and reports whether that has ended the request.
+	JoinGroup func(Invitation) bool
+
+	queued         *queuedWrite
 	connection     net.Conn
 	stallThreshold time.Duration
 
@@ -34,6 +38,13 @@ func (g *Guard) endStep() {
 	duration := time.Since(g.stepStartTime)
 	if g.stepStartTime = g.stepStartTime.Add(duration); duration > g.stallThreshold {
 		g.hasStalled = true
+	}
+}
+
+// RunExemptWait calls wait, whose duration is no stall if it returns true.
+func (g *Guard) RunExemptWait(wait func() bool) {
+	if g.endStep(); wait() {
+		g.stepStartTime = time.Now()
 	}
 }
 

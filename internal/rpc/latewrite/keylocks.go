@@ -1,55 +1,85 @@
 package latewrite
 
 import (
+	"container/list"
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// KeyLocks orders a gateway's writes of each key by arrival. They would otherwise abort each other.
+// KeyLocks orders a gateway's writes of each key by arrival. They would otherwise abort each other. The holder
+// of a lock commits the unconditional writes behind it in the same log entry, so that a long queue is no stall.
 // The zero value is ready for use.
 type KeyLocks struct {
 	mutex sync.Mutex
 	locks map[string]*keyLock
 }
 
+// keyLock is guarded by KeyLocks.mutex.
 type keyLock struct {
-	// holder has an element while the lock is held.
-	holder chan struct{}
-	// referenceCount counts the holder and the waiters. KeyLocks.mutex guards it.
-	referenceCount int
-	// committedVersion is that of the last holder that committed. Only the holder uses it.
+	// queue has a *queuedWrite for the holder and for each waiter.
+	queue list.List
+	// committedVersion is the latest of the writes that have left queue.
 	committedVersion uint64
 }
 
+type queuedWrite struct {
+	locks   *KeyLocks
+	element *list.Element
+	granted chan struct{}
+	// invitations is nil if the write joins no group. It holds at most the latest.
+	invitations chan Invitation
+}
+
+// Invitation asks a waiting write for one attempt at Snapshot, as a member of Group.
+type Invitation struct {
+	Snapshot uint64
+	Group    *quirev1.WriteGroup
+}
+
 // LockKey waits up to timeout for the earlier writes of key. The request of guard may replace those however
-// long it waits. unlock takes the version of the request's commit, or 0.
+// long it waits. It also returns once guard.JoinGroup has returned true. unlock takes the version of the request's commit, or 0.
 func (k *KeyLocks) LockKey(ctx context.Context, key string, guard *Guard, timeout time.Duration) (unlock func(committedVersion uint64), err error) {
-	lock := k.addReferences(key, 1)
 	// A request that is already late may be behind a newer one.
 	guard.endStep()
 	isInArrivalOrder := !guard.hasStalled
+	write := &queuedWrite{locks: k, granted: make(chan struct{})}
+	if guard.queued = write; isInArrivalOrder && guard.JoinGroup != nil {
+		write.invitations = make(chan Invitation, 1)
+	}
+	lock := k.addWrite(key, write)
+	unlock = func(committedVersion uint64) { k.removeWrite(key, write, committedVersion) }
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	select {
-	case lock.holder <- struct{}{}:
-	case <-ctx.Done():
-		k.addReferences(key, -1)
-		return nil, errcode.New(errcode.Unavailable, "the earlier writes of key %q did not end within %v", key, timeout)
+	for {
+		select {
+		case <-write.granted:
+			if k.mutex.Lock(); isInArrivalOrder {
+				guard.ConfirmVersion(lock.committedVersion)
+			}
+			k.mutex.Unlock()
+			return unlock, nil
+		case invitation := <-write.invitations:
+			if err := guard.CheckAttempt(ctx, invitation.Snapshot); err != nil {
+				unlock(0)
+				return nil, err
+			}
+			if guard.JoinGroup(invitation) {
+				return unlock, nil
+			}
+		case <-ctx.Done():
+			unlock(0)
+			return nil, errcode.New(errcode.Unavailable, "the earlier writes of key %q did not end within %v", key, timeout)
+		}
 	}
-	if isInArrivalOrder {
-		guard.ConfirmVersion(lock.committedVersion)
-	}
-	return func(committedVersion uint64) {
-		lock.committedVersion = max(lock.committedVersion, committedVersion)
-		<-lock.holder
-		k.addReferences(key, -1)
-	}, nil
 }
 
-func (k *KeyLocks) addReferences(key string, count int) *keyLock {
+func (k *KeyLocks) addWrite(key string, write *queuedWrite) *keyLock {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.locks == nil {
@@ -57,11 +87,59 @@ func (k *KeyLocks) addReferences(key string, count int) *keyLock {
 	}
 	lock := k.locks[key]
 	if lock == nil {
-		lock = &keyLock{holder: make(chan struct{}, 1)}
+		lock = &keyLock{}
 		k.locks[key] = lock
+		close(write.granted)
 	}
-	if lock.referenceCount += count; lock.referenceCount == 0 {
-		delete(k.locks, key)
-	}
+	write.element = lock.queue.PushBack(write)
 	return lock
+}
+
+func (k *KeyLocks) removeWrite(key string, write *queuedWrite, committedVersion uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	lock := k.locks[key]
+	isHolder := lock.queue.Front() == write.element
+	lock.committedVersion = max(lock.committedVersion, committedVersion)
+	if lock.queue.Remove(write.element); lock.queue.Len() == 0 {
+		delete(k.locks, key)
+	} else if isHolder {
+		next := lock.queue.Front().Value.(*queuedWrite)
+		next.dropInvitation()
+		close(next.granted)
+	}
+}
+
+func (w *queuedWrite) dropInvitation() {
+	select {
+	case <-w.invitations:
+	default:
+	}
+}
+
+// StartGroup invites the unconditional writes that wait directly behind the request, which holds its lock and is
+// about to commit at snapshot. It returns the request's own position, or nil if there is no group.
+func (g *Guard) StartGroup(snapshot uint64) *quirev1.WriteGroup {
+	if g.JoinGroup == nil || g.queued == nil {
+		return nil
+	}
+	g.queued.locks.mutex.Lock()
+	defer g.queued.locks.mutex.Unlock()
+	var followers []*queuedWrite
+	for element := g.queued.element.Next(); element != nil && len(followers) < api.MaxWriteGroupSize-1; element = element.Next() {
+		follower := element.Value.(*queuedWrite)
+		if follower.invitations == nil {
+			break
+		}
+		followers = append(followers, follower)
+	}
+	if len(followers) == 0 {
+		return nil
+	}
+	id, size := rand.Uint64(), uint32(1+len(followers))
+	for index, follower := range followers {
+		follower.dropInvitation()
+		follower.invitations <- Invitation{snapshot, &quirev1.WriteGroup{Id: id, Index: uint32(1 + index), Size: size}}
+	}
+	return &quirev1.WriteGroup{Id: id, Size: size}
 }

@@ -12,7 +12,9 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // transactionTimeout bounds the retries after conflicts.
@@ -32,14 +34,26 @@ func (r *request) runTransaction(function transactionFunc) error {
 // commitTransaction is runTransaction with the version of the commit.
 func (r *request) commitTransaction(function transactionFunc) (quire.Version, error) {
 	var committedVersion quire.Version
+	parent := r.ctx
 	if r.isQueued {
+		var groupErr error
+		if r.canJoinGroup {
+			parent = api.WithWriteGroupSource(parent, r.guard.StartGroup)
+			r.guard.JoinGroup = func(invitation latewrite.Invitation) bool {
+				committedVersion, groupErr = r.commitInGroup(invitation, function)
+				return committedVersion != 0 || groupErr != nil
+			}
+		}
 		unlock, err := r.server.writeLocks.LockKey(r.ctx, r.writtenKeys[0], r.guard, transactionTimeout)
 		if err != nil {
 			return 0, newUnavailableError(err)
 		}
 		defer func() { unlock(committedVersion) }()
+		if committedVersion != 0 || groupErr != nil {
+			return committedVersion, groupErr
+		}
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, transactionTimeout)
+	ctx, cancel := context.WithTimeout(parent, transactionTimeout)
 	defer cancel()
 	for {
 		result, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
@@ -61,6 +75,23 @@ func (r *request) commitTransaction(function transactionFunc) (quire.Version, er
 		}
 		return result.Version, err
 	}
+}
+
+// commitInGroup makes one attempt. It returns an error only if the outcome is unknown, and 0 after any other failure.
+func (r *request) commitInGroup(invitation latewrite.Invitation, function transactionFunc) (quire.Version, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, transactionTimeout)
+	defer cancel()
+	tx := r.client.Begin(quire.AtSnapshot(invitation.Snapshot))
+	defer tx.Rollback()
+	var result quire.Result
+	err := function(ctx, tx)
+	if err == nil {
+		result, err = tx.Commit(api.WithWriteGroupSource(ctx, func(quire.Version) *quirev1.WriteGroup { return invitation.Group }))
+	}
+	if errors.Is(err, quire.ErrOutcomeUnknown) || errors.Is(err, quire.ErrOutcomeExpired) {
+		return 0, err
+	}
+	return result.Version, nil
 }
 
 // queueWrite makes the transactions of the request wait for this gateway's earlier writes of its object.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -119,6 +120,34 @@ func TestStalledPutIsRefusedOnlyForAWriteAfterItsArrival(t *testing.T) {
 				return nil
 			}); !errors.Is(err, expected) {
 				t.Errorf("the put after the delete of %q returned %v, expected %v", deletedPrefix, err, expected)
+			}
+		}
+	})
+}
+
+func TestBurstOfPutsOfOneKeyThroughSeveralGatewaysCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})
+		clients := []*quire.Client{cluster.Connect(), cluster.Connect(), cluster.Connect()}
+		knownVersion := commitKeyDeletion(t, clients[0], "acme/key")
+		cluster.WaitUntilHealthy(time.Minute)
+		cluster.Network.SetDelay(2*time.Millisecond, 0)
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for _, client := range clients {
+			server := &Server{callers: &callerCache{root: client}}
+			for range 100 {
+				r := &request{ctx: t.Context(), server: server, client: client, bucket: "acme", key: "key", canJoinGroup: true}
+				r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), knownVersion)
+				r.queueWrite()
+				writers.Go(func() {
+					if err := r.runTransaction(func(_ context.Context, tx *quire.Tx) error {
+						tx.Put("acme/key", nil, quire.WithKeyDependency())
+						return nil
+					}); err != nil {
+						t.Error(err)
+					}
+				})
 			}
 		}
 	})

@@ -108,6 +108,7 @@ func (r *request) putObject() error {
 		}
 	}
 	r.queueWrite()
+	r.canJoinGroup = target.conditions == conditions{}
 	return r.commitPayload(source, target.key, stored, func(ctx context.Context, tx *quire.Tx) error {
 		return target.prepareWrite(ctx, tx, stored.metadata)
 	})

@@ -1308,7 +1308,9 @@ type CommitRequest struct {
 	// Applied in order: each write sees the earlier ones.
 	Writes []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
 	// From TakeTurn or Read, if the transaction has a turn. The commit ends it.
-	TurnTicket    uint64 `protobuf:"fixed64,5,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
+	TurnTicket uint64 `protobuf:"fixed64,5,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
+	// For Quire's own gateways.
+	WriteGroup    *WriteGroup `protobuf:"bytes,6,opt,name=write_group,json=writeGroup,proto3" json:"write_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1380,77 @@ func (x *CommitRequest) GetTurnTicket() uint64 {
 	return 0
 }
 
+func (x *CommitRequest) GetWriteGroup() *WriteGroup {
+	if x != nil {
+		return x.WriteGroup
+	}
+	return nil
+}
+
+// WriteGroup orders unconditional writes with equal snapshots and reads, which would otherwise abort each other.
+// They are sent to one node. The first is certified as usual. Each other one commits at the next version if its
+// predecessor has committed, and otherwise aborts with the reason "resolved".
+type WriteGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Index         uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Size          uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteGroup) Reset() {
+	*x = WriteGroup{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteGroup) ProtoMessage() {}
+
+func (x *WriteGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteGroup.ProtoReflect.Descriptor instead.
+func (*WriteGroup) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WriteGroup) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WriteGroup) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *WriteGroup) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // ReadDependency aborts the transaction if a key in it was written after the snapshot.
 type ReadDependency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1394,7 +1467,7 @@ type ReadDependency struct {
 
 func (x *ReadDependency) Reset() {
 	*x = ReadDependency{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[19]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1479,7 @@ func (x *ReadDependency) String() string {
 func (*ReadDependency) ProtoMessage() {}
 
 func (x *ReadDependency) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[19]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1492,7 @@ func (x *ReadDependency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDependency.ProtoReflect.Descriptor instead.
 func (*ReadDependency) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{19}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadDependency) GetTarget() isReadDependency_Target {
@@ -1510,7 +1583,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[20]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1595,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[20]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1608,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{20}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Write) GetOperation() isWrite_Operation {
@@ -1636,7 +1709,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[21]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1721,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[21]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1734,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{21}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Put) GetKey() string {
@@ -1750,7 +1823,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[22]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1835,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[22]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1848,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{22}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Delete) GetKey() string {
@@ -1832,7 +1905,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[23]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1917,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[23]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1930,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{23}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Transfer) GetFrom() string {
@@ -1934,7 +2007,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[24]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2019,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[24]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2032,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{24}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Attributes) GetContentType() string {
@@ -1991,7 +2064,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2076,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2089,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{25}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Outcome) GetId() string {
@@ -2069,7 +2142,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2154,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2167,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{26}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -2165,7 +2238,7 @@ type Contention struct {
 
 func (x *Contention) Reset() {
 	*x = Contention{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2250,7 @@ func (x *Contention) String() string {
 func (*Contention) ProtoMessage() {}
 
 func (x *Contention) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2263,7 @@ func (x *Contention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contention.ProtoReflect.Descriptor instead.
 func (*Contention) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{27}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Contention) GetName() string {
@@ -2223,7 +2296,7 @@ type TakeTurnRequest struct {
 
 func (x *TakeTurnRequest) Reset() {
 	*x = TakeTurnRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2308,7 @@ func (x *TakeTurnRequest) String() string {
 func (*TakeTurnRequest) ProtoMessage() {}
 
 func (x *TakeTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2321,7 @@ func (x *TakeTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeTurnRequest.ProtoReflect.Descriptor instead.
 func (*TakeTurnRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{28}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TakeTurnRequest) GetName() string {
@@ -2290,7 +2363,7 @@ type TakeTurnResponse struct {
 
 func (x *TakeTurnResponse) Reset() {
 	*x = TakeTurnResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2375,7 @@ func (x *TakeTurnResponse) String() string {
 func (*TakeTurnResponse) ProtoMessage() {}
 
 func (x *TakeTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2388,7 @@ func (x *TakeTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeTurnResponse.ProtoReflect.Descriptor instead.
 func (*TakeTurnResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{29}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TakeTurnResponse) GetTicket() uint64 {
@@ -2343,7 +2416,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2428,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2441,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{30}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ConfirmSnapshotRequest) GetSnapshot() uint64 {
@@ -2395,7 +2468,7 @@ type ConfirmSnapshotResponse struct {
 
 func (x *ConfirmSnapshotResponse) Reset() {
 	*x = ConfirmSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2480,7 @@ func (x *ConfirmSnapshotResponse) String() string {
 func (*ConfirmSnapshotResponse) ProtoMessage() {}
 
 func (x *ConfirmSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2493,7 @@ func (x *ConfirmSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{31}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConfirmSnapshotResponse) GetSnapshot() uint64 {
@@ -2441,7 +2514,7 @@ type EndTurnRequest struct {
 
 func (x *EndTurnRequest) Reset() {
 	*x = EndTurnRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2526,7 @@ func (x *EndTurnRequest) String() string {
 func (*EndTurnRequest) ProtoMessage() {}
 
 func (x *EndTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2539,7 @@ func (x *EndTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTurnRequest.ProtoReflect.Descriptor instead.
 func (*EndTurnRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{32}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EndTurnRequest) GetTicket() uint64 {
@@ -2491,7 +2564,7 @@ type EndTurnResponse struct {
 
 func (x *EndTurnResponse) Reset() {
 	*x = EndTurnResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2576,7 @@ func (x *EndTurnResponse) String() string {
 func (*EndTurnResponse) ProtoMessage() {}
 
 func (x *EndTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2589,7 @@ func (x *EndTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTurnResponse.ProtoReflect.Descriptor instead.
 func (*EndTurnResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{33}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{34}
 }
 
 type GetOutcomeRequest struct {
@@ -2528,7 +2601,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2613,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2626,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{34}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetOutcomeRequest) GetId() string {
@@ -2572,7 +2645,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2657,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2670,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{35}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() *Outcome {
@@ -2618,7 +2691,7 @@ type ResolveOutcomeRequest struct {
 
 func (x *ResolveOutcomeRequest) Reset() {
 	*x = ResolveOutcomeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2703,7 @@ func (x *ResolveOutcomeRequest) String() string {
 func (*ResolveOutcomeRequest) ProtoMessage() {}
 
 func (x *ResolveOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2716,7 @@ func (x *ResolveOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*ResolveOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{36}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ResolveOutcomeRequest) GetId() string {
@@ -2669,7 +2742,7 @@ type ResolveOutcomeResponse struct {
 
 func (x *ResolveOutcomeResponse) Reset() {
 	*x = ResolveOutcomeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2754,7 @@ func (x *ResolveOutcomeResponse) String() string {
 func (*ResolveOutcomeResponse) ProtoMessage() {}
 
 func (x *ResolveOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2767,7 @@ func (x *ResolveOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*ResolveOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{37}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ResolveOutcomeResponse) GetOutcome() *Outcome {
@@ -2717,7 +2790,7 @@ type PinSnapshotRequest struct {
 
 func (x *PinSnapshotRequest) Reset() {
 	*x = PinSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2802,7 @@ func (x *PinSnapshotRequest) String() string {
 func (*PinSnapshotRequest) ProtoMessage() {}
 
 func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2815,7 @@ func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*PinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{38}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PinSnapshotRequest) GetPinId() string {
@@ -2776,7 +2849,7 @@ type PinSnapshotResponse struct {
 
 func (x *PinSnapshotResponse) Reset() {
 	*x = PinSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2861,7 @@ func (x *PinSnapshotResponse) String() string {
 func (*PinSnapshotResponse) ProtoMessage() {}
 
 func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2874,7 @@ func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*PinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{39}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PinSnapshotResponse) GetLeaseMs() uint64 {
@@ -2820,7 +2893,7 @@ type UnpinSnapshotRequest struct {
 
 func (x *UnpinSnapshotRequest) Reset() {
 	*x = UnpinSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2905,7 @@ func (x *UnpinSnapshotRequest) String() string {
 func (*UnpinSnapshotRequest) ProtoMessage() {}
 
 func (x *UnpinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2918,7 @@ func (x *UnpinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UnpinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{40}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UnpinSnapshotRequest) GetPinId() string {
@@ -2863,7 +2936,7 @@ type UnpinSnapshotResponse struct {
 
 func (x *UnpinSnapshotResponse) Reset() {
 	*x = UnpinSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2948,7 @@ func (x *UnpinSnapshotResponse) String() string {
 func (*UnpinSnapshotResponse) ProtoMessage() {}
 
 func (x *UnpinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2961,7 @@ func (x *UnpinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*UnpinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{41}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{42}
 }
 
 type InitClusterRequest struct {
@@ -2907,7 +2980,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +2992,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3005,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{42}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *InitClusterRequest) GetEndpoints() []string {
@@ -2981,7 +3054,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3066,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3079,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{43}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClusterSettings) GetConflictWindowMs() uint64 {
@@ -3075,7 +3148,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3160,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3173,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{44}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -3125,7 +3198,7 @@ type GetEndpointsRequest struct {
 
 func (x *GetEndpointsRequest) Reset() {
 	*x = GetEndpointsRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3210,7 @@ func (x *GetEndpointsRequest) String() string {
 func (*GetEndpointsRequest) ProtoMessage() {}
 
 func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3223,7 @@ func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{45}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{46}
 }
 
 type GetEndpointsResponse struct {
@@ -3165,7 +3238,7 @@ type GetEndpointsResponse struct {
 
 func (x *GetEndpointsResponse) Reset() {
 	*x = GetEndpointsResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3250,7 @@ func (x *GetEndpointsResponse) String() string {
 func (*GetEndpointsResponse) ProtoMessage() {}
 
 func (x *GetEndpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3263,7 @@ func (x *GetEndpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetEndpointsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{46}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetEndpointsResponse) GetClusterId() string {
@@ -3230,7 +3303,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3315,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3328,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{47}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Endpoint) GetNodeId() uint64 {
@@ -3301,7 +3374,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3386,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3399,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{49}
 }
 
 type GetClusterStatusResponse struct {
@@ -3365,7 +3438,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3450,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3463,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{49}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetClusterStatusResponse) GetClusterId() string {
@@ -3534,7 +3607,7 @@ type VersionGap struct {
 
 func (x *VersionGap) Reset() {
 	*x = VersionGap{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3619,7 @@ func (x *VersionGap) String() string {
 func (*VersionGap) ProtoMessage() {}
 
 func (x *VersionGap) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3632,7 @@ func (x *VersionGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
 func (*VersionGap) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{50}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *VersionGap) GetLastShared() uint64 {
@@ -3606,7 +3679,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3691,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3704,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{51}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RepairStatus) GetDegradedShardCount() uint64 {
@@ -3710,7 +3783,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3795,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3808,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -3914,7 +3987,7 @@ type ConfigureClusterRequest struct {
 
 func (x *ConfigureClusterRequest) Reset() {
 	*x = ConfigureClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +3999,7 @@ func (x *ConfigureClusterRequest) String() string {
 func (*ConfigureClusterRequest) ProtoMessage() {}
 
 func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4012,7 @@ func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ConfigureClusterRequest) GetFaultTolerance() uint32 {
@@ -3982,7 +4055,7 @@ type ConfigureClusterResponse struct {
 
 func (x *ConfigureClusterResponse) Reset() {
 	*x = ConfigureClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4067,7 @@ func (x *ConfigureClusterResponse) String() string {
 func (*ConfigureClusterResponse) ProtoMessage() {}
 
 func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4080,7 @@ func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ConfigureClusterResponse) GetTargetFaultTolerance() uint32 {
@@ -4045,7 +4118,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4130,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4143,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DrainNodeRequest) GetNodeId() uint64 {
@@ -4102,7 +4175,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4114,7 +4187,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4127,7 +4200,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
 }
 
 type RemoveNodeRequest struct {
@@ -4143,7 +4216,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +4228,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4241,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -4200,7 +4273,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4285,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4298,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
 }
 
 type RecoverClusterRequest struct {
@@ -4238,7 +4311,7 @@ type RecoverClusterRequest struct {
 
 func (x *RecoverClusterRequest) Reset() {
 	*x = RecoverClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4323,7 @@ func (x *RecoverClusterRequest) String() string {
 func (*RecoverClusterRequest) ProtoMessage() {}
 
 func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4336,7 @@ func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
 func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
@@ -4290,7 +4363,7 @@ type RecoverClusterResponse struct {
 
 func (x *RecoverClusterResponse) Reset() {
 	*x = RecoverClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4302,7 +4375,7 @@ func (x *RecoverClusterResponse) String() string {
 func (*RecoverClusterResponse) ProtoMessage() {}
 
 func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4315,7 +4388,7 @@ func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
 func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RecoverClusterResponse) GetLeader() uint64 {
@@ -4367,7 +4440,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4452,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4465,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *VoterStatus) GetId() uint64 {
@@ -4447,7 +4520,7 @@ type BeginHistoryRequest struct {
 
 func (x *BeginHistoryRequest) Reset() {
 	*x = BeginHistoryRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4532,7 @@ func (x *BeginHistoryRequest) String() string {
 func (*BeginHistoryRequest) ProtoMessage() {}
 
 func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4545,7 @@ func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryRequest.ProtoReflect.Descriptor instead.
 func (*BeginHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BeginHistoryRequest) GetId() uint64 {
@@ -4513,7 +4586,7 @@ type BeginHistoryResponse struct {
 
 func (x *BeginHistoryResponse) Reset() {
 	*x = BeginHistoryResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4525,7 +4598,7 @@ func (x *BeginHistoryResponse) String() string {
 func (*BeginHistoryResponse) ProtoMessage() {}
 
 func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4538,7 +4611,7 @@ func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryResponse.ProtoReflect.Descriptor instead.
 func (*BeginHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BeginHistoryResponse) GetVersion() uint64 {
@@ -4560,7 +4633,7 @@ type ExportOutcomesRequest struct {
 
 func (x *ExportOutcomesRequest) Reset() {
 	*x = ExportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4645,7 @@ func (x *ExportOutcomesRequest) String() string {
 func (*ExportOutcomesRequest) ProtoMessage() {}
 
 func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4658,7 @@ func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ExportOutcomesRequest) GetVersion() uint64 {
@@ -4614,7 +4687,7 @@ type ExportOutcomesResponse struct {
 
 func (x *ExportOutcomesResponse) Reset() {
 	*x = ExportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4699,7 @@ func (x *ExportOutcomesResponse) String() string {
 func (*ExportOutcomesResponse) ProtoMessage() {}
 
 func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4712,7 @@ func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ExportOutcomesResponse) GetPage() []byte {
@@ -4667,7 +4740,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4679,7 +4752,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4692,7 +4765,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ImportOutcomesRequest) GetPage() []byte {
@@ -4717,7 +4790,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4802,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4815,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
 }
 
 var File_proto_quire_v1_quire_proto protoreflect.FileDescriptor
@@ -4853,14 +4926,21 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x12RenewUploadRequest\x12$\n" +
 	"\x0ehandle_or_part\x18\x01 \x01(\fR\fhandleOrPart\"0\n" +
 	"\x13RenewUploadResponse\x12\x19\n" +
-	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xb5\x01\n" +
+	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xec\x01\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12.\n" +
 	"\x05reads\x18\x03 \x03(\v2\x18.quire.v1.ReadDependencyR\x05reads\x12'\n" +
 	"\x06writes\x18\x04 \x03(\v2\x0f.quire.v1.WriteR\x06writes\x12\x1f\n" +
 	"\vturn_ticket\x18\x05 \x01(\x06R\n" +
-	"turnTicket\"\x90\x01\n" +
+	"turnTicket\x125\n" +
+	"\vwrite_group\x18\x06 \x01(\v2\x14.quire.v1.WriteGroupR\n" +
+	"writeGroup\"F\n" +
+	"\n" +
+	"WriteGroup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"\x90\x01\n" +
 	"\x0eReadDependency\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x18\n" +
 	"\x06prefix\x18\x02 \x01(\tH\x00R\x06prefix\x12*\n" +
@@ -5160,7 +5240,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),              // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                 // 1: quire.v1.KeyRange
@@ -5181,61 +5261,62 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*RenewUploadRequest)(nil),       // 16: quire.v1.RenewUploadRequest
 	(*RenewUploadResponse)(nil),      // 17: quire.v1.RenewUploadResponse
 	(*CommitRequest)(nil),            // 18: quire.v1.CommitRequest
-	(*ReadDependency)(nil),           // 19: quire.v1.ReadDependency
-	(*Write)(nil),                    // 20: quire.v1.Write
-	(*Put)(nil),                      // 21: quire.v1.Put
-	(*Delete)(nil),                   // 22: quire.v1.Delete
-	(*Transfer)(nil),                 // 23: quire.v1.Transfer
-	(*Attributes)(nil),               // 24: quire.v1.Attributes
-	(*Outcome)(nil),                  // 25: quire.v1.Outcome
-	(*CommitResponse)(nil),           // 26: quire.v1.CommitResponse
-	(*Contention)(nil),               // 27: quire.v1.Contention
-	(*TakeTurnRequest)(nil),          // 28: quire.v1.TakeTurnRequest
-	(*TakeTurnResponse)(nil),         // 29: quire.v1.TakeTurnResponse
-	(*ConfirmSnapshotRequest)(nil),   // 30: quire.v1.ConfirmSnapshotRequest
-	(*ConfirmSnapshotResponse)(nil),  // 31: quire.v1.ConfirmSnapshotResponse
-	(*EndTurnRequest)(nil),           // 32: quire.v1.EndTurnRequest
-	(*EndTurnResponse)(nil),          // 33: quire.v1.EndTurnResponse
-	(*GetOutcomeRequest)(nil),        // 34: quire.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),       // 35: quire.v1.GetOutcomeResponse
-	(*ResolveOutcomeRequest)(nil),    // 36: quire.v1.ResolveOutcomeRequest
-	(*ResolveOutcomeResponse)(nil),   // 37: quire.v1.ResolveOutcomeResponse
-	(*PinSnapshotRequest)(nil),       // 38: quire.v1.PinSnapshotRequest
-	(*PinSnapshotResponse)(nil),      // 39: quire.v1.PinSnapshotResponse
-	(*UnpinSnapshotRequest)(nil),     // 40: quire.v1.UnpinSnapshotRequest
-	(*UnpinSnapshotResponse)(nil),    // 41: quire.v1.UnpinSnapshotResponse
-	(*InitClusterRequest)(nil),       // 42: quire.v1.InitClusterRequest
-	(*ClusterSettings)(nil),          // 43: quire.v1.ClusterSettings
-	(*InitClusterResponse)(nil),      // 44: quire.v1.InitClusterResponse
-	(*GetEndpointsRequest)(nil),      // 45: quire.v1.GetEndpointsRequest
-	(*GetEndpointsResponse)(nil),     // 46: quire.v1.GetEndpointsResponse
-	(*Endpoint)(nil),                 // 47: quire.v1.Endpoint
-	(*GetClusterStatusRequest)(nil),  // 48: quire.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 49: quire.v1.GetClusterStatusResponse
-	(*VersionGap)(nil),               // 50: quire.v1.VersionGap
-	(*RepairStatus)(nil),             // 51: quire.v1.RepairStatus
-	(*NodeStatus)(nil),               // 52: quire.v1.NodeStatus
-	(*ConfigureClusterRequest)(nil),  // 53: quire.v1.ConfigureClusterRequest
-	(*ConfigureClusterResponse)(nil), // 54: quire.v1.ConfigureClusterResponse
-	(*DrainNodeRequest)(nil),         // 55: quire.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 56: quire.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 57: quire.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 58: quire.v1.RemoveNodeResponse
-	(*RecoverClusterRequest)(nil),    // 59: quire.v1.RecoverClusterRequest
-	(*RecoverClusterResponse)(nil),   // 60: quire.v1.RecoverClusterResponse
-	(*VoterStatus)(nil),              // 61: quire.v1.VoterStatus
-	(*BeginHistoryRequest)(nil),      // 62: quire.v1.BeginHistoryRequest
-	(*BeginHistoryResponse)(nil),     // 63: quire.v1.BeginHistoryResponse
-	(*ExportOutcomesRequest)(nil),    // 64: quire.v1.ExportOutcomesRequest
-	(*ExportOutcomesResponse)(nil),   // 65: quire.v1.ExportOutcomesResponse
-	(*ImportOutcomesRequest)(nil),    // 66: quire.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),   // 67: quire.v1.ImportOutcomesResponse
-	nil,                              // 68: quire.v1.ObjectInfo.MetadataEntry
-	nil,                              // 69: quire.v1.Put.MetadataEntry
-	nil,                              // 70: quire.v1.Attributes.MetadataEntry
+	(*WriteGroup)(nil),               // 19: quire.v1.WriteGroup
+	(*ReadDependency)(nil),           // 20: quire.v1.ReadDependency
+	(*Write)(nil),                    // 21: quire.v1.Write
+	(*Put)(nil),                      // 22: quire.v1.Put
+	(*Delete)(nil),                   // 23: quire.v1.Delete
+	(*Transfer)(nil),                 // 24: quire.v1.Transfer
+	(*Attributes)(nil),               // 25: quire.v1.Attributes
+	(*Outcome)(nil),                  // 26: quire.v1.Outcome
+	(*CommitResponse)(nil),           // 27: quire.v1.CommitResponse
+	(*Contention)(nil),               // 28: quire.v1.Contention
+	(*TakeTurnRequest)(nil),          // 29: quire.v1.TakeTurnRequest
+	(*TakeTurnResponse)(nil),         // 30: quire.v1.TakeTurnResponse
+	(*ConfirmSnapshotRequest)(nil),   // 31: quire.v1.ConfirmSnapshotRequest
+	(*ConfirmSnapshotResponse)(nil),  // 32: quire.v1.ConfirmSnapshotResponse
+	(*EndTurnRequest)(nil),           // 33: quire.v1.EndTurnRequest
+	(*EndTurnResponse)(nil),          // 34: quire.v1.EndTurnResponse
+	(*GetOutcomeRequest)(nil),        // 35: quire.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),       // 36: quire.v1.GetOutcomeResponse
+	(*ResolveOutcomeRequest)(nil),    // 37: quire.v1.ResolveOutcomeRequest
+	(*ResolveOutcomeResponse)(nil),   // 38: quire.v1.ResolveOutcomeResponse
+	(*PinSnapshotRequest)(nil),       // 39: quire.v1.PinSnapshotRequest
+	(*PinSnapshotResponse)(nil),      // 40: quire.v1.PinSnapshotResponse
+	(*UnpinSnapshotRequest)(nil),     // 41: quire.v1.UnpinSnapshotRequest
+	(*UnpinSnapshotResponse)(nil),    // 42: quire.v1.UnpinSnapshotResponse
+	(*InitClusterRequest)(nil),       // 43: quire.v1.InitClusterRequest
+	(*ClusterSettings)(nil),          // 44: quire.v1.ClusterSettings
+	(*InitClusterResponse)(nil),      // 45: quire.v1.InitClusterResponse
+	(*GetEndpointsRequest)(nil),      // 46: quire.v1.GetEndpointsRequest
+	(*GetEndpointsResponse)(nil),     // 47: quire.v1.GetEndpointsResponse
+	(*Endpoint)(nil),                 // 48: quire.v1.Endpoint
+	(*GetClusterStatusRequest)(nil),  // 49: quire.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil), // 50: quire.v1.GetClusterStatusResponse
+	(*VersionGap)(nil),               // 51: quire.v1.VersionGap
+	(*RepairStatus)(nil),             // 52: quire.v1.RepairStatus
+	(*NodeStatus)(nil),               // 53: quire.v1.NodeStatus
+	(*ConfigureClusterRequest)(nil),  // 54: quire.v1.ConfigureClusterRequest
+	(*ConfigureClusterResponse)(nil), // 55: quire.v1.ConfigureClusterResponse
+	(*DrainNodeRequest)(nil),         // 56: quire.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 57: quire.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 58: quire.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),       // 59: quire.v1.RemoveNodeResponse
+	(*RecoverClusterRequest)(nil),    // 60: quire.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),   // 61: quire.v1.RecoverClusterResponse
+	(*VoterStatus)(nil),              // 62: quire.v1.VoterStatus
+	(*BeginHistoryRequest)(nil),      // 63: quire.v1.BeginHistoryRequest
+	(*BeginHistoryResponse)(nil),     // 64: quire.v1.BeginHistoryResponse
+	(*ExportOutcomesRequest)(nil),    // 65: quire.v1.ExportOutcomesRequest
+	(*ExportOutcomesResponse)(nil),   // 66: quire.v1.ExportOutcomesResponse
+	(*ImportOutcomesRequest)(nil),    // 67: quire.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),   // 68: quire.v1.ImportOutcomesResponse
+	nil,                              // 69: quire.v1.ObjectInfo.MetadataEntry
+	nil,                              // 70: quire.v1.Put.MetadataEntry
+	nil,                              // 71: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	68, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	69, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -5244,81 +5325,82 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	2,  // 6: quire.v1.ListResult.entries:type_name -> quire.v1.ObjectInfo
 	9,  // 7: quire.v1.ListResult.prefixes:type_name -> quire.v1.ChildPrefix
 	2,  // 8: quire.v1.ReadBodyResponse.object:type_name -> quire.v1.ObjectInfo
-	19, // 9: quire.v1.CommitRequest.reads:type_name -> quire.v1.ReadDependency
-	20, // 10: quire.v1.CommitRequest.writes:type_name -> quire.v1.Write
-	1,  // 11: quire.v1.ReadDependency.range:type_name -> quire.v1.KeyRange
-	21, // 12: quire.v1.Write.put:type_name -> quire.v1.Put
-	22, // 13: quire.v1.Write.delete:type_name -> quire.v1.Delete
-	23, // 14: quire.v1.Write.move:type_name -> quire.v1.Transfer
-	23, // 15: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	69, // 16: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
-	24, // 17: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
-	70, // 18: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
-	25, // 19: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
-	1,  // 20: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
-	27, // 21: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
-	25, // 22: quire.v1.GetOutcomeResponse.outcome:type_name -> quire.v1.Outcome
-	25, // 23: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
-	43, // 24: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	47, // 25: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
-	52, // 26: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
-	51, // 27: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
-	43, // 28: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
-	50, // 29: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
-	43, // 30: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	43, // 31: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	61, // 32: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
-	3,  // 33: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 34: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 35: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 36: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 37: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 38: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	28, // 39: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	32, // 40: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	30, // 41: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
-	34, // 42: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	36, // 43: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	38, // 44: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	40, // 45: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	42, // 46: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	45, // 47: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	48, // 48: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	53, // 49: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
-	55, // 50: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	57, // 51: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	59, // 52: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	62, // 53: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	64, // 54: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	66, // 55: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	6,  // 56: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 57: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 58: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 59: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 60: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	26, // 61: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	29, // 62: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	33, // 63: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	31, // 64: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	35, // 65: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	37, // 66: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	39, // 67: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	41, // 68: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	44, // 69: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	46, // 70: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	49, // 71: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	54, // 72: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	56, // 73: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	58, // 74: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	60, // 75: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	63, // 76: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	65, // 77: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	67, // 78: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	56, // [56:79] is the sub-list for method output_type
-	33, // [33:56] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	20, // 9: quire.v1.CommitRequest.reads:type_name -> quire.v1.ReadDependency
+	21, // 10: quire.v1.CommitRequest.writes:type_name -> quire.v1.Write
+	19, // 11: quire.v1.CommitRequest.write_group:type_name -> quire.v1.WriteGroup
+	1,  // 12: quire.v1.ReadDependency.range:type_name -> quire.v1.KeyRange
+	22, // 13: quire.v1.Write.put:type_name -> quire.v1.Put
+	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
+	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
+	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
+	70, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	25, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
+	71, // 19: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	26, // 20: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
+	1,  // 21: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
+	28, // 22: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
+	26, // 23: quire.v1.GetOutcomeResponse.outcome:type_name -> quire.v1.Outcome
+	26, // 24: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
+	44, // 25: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	48, // 26: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
+	53, // 27: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
+	52, // 28: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
+	44, // 29: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
+	51, // 30: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
+	44, // 31: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	44, // 32: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
+	62, // 33: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	3,  // 34: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 35: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 36: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 37: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 38: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 39: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	29, // 40: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	33, // 41: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	31, // 42: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
+	35, // 43: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	37, // 44: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	39, // 45: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	41, // 46: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	43, // 47: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	46, // 48: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	49, // 49: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	54, // 50: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
+	56, // 51: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	58, // 52: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	60, // 53: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	63, // 54: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	65, // 55: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	67, // 56: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	6,  // 57: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 58: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 59: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 60: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 61: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	27, // 62: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	30, // 63: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	34, // 64: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	32, // 65: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	36, // 66: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	38, // 67: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	40, // 68: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	42, // 69: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	45, // 70: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	47, // 71: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	50, // 72: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	55, // 73: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	57, // 74: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	59, // 75: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	61, // 76: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	64, // 77: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	66, // 78: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	68, // 79: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	57, // [57:80] is the sub-list for method output_type
+	34, // [34:57] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }
@@ -5327,27 +5409,27 @@ func file_proto_quire_v1_quire_proto_init() {
 		return
 	}
 	file_proto_quire_v1_quire_proto_msgTypes[14].OneofWrappers = []any{}
-	file_proto_quire_v1_quire_proto_msgTypes[19].OneofWrappers = []any{
+	file_proto_quire_v1_quire_proto_msgTypes[20].OneofWrappers = []any{
 		(*ReadDependency_Key)(nil),
 		(*ReadDependency_Prefix)(nil),
 		(*ReadDependency_Range)(nil),
 		(*ReadDependency_Listing)(nil),
 	}
-	file_proto_quire_v1_quire_proto_msgTypes[20].OneofWrappers = []any{
+	file_proto_quire_v1_quire_proto_msgTypes[21].OneofWrappers = []any{
 		(*Write_Put)(nil),
 		(*Write_Delete)(nil),
 		(*Write_Move)(nil),
 		(*Write_Copy)(nil),
 	}
-	file_proto_quire_v1_quire_proto_msgTypes[42].OneofWrappers = []any{}
-	file_proto_quire_v1_quire_proto_msgTypes[53].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[43].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

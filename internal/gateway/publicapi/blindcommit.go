@@ -1,0 +1,46 @@
+package publicapi
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	// maxGuardedKeyCount bounds the keys on which a commit without an id depends. A repeated request writes those too.
+	maxGuardedKeyCount = 16
+	// rpcWaitTimeout bounds its wait for earlier writes, and that for a snapshot.
+	rpcWaitTimeout = 2 * time.Second
+)
+
+// serveCommit guards a request without an id, a snapshot or reads like an HTTP write, because a caller that
+// times out cannot resolve it.
+func (s *Server) serveCommit(backend *Backend, ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
+	if request.Id == "" && request.Snapshot == 0 && len(request.Reads) == 0 && request.TurnTicket == 0 {
+		if keys := listBlindKeys(request.Writes); len(keys) > 0 {
+			write := &objectWrite{key: keys[0], otherKeys: keys[1:], isRPC: true, writes: request.Writes, guard: s.objects.newGuard(ctx)}
+			return s.objects.commitWrite(ctx, nil, write)
+		}
+	}
+	return recordLoad((*Backend).commitRequest)(backend, ctx, request)
+}
+
+// listBlindKeys returns the first keys that writes replace without reading them. It returns nil if one of writes
+// is recursive, since the gateway must then choose the snapshot under its prefix lock.
+func listBlindKeys(writes []*quirev1.Write) (keys []string) {
+	for _, write := range writes {
+		key, transfer := cmp.Or(write.GetPut().GetKey(), write.GetDelete().GetKey()), cmp.Or(write.GetMove(), write.GetCopy())
+		if write.GetDelete().GetRecursive() || transfer.GetRecursive() {
+			return nil
+		}
+		if transfer.GetOverwrite() {
+			key = transfer.To
+		}
+		if key != "" && len(keys) < maxGuardedKeyCount {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
