@@ -8,4 +8,8 @@ The kernel's time of a socket's last data was rejected: a body that fills the re
 
 `TestRequestAfterAPauseReplacesOnlyWritesBeforeIt` shows it, and the reproduction script `paused-gateway-commits-abandoned-write` passes.
 
+The same test then lost writes over HTTP/2 without a proxy: the frames that cancelled them were still unread behind other requests. The same fix covers that.
+For callers with a timeout under 1 s, a node also starts no such write for 200 ms after a gap of 300 ms, which makes it likely, not certain, that it has read those frames.
+See `TestOnlyAPauseDelaysWritesForUnreadCancellations`; the reproduction script `canceled-http2-write-commits` passes.
+
 Cost: in those 2 s, a write gets 503 if its key has been written since the pause began. A suspend that stops the monotonic clock is not detected.

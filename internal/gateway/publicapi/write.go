@@ -202,6 +202,9 @@ func (w *objectWrite) buildDependencies() []*quirev1.ReadDependency {
 // commitWrite commits write if its conditions hold at the commit, and evaluates them again after a
 // conflict. It names the last attempt in header, so that the caller can resolve an unknown outcome.
 func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (decision *quirev1.CommitResponse, err error) {
+	if delay := o.pauses.GetCancellationDelay(); delay > 0 {
+		lifetime.Sleep(ctx, delay)
+	}
 	if !write.isSingleKey() {
 		return o.runAttempts(ctx, header, write)
 	}

@@ -10,6 +10,9 @@ const (
 	PauseCheckInterval = 250 * time.Millisecond
 	// backlogDuration is the time after a pause in which the gateway reads the requests that have waited in its sockets.
 	backlogDuration = 2 * time.Second
+	// After a gap of over shortPauseThreshold, writes wait until cancellationDelay has passed.
+	shortPauseThreshold = PauseCheckInterval + 50*time.Millisecond
+	cancellationDelay   = 200 * time.Millisecond
 )
 
 // PauseDetector finds the requests that may have arrived while the process did not run. The zero value is ready for use.
@@ -18,6 +21,7 @@ type PauseDetector struct {
 	// beforePause is the last observation before the latest pause, which ended at resumeTime.
 	latest, beforePause observation
 	resumeTime          time.Time
+	shortPauseEndTime   time.Time
 }
 
 type observation struct {
@@ -31,6 +35,9 @@ func (p *PauseDetector) EstimateArrival(knownVersion uint64, stallThreshold time
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
+	if !p.latest.time.IsZero() && now.Sub(p.latest.time) > shortPauseThreshold {
+		p.shortPauseEndTime = now
+	}
 	hasBacklog := func(at time.Time) bool { return !p.resumeTime.IsZero() && at.Sub(p.resumeTime) < backlogDuration }
 	if !p.latest.time.IsZero() && stallThreshold > PauseCheckInterval && now.Sub(p.latest.time) > stallThreshold {
 		if !hasBacklog(p.latest.time) {
@@ -42,4 +49,12 @@ func (p *PauseDetector) EstimateArrival(knownVersion uint64, stallThreshold time
 		return p.beforePause.time, p.beforePause.version
 	}
 	return now, knownVersion
+}
+
+// GetCancellationDelay returns how long a write must wait before Guard.CheckAttempt, which may be negative. After even a
+// short pause, the frame with which an HTTP/2 caller has given up may be unread behind those of other requests.
+func (p *PauseDetector) GetCancellationDelay() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return cancellationDelay - time.Since(p.shortPauseEndTime)
 }

@@ -25,3 +25,15 @@ func TestRequestAfterAPauseReplacesOnlyWritesBeforeIt(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAPauseDelaysWritesForUnreadCancellations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pauses latewrite.PauseDetector
+		for _, intervalCount := range []int{1, 1, 2, 1} {
+			time.Sleep(time.Duration(intervalCount) * latewrite.PauseCheckInterval)
+			if pauses.EstimateArrival(1, time.Second); pauses.GetCancellationDelay() > 0 != (intervalCount > 1) {
+				t.Errorf("the delay after a gap of %d intervals is %v", intervalCount, pauses.GetCancellationDelay())
+			}
+		}
+	})
+}
