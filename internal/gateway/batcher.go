@@ -200,6 +200,7 @@ func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 		batch.items = append(batch.items, follower)
 		batch.bundles.Bundles = append(batch.bundles.Bundles, follower.bundle)
 		batch.bundles.Recipients = append(batch.bundles.Recipients, follower.recipients)
+		batch.bundles.PutBytes += follower.putBytes
 	}
 	batch.bundles.NewestSnapshot = max(batch.bundles.NewestSnapshot, item.snapshot)
 	batch.bundles.PutBytes += item.putBytes

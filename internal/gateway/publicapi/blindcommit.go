@@ -17,7 +17,11 @@ const (
 
 // serveCommit guards a request without an id, a snapshot or reads like an HTTP write, because a caller that
 // times out cannot resolve it.
-func (s *Server) serveCommit(backend *Backend, ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
+func (s *Server) serveCommit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
+	backend, err := s.getBackend()
+	if err != nil {
+		return nil, err
+	}
 	if request.Id == "" && request.Snapshot == 0 && len(request.Reads) == 0 && request.TurnTicket == 0 {
 		if keys := listBlindKeys(request.Writes); len(keys) > 0 {
 			write := &objectWrite{key: keys[0], otherKeys: keys[1:], isRPC: true, writes: request.Writes, guard: s.objects.newGuard(ctx)}

@@ -107,7 +107,7 @@ func NewServer(config Config) *Server {
 	s.objects.uploadPart = admitEachCall(s, api.UploadPart.GetName(), routeMethod(s, api.UploadPart, (*Backend).UploadPart))
 	s.objects.finishUpload = routeMethod(s, api.FinishUpload, (*Backend).FinishUpload)
 	s.objects.renewUpload = routeMethod(s, api.RenewUpload, (*Backend).RenewUpload)
-	s.objects.commit = admitEachCall(s, api.Commit.GetName(), routeMethod(s, api.Commit, s.serveCommit))
+	s.objects.commit = admitEachCall(s, api.Commit.GetName(), handleMethod(s, api.Commit, s.serveCommit))
 	routeMethod(s, api.LocateShards, (*Backend).LocateShards)
 	routeMethod(s, api.ResolveVersions, (*Backend).ResolveVersions)
 	routeMethod(s, api.ReadApplied, (*Backend).readAppliedAndRecordLoad)
