@@ -20,5 +20,5 @@ A node now has a second view for routing. While its disk is stalled, it fetches 
 clients of other nodes and the choice of the heartbeats' recipients use it. They keep nothing on the disk, and were always allowed to
 run on any older map, so a crash that takes them back is harmless. The holder, the replica, the voter and the reported epoch keep the stored map.
 Adopting the map everywhere was rejected: after a crash, a holder could acknowledge a write at an epoch whose inventory it had already given away.
-Failing `/readyz` would not have helped clients that name the node. `TestStalledNodeServesMovedData` shows the fix. It costs one more copy of
+Failing `/readyz` would not have helped clients that name the node. `TestStalledNodeServesMovedData` shows the fix, and `TestStalledNodeBlocksNoDrain` that drains end during a stall. It costs one more copy of
 the map during a stall. A stalled node that builds an index partition still follows the stored map for that.
