@@ -21,7 +21,9 @@ type Listener struct {
 	net.Listener
 	// ExemptText, if set, identifies the commits of background work, which are never delayed.
 	ExemptText string
-	delay      atomic.Pointer[Delay]
+	// RequiredText, if set, identifies the commits to which ExemptText does not apply.
+	RequiredText string
+	delay        atomic.Pointer[Delay]
 }
 
 // Delay stalls every connection that carries the id of one transaction.
@@ -91,7 +93,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.delay.waitForEvent(c.delay.decided)
 	}
 	byteCount, err := c.Conn.Read(buffer)
-	if text := c.listener.ExemptText; text != "" && bytes.Contains(buffer[:byteCount], []byte(text)) {
+	isRequired := c.listener.RequiredText != "" && bytes.Contains(buffer[:byteCount], []byte(c.listener.RequiredText))
+	if text := c.listener.ExemptText; text != "" && !isRequired && bytes.Contains(buffer[:byteCount], []byte(text)) {
 		return byteCount, err
 	}
 	if delay, id := c.listener.delay.Load(), string(generatedIDPattern.Find(buffer[:byteCount])); delay != nil && id != "" {

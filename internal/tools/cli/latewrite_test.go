@@ -19,7 +19,7 @@ import (
 func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
-	listener, config := &commitdelay.Listener{Listener: socket}, quire.Config{Endpoints: []string{socket.Addr().String()}}
+	listener, config := &commitdelay.Listener{Listener: socket, ExemptText: ".quire-import", RequiredText: "target/key"}, quire.Config{Endpoints: []string{socket.Addr().String()}}
 	started, err := node.Start(node.Config{DataDirectory: "/data", FS: vfs.NewMem(), Listener: listener})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = started.Close() })
@@ -36,6 +36,18 @@ func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
 	requestPath := filepath.Join(t.TempDir(), "request.json")
 	requireNoError(t, os.WriteFile(requestPath, []byte(`{"writes": [{"op": "delete", "key": "target/key"}]}`), 0o666))
 
+	interruptCommand := func(args ...string) *commitdelay.Delay {
+		ctx, interrupt := context.WithCancel(t.Context())
+		delay := listener.DelayNextCommit(t.Context())
+		go func() {
+			delay.WaitForCommit()
+			interrupt()
+		}()
+		if exitCode := Run(ctx, append(args, "--endpoint", config.Endpoints[0]), strings.NewReader("late"), io.Discard, io.Discard); exitCode == exitSuccess {
+			t.Fatalf("quire %q: exit code %d, expected a failure", args, exitCode)
+		}
+		return delay
+	}
 	for _, args := range [][]string{
 		{"rm", "target/key"},
 		{"txn", requestPath},
@@ -47,19 +59,18 @@ func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
 		{"cp", "--overwrite", "--recursive", "source", "target"},
 		{"mv", "--overwrite", "source/key", "target/key"},
 	} {
-		ctx, interrupt := context.WithCancel(t.Context())
-		delay := listener.DelayNextCommit(t.Context())
-		go func() {
-			delay.WaitForCommit()
-			interrupt()
-		}()
-		if exitCode := Run(ctx, append(args, "--endpoint", config.Endpoints[0]), strings.NewReader("late"), io.Discard, io.Discard); exitCode == exitSuccess {
-			t.Fatalf("quire %q: exit code %d, expected a failure", args, exitCode)
-		}
+		delay := interruptCommand(args...)
 		_, err := client.Put(t.Context(), "target/key", []byte("new"))
 		requireNoError(t, err)
 		if outcome, err := delay.DeliverCommit(client); err != nil || outcome.Committed {
 			t.Errorf("quire %q: the late commit has outcome %v and error %v, expected an abort", args, outcome, err)
 		}
+	}
+
+	delay := interruptCommand("import", smallDirectory, "target")
+	requireNoError(t, os.WriteFile(filepath.Join(smallDirectory, "key"), []byte("new"), 0o666))
+	exitCode := Run(t.Context(), []string{"import", smallDirectory, "target", "--endpoint", config.Endpoints[0]}, strings.NewReader(""), io.Discard, io.Discard)
+	if outcome, err := delay.DeliverCommit(client); exitCode != exitSuccess || err != nil || outcome.Committed {
+		t.Errorf("after an import without changes, with exit code %d, the late commit has outcome %v and error %v, expected an abort", exitCode, outcome, err)
 	}
 }

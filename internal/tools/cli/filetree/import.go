@@ -17,6 +17,25 @@ import (
 type importer struct {
 	client   *quire.Client
 	progress *progress.Counters
+	// fenceKey is a hidden key that never exists, or "". Each import of the prefix deletes it first, which
+	// aborts the late commits of earlier ones, also of files that this one does not rewrite.
+	fenceKey string
+}
+
+// deleteFenceKey returns the key, or "" if it is too long or the token cannot write it.
+func (i importer) deleteFenceKey(ctx context.Context, prefix string) (string, error) {
+	key := keyspace.HiddenPrefix + prefix + ".quire-import"
+	_, err := i.client.Delete(ctx, key)
+	if errors.Is(err, quire.ErrPermissionDenied) || errors.Is(err, quire.ErrInvalidArgument) {
+		return "", nil
+	}
+	return key, err
+}
+
+func (i importer) dependOnFenceKey(tx *quire.Tx) {
+	if i.fenceKey != "" {
+		tx.DependOnKey(i.fenceKey)
+	}
 }
 
 // Import stores each regular file directory/path under the key NormalizePrefix(prefix) + path.
@@ -42,6 +61,9 @@ func Import(ctx context.Context, client *quire.Client, directory, prefix string,
 		return Summary{}, err
 	}
 	i := importer{client: client, progress: options.Progress}
+	if i.fenceKey, err = i.deleteFenceKey(ctx, prefix); err != nil {
+		return Summary{}, err
+	}
 	summary, err := transferEntries(ctx, "Importing", scans.scanSecondPass, i.importBatch, options)
 	summary.Version, summary.SkippedCount = max(summary.Version, start.Version), skippedCount+scans.addedSkipCount
 	return summary, err
@@ -74,6 +96,7 @@ func (i importer) importSmallFiles(ctx context.Context, batch []entry, stored *q
 	summary := Summary{Version: stored.Version, UnchangedCount: int64(len(batch) - len(changedBodies))}
 	if len(changedBodies) > 0 {
 		result, err := i.client.Transact(ctx, func(tx *quire.Tx) error {
+			i.dependOnFenceKey(tx)
 			for _, e := range batch {
 				if body, isChanged := changedBodies[e.key]; isChanged {
 					tx.Put(e.key, body, quire.WithKeyDependency())
@@ -133,6 +156,7 @@ func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.Re
 	}
 	defer upload.Release()
 	result, err := i.client.Transact(ctx, func(tx *quire.Tx) error {
+		i.dependOnFenceKey(tx)
 		tx.PutUpload(e.key, upload, quire.WithKeyDependency())
 		return nil
 	})
