@@ -13,11 +13,11 @@ log position, so it could not show that the voters had all that it had seen. The
 Each voter cut its log at its first damaged record, so a majority counted as damaged, and the error advised a restore.
 
 The replay now continues after damage, and notes the next intact entry. Any log with that entry's index and term has the entries before it. A voter without a leader fetches those from any
-peer, also a recovering one, and opens its log again with them. The recovery rule is unchanged. Counting a damaged voter whose last entry an intact one has was rejected,
-because it fails if the intact voter lags.
+peer, also a recovering one, and opens its log again with them. Unlike [the bound on a voter's loss](bug-record-3-read-errors-end-the-cluster.md), that also works
+if the intact voter lags, or if there is none.
 
-`TestVotersRepairDifferentDamagedRecords` and the reproduction script `disjoint-damage-on-two-voters-stops-cluster` pass. Each round of repair takes 5 s. A damaged last entry, segment
-header or checkpoint still needs a leader, so such damage on a majority needs a restore.
+`TestVotersRepairDifferentDamagedRecords` and the reproduction script `disjoint-damage-on-two-voters-stops-cluster` pass. Each round of repair takes 5 s. A majority with damaged last entries
+or log metadata still needs a restore.
 
 ## A seed that never was a member: open
 

@@ -253,12 +253,16 @@ func (n *Node) describeState() *consensuspb.QueryResponse {
 	return &consensuspb.QueryResponse{
 		Incarnation: n.incarnation.Load(), Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
 		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(), UptimeMs: n.getUptimeMs(),
+		RepairBound: n.files.GetRepairBound(),
 	}
 }
 
 // adoptBounds admits the node, or replaces the floor of an admitted one.
 func (n *Node) adoptBounds(term uint64, floor LogPosition) {
 	r := &n.recovery
+	if len(r.repairPeers) > 0 {
+		n.files.LimitRepairBound(&consensuspb.Position{Term: floor.Term, Index: floor.Index})
+	}
 	if !r.isAdmitted {
 		r.isAdmitted, r.closedTerm = true, term
 		n.adoptTerm(term)

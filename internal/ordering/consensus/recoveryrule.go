@@ -76,10 +76,14 @@ func (answers answerSet) listRequiredVoters() []uint64 {
 }
 
 // hasDamagedQuorum reports whether the voters with known damage could have committed an
-// entry by themselves. The others then prove nothing about it.
+// entry by themselves. The others then prove nothing about it. A voter whose repair bound the floor reaches does not count.
 func (answers answerSet) hasDamagedQuorum() bool {
 	voters := answers.findCommittedConfiguration().GetVoters()
-	damaged := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !answers[id].GetIsDamaged() })
+	_, floor := answers.getBounds()
+	damaged := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+		bound := answers[id].GetRepairBound()
+		return !answers[id].GetIsDamaged() || bound != nil && !floor.IsBefore(LogPosition{bound.Term, bound.Index})
+	})
 	return len(voters) > 1 && 2*len(damaged) > len(voters)
 }
 

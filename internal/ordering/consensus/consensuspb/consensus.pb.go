@@ -163,7 +163,9 @@ type LogMetadata struct {
 	Term         uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Vote         uint64 `protobuf:"varint,5,opt,name=vote,proto3" json:"vote,omitempty"`
 	// The other voters that were known when damage was found. Empty once the log is repaired.
-	RepairPeers   []uint64 `protobuf:"varint,6,rep,packed,name=repair_peers,json=repairPeers,proto3" json:"repair_peers,omitempty"`
+	RepairPeers []uint64 `protobuf:"varint,6,rep,packed,name=repair_peers,json=repairPeers,proto3" json:"repair_peers,omitempty"`
+	// With repair_peers, if known: a log that reaches this position has every committed entry that the damage removed.
+	RepairBound   *Position `protobuf:"bytes,7,opt,name=repair_bound,json=repairBound,proto3" json:"repair_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +242,66 @@ func (x *LogMetadata) GetRepairPeers() []uint64 {
 	return nil
 }
 
+func (x *LogMetadata) GetRepairBound() *Position {
+	if x != nil {
+		return x.RepairBound
+	}
+	return nil
+}
+
+// Position identifies the last entry of a log.
+type Position struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Position) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Position) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Entry is a log entry of a RaftMessage. Its index follows from its position in the message.
 type Entry struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -252,7 +314,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +326,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +339,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -327,7 +389,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +401,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +414,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -454,7 +516,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +528,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +541,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 type QueryRequest struct {
@@ -492,7 +554,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +566,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +579,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QueryRequest) GetShouldConfirmLeadership() bool {
@@ -543,14 +605,16 @@ type QueryResponse struct {
 	// The node may still lack entries that it acknowledged before it started.
 	IsRecovering bool `protobuf:"varint,9,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// The age of incarnation, by the node's monotonic clock.
-	UptimeMs      uint64 `protobuf:"varint,10,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	UptimeMs uint64 `protobuf:"varint,10,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// With is_damaged: LogMetadata.repair_bound.
+	RepairBound   *Position `protobuf:"bytes,11,opt,name=repair_bound,json=repairBound,proto3" json:"repair_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +626,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +639,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QueryResponse) GetIncarnation() uint64 {
@@ -641,6 +705,13 @@ func (x *QueryResponse) GetUptimeMs() uint64 {
 	return 0
 }
 
+func (x *QueryResponse) GetRepairBound() *Position {
+	if x != nil {
+		return x.RepairBound
+	}
+	return nil
+}
+
 // SnapshotPiece is one request of a snapshot transfer. The first has a base and no data.
 type SnapshotPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -657,7 +728,7 @@ type SnapshotPiece struct {
 
 func (x *SnapshotPiece) Reset() {
 	*x = SnapshotPiece{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +740,7 @@ func (x *SnapshotPiece) String() string {
 func (*SnapshotPiece) ProtoMessage() {}
 
 func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +753,7 @@ func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPiece.ProtoReflect.Descriptor instead.
 func (*SnapshotPiece) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotPiece) GetTransferId() uint64 {
@@ -744,7 +815,7 @@ type SnapshotPieceResponse struct {
 
 func (x *SnapshotPieceResponse) Reset() {
 	*x = SnapshotPieceResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +827,7 @@ func (x *SnapshotPieceResponse) String() string {
 func (*SnapshotPieceResponse) ProtoMessage() {}
 
 func (x *SnapshotPieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +840,7 @@ func (x *SnapshotPieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPieceResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotPieceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotPieceResponse) GetIsComplete() bool {
@@ -791,7 +862,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +874,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +887,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadEntriesRequest) GetFirstIndex() uint64 {
@@ -850,7 +921,7 @@ type ReadEntriesResponse struct {
 
 func (x *ReadEntriesResponse) Reset() {
 	*x = ReadEntriesResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +933,7 @@ func (x *ReadEntriesResponse) String() string {
 func (*ReadEntriesResponse) ProtoMessage() {}
 
 func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +946,7 @@ func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadEntriesResponse) GetEntries() []*Entry {
@@ -898,14 +969,18 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\x04Base\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12M\n" +
-	"\rconfiguration\x18\x03 \x01(\v2'.quire.internal.consensus.ConfigurationR\rconfiguration\"\xd4\x01\n" +
+	"\rconfiguration\x18\x03 \x01(\v2'.quire.internal.consensus.ConfigurationR\rconfiguration\"\x9b\x02\n" +
 	"\vLogMetadata\x122\n" +
 	"\x04base\x18\x01 \x01(\v2\x1e.quire.internal.consensus.BaseR\x04base\x12#\n" +
 	"\rstart_segment\x18\x02 \x01(\x04R\fstartSegment\x12!\n" +
 	"\fstart_offset\x18\x03 \x01(\rR\vstartOffset\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x05 \x01(\x04R\x04vote\x12!\n" +
-	"\frepair_peers\x18\x06 \x03(\x04R\vrepairPeers\"Z\n" +
+	"\frepair_peers\x18\x06 \x03(\x04R\vrepairPeers\x12E\n" +
+	"\frepair_bound\x18\a \x01(\v2\".quire.internal.consensus.PositionR\vrepairBound\"4\n" +
+	"\bPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"Z\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10is_configuration\x18\x02 \x01(\bR\x0fisConfiguration\x12\x12\n" +
@@ -929,7 +1004,7 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\tuptime_ms\x18\r \x01(\x04R\buptimeMs\"\a\n" +
 	"\x05Empty\"P\n" +
 	"\fQueryRequest\x12:\n" +
-	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadershipJ\x04\b\x02\x10\x03\"\xe9\x02\n" +
+	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadershipJ\x04\b\x02\x10\x03\"\xb0\x03\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -942,7 +1017,8 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"is_damaged\x18\a \x01(\bR\tisDamaged\x12#\n" +
 	"\ris_recovering\x18\t \x01(\bR\fisRecovering\x12\x1b\n" +
 	"\tuptime_ms\x18\n" +
-	" \x01(\x04R\buptimeMsJ\x04\b\b\x10\t\"\xd1\x01\n" +
+	" \x01(\x04R\buptimeMs\x12E\n" +
+	"\frepair_bound\x18\v \x01(\v2\".quire.internal.consensus.PositionR\vrepairBoundJ\x04\b\b\x10\t\"\xd1\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +
@@ -976,33 +1052,36 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP() 
 	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_ordering_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Configuration)(nil),         // 0: quire.internal.consensus.Configuration
 	(*Base)(nil),                  // 1: quire.internal.consensus.Base
 	(*LogMetadata)(nil),           // 2: quire.internal.consensus.LogMetadata
-	(*Entry)(nil),                 // 3: quire.internal.consensus.Entry
-	(*RaftMessage)(nil),           // 4: quire.internal.consensus.RaftMessage
-	(*Empty)(nil),                 // 5: quire.internal.consensus.Empty
-	(*QueryRequest)(nil),          // 6: quire.internal.consensus.QueryRequest
-	(*QueryResponse)(nil),         // 7: quire.internal.consensus.QueryResponse
-	(*SnapshotPiece)(nil),         // 8: quire.internal.consensus.SnapshotPiece
-	(*SnapshotPieceResponse)(nil), // 9: quire.internal.consensus.SnapshotPieceResponse
-	(*ReadEntriesRequest)(nil),    // 10: quire.internal.consensus.ReadEntriesRequest
-	(*ReadEntriesResponse)(nil),   // 11: quire.internal.consensus.ReadEntriesResponse
+	(*Position)(nil),              // 3: quire.internal.consensus.Position
+	(*Entry)(nil),                 // 4: quire.internal.consensus.Entry
+	(*RaftMessage)(nil),           // 5: quire.internal.consensus.RaftMessage
+	(*Empty)(nil),                 // 6: quire.internal.consensus.Empty
+	(*QueryRequest)(nil),          // 7: quire.internal.consensus.QueryRequest
+	(*QueryResponse)(nil),         // 8: quire.internal.consensus.QueryResponse
+	(*SnapshotPiece)(nil),         // 9: quire.internal.consensus.SnapshotPiece
+	(*SnapshotPieceResponse)(nil), // 10: quire.internal.consensus.SnapshotPieceResponse
+	(*ReadEntriesRequest)(nil),    // 11: quire.internal.consensus.ReadEntriesRequest
+	(*ReadEntriesResponse)(nil),   // 12: quire.internal.consensus.ReadEntriesResponse
 }
 var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	0, // 0: quire.internal.consensus.Base.configuration:type_name -> quire.internal.consensus.Configuration
 	1, // 1: quire.internal.consensus.LogMetadata.base:type_name -> quire.internal.consensus.Base
-	3, // 2: quire.internal.consensus.RaftMessage.entries:type_name -> quire.internal.consensus.Entry
-	0, // 3: quire.internal.consensus.QueryResponse.configurations:type_name -> quire.internal.consensus.Configuration
-	1, // 4: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
-	3, // 5: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 2: quire.internal.consensus.LogMetadata.repair_bound:type_name -> quire.internal.consensus.Position
+	4, // 3: quire.internal.consensus.RaftMessage.entries:type_name -> quire.internal.consensus.Entry
+	0, // 4: quire.internal.consensus.QueryResponse.configurations:type_name -> quire.internal.consensus.Configuration
+	3, // 5: quire.internal.consensus.QueryResponse.repair_bound:type_name -> quire.internal.consensus.Position
+	1, // 6: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
+	4, // 7: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_consensus_consensuspb_consensus_proto_init() }
@@ -1016,7 +1095,7 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

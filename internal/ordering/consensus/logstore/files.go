@@ -46,11 +46,14 @@ type Files struct {
 	isSoleCopy atomic.Bool
 	// retainedDamage is set while metadata names the copy of a damaged log, and the metadata file does not.
 	retainedDamage atomic.Pointer[error]
+	// repairBound is newer than that of metadata while isRepairBoundPending.
+	repairBound          atomic.Pointer[consensuspb.Position]
+	isRepairBoundPending atomic.Bool
 }
 
 // WriteBatch makes the writes of batch durable.
 func (f *Files) WriteBatch(batch *Batch) error {
-	if f.GetRetainedDamage() != nil {
+	if f.isRepairBoundPending.Swap(false) || f.GetRetainedDamage() != nil {
 		if err := f.updateMetadata(func(*consensuspb.LogMetadata) {}); err != nil {
 			return err
 		}
@@ -148,6 +151,9 @@ func (f *Files) updateMetadata(update func(*consensuspb.LogMetadata)) error {
 	f.metadataLock <- struct{}{}
 	defer func() { <-f.metadataLock }()
 	update(f.metadata)
+	if f.metadata.RepairBound = nil; len(f.metadata.RepairPeers) > 0 {
+		f.metadata.RepairBound = f.GetRepairBound()
+	}
 	if err := f.writeMetadata(); err != nil {
 		return err
 	}

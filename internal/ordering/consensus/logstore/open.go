@@ -60,6 +60,8 @@ type replayer struct {
 	metadata *consensuspb.LogMetadata
 	// damage is the first damage found. Later records contribute only their term and their voters.
 	damage error
+	// lastPosition is that of the last entry in any intact record, or nil if damage may hide a later one.
+	lastPosition *consensuspb.Position
 	// newestVoters are the voters of the last configuration in any intact record.
 	newestVoters []uint64
 	// isMetadataCurrent is false if the metadata file is missing or has an older format version.
@@ -84,6 +86,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	files.metadata = r.metadata
+	files.repairBound.Store(r.metadata.RepairBound)
 	files.wal, err = wal.Open(wal.Options{
 		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, "log"), SegmentBytes: options.SegmentBytes,
 		Recycle: true, ReplayFrom: r.metadata.StartSegment, OnDamage: r.noteSegmentDamage, Salvage: true, OnSkippedRecord: r.noteSkippedRecord,
@@ -128,7 +131,7 @@ func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool,
 		if err := stored.UnmarshalVT(encoded); err != nil || stored.GetBase().GetConfiguration() == nil {
 			return nil, false, fmt.Errorf("%s has a valid checksum but is malformed", metadataPath)
 		}
-		r.newestVoters = stored.Base.Configuration.Voters
+		r.newestVoters, r.lastPosition = stored.Base.Configuration.Voters, &consensuspb.Position{Term: stored.Base.Term, Index: stored.Base.Index}
 		if stored.Base.Index > options.CheckpointIndex {
 			r.noteDamage(fmt.Errorf("the log starts after index %d, but the checkpoint is at index %d",
 				stored.Base.Index, options.CheckpointIndex))
@@ -174,6 +177,9 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 			return err
 		}
 		r.newestVoters = configuration.Voters
+	}
+	if decoded.hasEntry() {
+		r.lastPosition = &consensuspb.Position{Term: decoded.term, Index: decoded.index}
 	}
 	if r.commitIndex = max(r.commitIndex, decoded.state.Commit); r.firstIndex != 0 && decoded.kind != kindState {
 		if err := r.closeHole(decoded); err != nil {
@@ -238,6 +244,8 @@ func (r *replayer) finishOpen(options Options, files *Files) error {
 		return fmt.Errorf("open %s: %w: %w", options.Directory, ErrUnrepairable, r.damage)
 	}
 	slices.Sort(peers)
+	r.metadata.RepairBound = r.computeRepairBound()
+	files.repairBound.Store(r.metadata.RepairBound)
 	r.metadata.RepairPeers = slices.Compact(peers)
 	files.retainedDamage.Store(&r.damage)
 	return copyLog(r.log, files, r.patchedData)

@@ -39,14 +39,17 @@ func (r *replayer) noteSkippedRecord(skipped wal.SkippedRecord) {
 	position := skipped.Position
 	isCompacted := position.Segment == r.metadata.StartSegment && position.Offset+wal.RecordOverheadBytes+position.Length <= r.metadata.StartOffset
 	if r.skippedSegment = position.Segment; !isCompacted && r.unusedCopySegment == 0 {
-		r.firstIndex = cmp.Or(r.firstIndex, max(r.commitIndex, r.log.base.Index)+1)
+		r.firstIndex, r.lastPosition = cmp.Or(r.firstIndex, max(r.commitIndex, r.log.base.Index)+1), nil
 	}
 }
 
 func (r *replayer) noteSegmentDamage(segment uint64, err error) {
-	if segment != r.skippedSegment || r.unusedCopySegment != 0 {
+	switch {
+	case r.unusedCopySegment != 0:
+	case segment != r.skippedSegment:
 		r.noteDamage(err)
-	} else if r.recordDamage == nil {
+		r.lastPosition = nil
+	case r.recordDamage == nil:
 		r.recordDamage = err
 	}
 }

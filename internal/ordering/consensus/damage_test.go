@@ -1,0 +1,65 @@
+package consensus_test
+
+import (
+	"testing"
+	"time"
+)
+
+// Each of these kinds of damage leaves the last entry readable.
+func TestIntactVoterRepairsADamagedMajority(t *testing.T) {
+	for _, name := range []string{"segment bit", "missing segment", "missing checkpoint"} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+				fillLog(c)
+				c.waitForCatchUp(1, 2, 3)
+				time.Sleep(time.Second)
+				c.cutPower(1, 2, 3)
+				damageKinds[name](t, c.disks[1])
+				damageKinds[name](t, c.disks[2])
+				c.restartNodes(1, 2, 3)
+				c.commitValues(1, 0)
+				c.waitForCatchUp(1, 2, 3)
+			})
+		})
+	}
+}
+
+func TestLaggingVoterDoesNotRepairADamagedMajority(t *testing.T) {
+	for _, name := range []string{"metadata bit", "missing metadata", "missing checkpoint"} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+				fillLog(c)
+				c.cutPower(3)
+				c.commitValues(1, 0)
+				time.Sleep(time.Second)
+				c.cutPower(1, 2)
+				damageKinds[name](t, c.disks[1])
+				damageKinds[name](t, c.disks[2])
+				c.restartNodes(1, 2, 3)
+				c.requireNoLeader(10*time.Second, 1, 2, 3)
+			})
+		})
+	}
+}
+
+// Both followers have discarded their damaged logs, and have not yet recorded the end of the repair.
+func TestPowerCutDuringTheRepairOfTwoVoters(t *testing.T) {
+	for _, name := range []string{"metadata bit", "missing checkpoint"} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+				fillLog(c)
+				time.Sleep(time.Second)
+				for _, id := range c.listRunningExcept(c.findLeader()) {
+					c.cutPower(id)
+					damageKinds[name](t, c.disks[id])
+					c.restartNodes(id)
+					c.waitForCatchUp(id)
+				}
+				c.cutPower(1, 2, 3)
+				c.restartNodes(1, 2, 3)
+				c.commitValues(1, 0)
+				c.waitForCatchUp(1, 2, 3)
+			})
+		})
+	}
+}

@@ -1,0 +1,34 @@
+package logstore
+
+import (
+	"cmp"
+
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
+)
+
+func comparePositions(a, b *consensuspb.Position) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+// computeRepairBound returns LogMetadata.RepairBound for the damage that the replay has found, and for any earlier unrepaired one.
+func (r *replayer) computeRepairBound() *consensuspb.Position {
+	if !r.isMetadataIntact || r.lastPosition == nil || r.commitIndex > r.lastPosition.Index {
+		return nil
+	}
+	if stored := r.metadata.RepairBound; len(r.metadata.RepairPeers) > 0 && (stored == nil || comparePositions(stored, r.lastPosition) > 0) {
+		return stored
+	}
+	return r.lastPosition
+}
+
+// GetRepairBound returns LogMetadata.RepairBound, which may be nil.
+func (f *Files) GetRepairBound() *consensuspb.Position { return f.repairBound.Load() }
+
+// LimitRepairBound records that a log which reaches bound repairs this one. It does no I/O: the next WriteBatch
+// stores it first. Calls must not be concurrent.
+func (f *Files) LimitRepairBound(bound *consensuspb.Position) {
+	if known := f.repairBound.Load(); known == nil || comparePositions(bound, known) < 0 {
+		f.repairBound.Store(bound)
+		f.isRepairBoundPending.Store(true)
+	}
+}
