@@ -1,4 +1,4 @@
-# Five small defects of membership
+# Six small defects of membership
 
 Model-made reviews found the first by a test, and the others by reading.
 
@@ -9,3 +9,6 @@ Model-made reviews found the first by a test, and the others by reading.
 | The planner took a version gap for the lag of a replica, and replaced it | It counts commits | `TestVersionGapIsNoLag` |
 | A node that had missed a forced recovery answered `invalid_argument` for a valid upload handle, so clients tried no other node | It reaches the leader before it refuses a signature | `TestFencedNodeDoesNotCallAnUploadInvalid` |
 | An append that was read from disk took the voter's start time without its mutex | It takes the mutex | None |
+| A restart ignored a changed `--host`, `--zone` or `--role` | The node refuses to start. An omitted flag keeps the stored value | `TestOpenRefusesChangedPlacementFlags` |
+
+A replacement whose host would lower f is still refused, as [every silent fall of f](bug-L4-tolerance-falls-silently.md) is. The manual had said that it needs only a quorum.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
@@ -72,6 +74,24 @@ func writeIdentity(fileSystem vfs.FS, directory string, identity *membershippb.I
 	for _, name := range identityFileNames {
 		if err := durable.WriteFile(fileSystem, fileSystem.PathJoin(directory, name), directoryFormatVersion, payload); err != nil {
 			return fmt.Errorf("write the node's identity: %w", err)
+		}
+	}
+	return nil
+}
+
+// checkNodeFlags returns an error if config.Node contradicts stored, the node's entry in its map. A flag with its default value does not.
+func checkNodeFlags(config Config, stored *topologypb.Node) error {
+	given := config.Node
+	if stored.Address != given.Address {
+		return fmt.Errorf("data directory %s belongs to node %d at %s, but this node advertises %s", config.Directory, stored.Id, stored.Address, given.Address)
+	}
+	defaultHost, _, _ := net.SplitHostPort(given.Address)
+	for _, flag := range []struct{ name, given, stored, defaultValue string }{
+		{"--host", given.Host, stored.Host, defaultHost}, {"--zone", given.Zone, stored.Zone, ""}, {"--role", given.DeclaredRole, stored.DeclaredRole, ""},
+	} {
+		if flag.given != flag.stored && flag.given != flag.defaultValue {
+			return fmt.Errorf("%s is %q, but node %d joined with %q; start it without that flag, and to change it, drain and remove the node and let it join again",
+				flag.name, flag.given, stored.Id, flag.stored)
 		}
 	}
 	return nil

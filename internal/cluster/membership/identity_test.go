@@ -2,12 +2,15 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
@@ -35,5 +38,25 @@ func TestOpenMakesEarlierReleasesRefuseTheDirectory(t *testing.T) {
 	}
 	if _, err := Open(config); !errors.Is(err, durable.ErrNewerFormat) {
 		t.Errorf("Open of a later release's directory returned error %v, expected ErrNewerFormat", err)
+	}
+}
+
+func TestOpenRefusesChangedPlacementFlags(t *testing.T) {
+	fs, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
+	stored := &topologypb.Node{Id: 7, Address: "a:1", Host: "host", Zone: "zone", DeclaredRole: "voter"}
+	identity := &membershippb.Identity{NodeId: 7, Map: &topologypb.ClusterMap{Nodes: []*topologypb.Node{stored}}}
+	if err := errors.Join(durable.MakeDirectory(fs, "/data"), writeIdentity(fs, "/data", identity)); err != nil {
+		t.Fatal(err)
+	}
+	for node, expected := range map[*topologypb.Node]string{
+		stored:                                               "<nil>",
+		{Address: "a:1", Host: "a"}:                          "<nil>",
+		{Address: "a:1", Host: "other"}:                      "--host",
+		{Address: "a:1", Host: "a", Zone: "other"}:           "--zone",
+		{Address: "a:1", Host: "a", DeclaredRole: "storage"}: "--role",
+	} {
+		if _, err := Open(Config{FS: fs, Directory: "/data", Node: node, Server: transport.NewServer(logger), Logger: logger}); !strings.HasPrefix(fmt.Sprint(err), expected) {
+			t.Errorf("Open with %v returned %v, expected %s", node, err, expected)
+		}
 	}
 }

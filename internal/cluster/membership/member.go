@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -81,10 +80,10 @@ func Open(config Config) (*Member, error) {
 	if m.config.Node = config.Node.CloneVT(); identity == nil {
 		m.config.Node.DiskId = rand.Text()
 	} else {
-		if node := findNode(identity); node != nil && node.Address != config.Node.Address {
-			return nil, fmt.Errorf("data directory %s belongs to node %d at %s, but this node advertises %s",
-				config.Directory, identity.NodeId, node.Address, config.Node.Address)
-		} else if node != nil {
+		if node := findNode(identity); node != nil {
+			if err := checkNodeFlags(config, node); err != nil {
+				return nil, err
+			}
 			m.config.Node.DiskId = node.DiskId
 		}
 		if err := m.repairIdentity(identity); err != nil {

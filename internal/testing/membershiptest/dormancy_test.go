@@ -129,3 +129,15 @@ func TestDormantVoterIsReplaced(t *testing.T) {
 		f.requireObjects()
 	})
 }
+
+func TestTwoOfFiveVotersRestartBesideADeadVoter(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 5}, func(_ *testing.T, f *fixture) {
+		client, indexes := f.Connect(), f.listLeaderFirst()
+		f.Kill(indexes[4])
+		time.Sleep(dormancyDelay)
+		f.CutPower(indexes[1:3]...)
+		f.restartNodes(indexes[1:3]...)
+		f.requireCommit(client)
+		f.requireObjects()
+	})
+}
