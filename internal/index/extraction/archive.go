@@ -28,6 +28,8 @@ type archive struct {
 	files []*zip.File
 	// patternsByName maps the lower-case name of a part to its entry in patternsByPartType.
 	patternsByName map[string]string
+	// hasCellEscapes applies decodeCellEscapes to all character data.
+	hasCellEscapes bool
 	// reason is set by the first part that fails.
 	reason SkipReason
 }
@@ -38,7 +40,7 @@ func (e *extractor) extractArchive(body []byte) SkipReason {
 		return TooLarge
 	}
 	reader, _ := zip.NewReader(bytes.NewReader(body), int64(len(body)))
-	if reader == nil {
+	if reader == nil || hasExcessCompressedBytes(reader.File, len(body)) {
 		return Damaged
 	}
 	a := &archive{extractor: e, files: reader.File}
@@ -59,6 +61,19 @@ func (e *extractor) extractArchive(body []byte) SkipReason {
 		return a.writeParts(getOpenDocumentRole, "content.xml", "styles.xml", "*/content.xml")
 	}
 	return NotText
+}
+
+// hasExcessCompressedBytes reports whether files have more compressed bytes than their archive, so that they overlap.
+// Each would decompress the shared bytes again, and empty deflate blocks yield no output to charge.
+func hasExcessCompressedBytes(files []*zip.File, archiveBytes int) bool {
+	remainingBytes := uint64(archiveBytes)
+	for _, file := range files {
+		if file.CompressedSize64 > remainingBytes {
+			return true
+		}
+		remainingBytes -= file.CompressedSize64
+	}
+	return false
 }
 
 func (a *archive) hasPart(pattern string) bool { return len(a.findParts(pattern)) > 0 }
@@ -110,6 +125,9 @@ func (a *archive) decodePart(part *zip.File, visit func(xml.Token)) error {
 		case err != nil:
 			return err
 		default:
+			if text, isText := token.(xml.CharData); isText && a.hasCellEscapes {
+				token = xml.CharData(decodeCellEscapes(text))
+			}
 			visit(token)
 		}
 	}

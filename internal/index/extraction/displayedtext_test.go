@@ -32,6 +32,10 @@ func TestDisplayedPhrasesAreExtracted(t *testing.T) {
 		"rtf western font":   {[]byte(`{\rtf1\ansicpg1251{\fonttbl{\f0\fcharset204 A;}{\f1\fcharset0 A;}}\f0 \'ec\'e8\'f0 \f1 M\'fcller}`), "мир muller"},
 		"rtf revision":       {[]byte(`{\rtf1 in {\deleted thirty}{\revised sixty} \deleted x\deleted0 whole \deleted y\plain days}`), "in sixty whole days"},
 		"rtf note":           {[]byte(`{\rtf1 annual{\footnote one} bud{\*\annotation two}get}`), "annual budget one two"},
+		"rtf ruby":           {[]byte(`{\rtf1 in {\field{\*\fldinst{EQ \\* jc2 \\o\\ad(\\s\\up 9(}{guide}{),\u26481?\u20140?)}}{\fldrslt}} {\field{\*\fldinst PAGE}{\fldrslt 7}}}`), "in 東 京 7"},
+		"rtf WordArt":        {[]byte(`{\rtf1 one{\shp{\*\shpinst{\sp{\sn a}{\sv 1}}{\sp{\sn gtextUNICODE}{\sv draft}}}}two}`), "one two draft"},
+		"rtf drawing":        {[]byte(`{\rtf1 one{\shprslt{\*\do\dptxbx{\dptxbxtext copy}}}{\*\do\dptxbx{\dptxbxtext box}}}`), "one box"},
+		"html superscript":   {[]byte(`<html>21<sup>st</sup> 10<sup>3</sup> note<sup>a</sup>`), "21st 10 3 note a"},
 		"odt comment":        {buildODT("annual bud<annotation><creator>Ann</creator><p>check</p></annotation>get"), "annual budget next ann check"},
 		"odt final comment":  {buildODT("budget<annotation><p>check</p></annotation>"), "budget next check"},
 		"odt form value":     {buildZip(openDocumentManifest, "", "content.xml", `<form:text form:current-value="Ann"/>`), "ann"},
@@ -55,6 +59,7 @@ func TestDocumentWithOmittedTextIsPartial(t *testing.T) {
 	const comment = "<</Type/Annot/Subtype/FreeText/Rect[0 0 9 9]/Contents(readable)>>"
 	for name, body := range map[string][]byte{
 		"docx with imported HTML": extractiontest.BuildZip("word/document.xml", "<t>readable</t><altChunk/>"),
+		"xlsx with an OLE object": extractiontest.BuildZip("xl/workbook.xml", `<sheet name="readable"/>`, "xl/worksheets/a.xml", "<oleObjects><oleObject/></oleObjects>"),
 		"pdf with an attachment":  buildAnnotatedPDF("/Names<</EmbeddedFiles<</Names[(a)<</Type/Filespec/F(a)>>]>>>>", comment),
 		"pdf with a scanned page": extractiontest.EncodePDF("", "<</Type/Catalog/Pages 2 0 R>>", "<</Type/Pages/Kids[3 0 R]/Count 1>>",
 			"<</Type/Page/Parent 2 0 R/MediaBox[0 0 612 792]/Annots[4 0 R]/Contents 5 0 R>>", comment, "<</Length 34>>\nstream\nBI /W 1 /H 1 /BPC 8 /CS /G ID a EI\nendstream"),

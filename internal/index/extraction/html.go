@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"mime"
 	"slices"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -64,11 +66,18 @@ func startsWithFragment(tokenizer *html.Tokenizer) bool {
 // writeVisibleText builds no tree, so that its memory is independent of the nesting. isHidden is set if
 // the input ends within a script or a style.
 func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer) (isHidden bool) {
+	tokenizer.AllowCDATA(true) // XHTML and inline SVG display these sections.
+	hasFinalDigit, isAfterSuperscriptTag := false, false
 	for kind := tokenizer.Next(); kind != html.ErrorToken && e.err == nil; kind = tokenizer.Next() {
 		switch kind {
 		case html.TextToken:
-			if !isHidden {
-				e.writeBytes(tokenizer.Text())
+			if text := tokenizer.Text(); !isHidden && len(text) > 0 {
+				// Superscript letters continue a number, as in "21st". Digits are an exponent or a footnote.
+				if first, _ := utf8.DecodeRune(text); isAfterSuperscriptTag && (!hasFinalDigit || !unicode.IsLetter(first)) {
+					e.writeBreak()
+				}
+				e.writeBytes(text)
+				hasFinalDigit, isAfterSuperscriptTag = unicode.IsDigit(rune(text[len(text)-1])), false
 			}
 		case html.StartTagToken, html.EndTagToken, html.SelfClosingTagToken:
 			name, _ := tokenizer.TagName()
@@ -77,7 +86,9 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer) (isHidden bool) 
 			if !isHidden {
 				tokenizer.NextIsNotRawText()
 			}
-			if !isInlineElement(element) {
+			if kind == html.StartTagToken && element == atom.Sup {
+				isAfterSuperscriptTag = true
+			} else if !isInlineElement(element) {
 				e.writeBreak()
 			}
 		default:

@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/emersion/go-message"
-	"github.com/emersion/go-message/mail"
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/index/analysis"
@@ -65,8 +64,9 @@ nextField:
 		decoded, _ := wordDecoder.DecodeHeader(value) // On an error, decoded is empty.
 		e.writeString(fields.Key() + ": " + cmp.Or(decoded, value) + "\n")
 	}
-	fileName, _ := (&mail.AttachmentHeader{Header: header}).Filename()
-	e.writeString(fileName + "\n")
+	_, dispositionParameters := parseContentField(header, "Content-Disposition")
+	_, typeParameters := parseContentField(header, "Content-Type")
+	e.writeString(cmp.Or(dispositionParameters["filename"], typeParameters["name"]) + "\n")
 }
 
 // extractEntity returns Damaged if malformed MIME makes text of the message unreadable. It sets isPartial
@@ -80,7 +80,8 @@ func (e *extractor) extractEntity(header message.Header, body []byte, charset st
 	if !e.chargeBytes(&e.budget.expandedBytes, partCostBytes+len(body)) {
 		return ""
 	}
-	mediaType, parameters, _ := header.ContentType()
+	mediaType, parameters := parseContentField(header, "Content-Type")
+	mediaType = cmp.Or(mediaType, "text/plain")
 	if strings.HasPrefix(mediaType, "multipart/") {
 		e.isPartial = e.isPartial || mediaType == "multipart/encrypted"
 		return e.extractMultipart(body, parameters["boundary"], charset)
@@ -97,6 +98,9 @@ func (e *extractor) extractEntity(header message.Header, body []byte, charset st
 			content = decodeText(content, declared)
 		}
 		variant.Charset = analysis.DefaultCharset
+	}
+	if mediaType == "text/plain" && strings.EqualFold(parameters["format"], "flowed") && strings.EqualFold(parameters["delsp"], "yes") {
+		content = joinFlowedLines(content)
 	}
 	e.extractPart(content, mediaType, variant)
 	isComplete := err == nil

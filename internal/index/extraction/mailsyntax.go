@@ -5,10 +5,13 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"regexp"
 	"strings"
 
 	"github.com/emersion/go-message"
 	"github.com/emersion/go-message/textproto"
+
+	"github.com/palisade-docs/quire/internal/base/contenttype"
 )
 
 const maxMailHeaderBytes = 1 << 20
@@ -44,6 +47,58 @@ func cutAtDelimiter(body []byte, boundary string) (before, after []byte, delimit
 		offset += len(line)
 	}
 	return body, nil, partDelimiter{}
+}
+
+// fieldParameter matches a name with a quoted value, or with any text up to the next semicolon.
+var fieldParameter = regexp.MustCompile(`([\w*-]+)\s*=\s*(?:"((?:[^"\\]|\\.)*)|([^;"\\]*))`)
+
+// parseContentField parses Content-Type or Content-Disposition. Like mail programs, it accepts parameters with
+// missing quotes, and takes the first of repeated ones.
+func parseContentField(header message.Header, fieldName string) (value string, parameters map[string]string) {
+	const maxParameterCount = 64
+	parseField := func(field string) (string, map[string]string, error) {
+		var singleField message.Header
+		singleField.Set("Content-Type", field)
+		return singleField.ContentType()
+	}
+	field := header.Get(fieldName)
+	if field == "" {
+		return "", nil
+	}
+	value, parameters, err := parseField(field)
+	if err == nil {
+		return value, parameters
+	}
+	quoted, seenNames := []string{"text/plain"}, map[string]bool{}
+	for _, match := range fieldParameter.FindAllStringSubmatch(field, maxParameterCount) {
+		if name := strings.ToLower(match[1]); !seenNames[name] {
+			quoted, seenNames[name] = append(quoted, name+`="`+match[2]+strings.TrimSpace(match[3])+`"`), true
+		}
+	}
+	_, parameters, _ = parseField(strings.Join(quoted, ";"))
+	value, _, _ = strings.Cut(contenttype.GetMediaType(field), " ")
+	return value, parameters
+}
+
+// joinFlowedLines removes the soft line breaks of RFC 3676 with DelSp=yes, which may be within a word.
+func joinFlowedLines(text []byte) []byte {
+	const noFlowedLine = -1
+	joined, flowedQuoteDepth := make([]byte, 0, len(text)+1), noFlowedLine
+	for len(text) > 0 {
+		var line []byte
+		line, text = contenttype.CutLine(text)
+		quoteDepth := len(line) - len(bytes.TrimLeft(line, ">"))
+		content := bytes.TrimPrefix(line[quoteDepth:], []byte(" "))
+		isSignatureSeparator := string(content) == "-- "
+		if quoteDepth == flowedQuoteDepth && !isSignatureSeparator {
+			joined, line = joined[:len(joined)-len(" \n")], content
+		}
+		joined, flowedQuoteDepth = append(append(joined, line...), '\n'), noFlowedLine
+		if bytes.HasSuffix(content, []byte(" ")) && !isSignatureSeparator {
+			flowedQuoteDepth = quoteDepth
+		}
+	}
+	return joined
 }
 
 func getTransferEncoding(header message.Header) string {

@@ -14,9 +14,9 @@ const (
 	// These are day numbers in the 1900 date system.
 	unixEpochDay, epoch1904Day, lastDay = 25569, 1462, 2958465
 	maxFormatDigitCount                 = 30
-	// minDecimalMagnitude is the smallest number that the General format shows without an exponent.
-	minDecimalMagnitude = 1e-9
 )
+
+var secondsByElapsedUnit = map[string]int64{"h": 3600, "hh": 3600, "m": 60, "mm": 60, "s": 1, "ss": 1}
 
 // numberFormat is the part of a spreadsheet's number format that decides the words of a cell. Digit
 // grouping and the order of a date depend on the reader's locale, and are left out. The zero value is "General".
@@ -24,10 +24,15 @@ type numberFormat struct {
 	timeLayout                           string
 	isPercentage                         bool
 	integerDigitCount, decimalDigitCount int
+	// elapsedUnit is the leading unit of a duration, such as the "h" of "[h]:mm".
+	elapsedUnit string
+	// scaleExponent is 2 for a percentage, and -3 for each comma after the last digit.
+	scaleExponent int
 }
 
 // removeFormatLiterals returns the first section of code without its literals, colors and locales, in linear time.
-func removeFormatLiterals(code string) string {
+// elapsedUnit is the key of secondsByElapsedUnit that the section has in brackets, if any.
+func removeFormatLiterals(code string) (section, elapsedUnit string) {
 	var symbols strings.Builder
 	for code != "" && code[0] != ';' {
 		symbol := code[0]
@@ -35,7 +40,10 @@ func removeFormatLiterals(code string) string {
 		case '"':
 			_, code, _ = strings.Cut(code, `"`)
 		case '[':
-			_, code, _ = strings.Cut(code, "]")
+			var content string
+			if content, code, _ = strings.Cut(code, "]"); secondsByElapsedUnit[content] > 0 {
+				elapsedUnit = strings.Clone(content) // A substring would retain all of code.
+			}
 		case '\\', '_', '*':
 			_, byteCount := utf8.DecodeRuneInString(code)
 			code = code[byteCount:]
@@ -43,7 +51,7 @@ func removeFormatLiterals(code string) string {
 			symbols.WriteByte(symbol)
 		}
 	}
-	return strings.ReplaceAll(symbols.String(), "general", "")
+	return strings.ReplaceAll(symbols.String(), "general", ""), elapsedUnit
 }
 
 func getBuiltInFormatCode(id int) string {
@@ -58,7 +66,9 @@ func getBuiltInFormatCode(id int) string {
 		return "0.00%"
 	case id >= 14 && id <= 17, id >= 27 && id <= 31, id >= 50 && id <= 58:
 		return "y"
-	case id >= 18 && id <= 21, id >= 45 && id <= 47:
+	case id == 46:
+		return "[h]"
+	case id >= 18 && id <= 21, id == 45, id == 47:
 		return "h"
 	case id == 22:
 		return "y h"
@@ -67,8 +77,10 @@ func getBuiltInFormatCode(id int) string {
 }
 
 func parseNumberFormat(code string) numberFormat {
-	code = removeFormatLiterals(strings.ToLower(code))
+	code, elapsedUnit := removeFormatLiterals(strings.ToLower(code))
 	switch hasDate, hasTime := strings.ContainsAny(code, "yd"), strings.ContainsAny(code, "hs"); {
+	case elapsedUnit != "":
+		return numberFormat{elapsedUnit: elapsedUnit}
 	case hasDate && hasTime:
 		return numberFormat{timeLayout: time.DateTime}
 	case hasDate:
@@ -79,37 +91,53 @@ func parseNumberFormat(code string) numberFormat {
 	format := numberFormat{isPercentage: strings.Contains(code, "%")}
 	if integer, fraction, _ := strings.Cut(code, "."); !strings.ContainsAny(fraction, "#?") && !strings.ContainsAny(code, "e/") {
 		format.integerDigitCount, format.decimalDigitCount = min(strings.Count(integer, "0"), maxFormatDigitCount), min(strings.Count(fraction, "0"), maxFormatDigitCount)
+		if index := strings.LastIndexAny(code, "0#?"); index >= 0 && code[index] == '0' {
+			suffix := code[index+1:]
+			format.scaleExponent = -min(3*(len(suffix)-len(strings.TrimLeft(suffix, ","))), maxFormatDigitCount)
+		}
+	}
+	if format.isPercentage {
+		format.scaleExponent += 2
 	}
 	return format
 }
 
 func (f numberFormat) formatNumber(stored string, hasEpoch1904 bool) string {
-	number, err := strconv.ParseFloat(stored, 64)
-	if err != nil {
+	number, isValid := parseDecimal(stored)
+	if !isValid {
 		return stored
 	}
-	if f.timeLayout != "" && number >= 0 && number <= lastDay {
-		if hasEpoch1904 {
-			number += epoch1904Day
+	number = number.roundDigits(displayedDigitCount).shiftPoint(f.scaleExponent)
+	if (f.timeLayout != "" || f.elapsedUnit != "") && number.pointIndex < displayedDigitCount {
+		switch days, _ := strconv.ParseFloat(number.formatFixedPoint(1, displayedDigitCount), 64); {
+		case f.elapsedUnit != "" && math.Abs(days) <= lastDay:
+			return number.sign + formatElapsedTime(int64(math.Round(math.Abs(days)*secondsPerDay)), f.elapsedUnit)
+		case days >= 0 && days <= lastDay:
+			if hasEpoch1904 {
+				days += epoch1904Day
+			}
+			return time.Unix(int64(math.Round((days-unixEpochDay)*secondsPerDay)), 0).UTC().Format(f.timeLayout)
 		}
-		return time.Unix(int64(math.Round((number-unixEpochDay)*secondsPerDay)), 0).UTC().Format(f.timeLayout)
 	}
 	suffix := ""
 	if f.isPercentage {
-		number, suffix = 100*number, "%"
+		suffix = "%"
 	}
 	switch {
-	case f.decimalDigitCount > 0:
-		return fmt.Sprintf("%0*.*f%s", f.integerDigitCount+1+f.decimalDigitCount, f.decimalDigitCount, number, suffix)
-	case f.integerDigitCount > 0:
-		return fmt.Sprintf("%0*.0f%s", f.integerDigitCount, math.Round(number), suffix)
+	case f.integerDigitCount > 0 || f.decimalDigitCount > 0:
+		return number.formatFixedPoint(f.integerDigitCount, f.decimalDigitCount) + suffix
 	case !f.isPercentage && !strings.ContainsAny(stored, ".eE"):
 		return stored
 	}
-	// Spreadsheets show 15 significant digits and store 17.
-	text := strconv.FormatFloat(number, 'g', 15, 64)
-	if rounded, _ := strconv.ParseFloat(text, 64); math.Abs(rounded) >= minDecimalMagnitude && math.Abs(rounded) < 1 {
-		text = strconv.FormatFloat(rounded, 'f', -1, 64)
+	return number.formatGeneralNotation() + suffix
+}
+
+// formatElapsedTime writes the total in unit, a key of secondsByElapsedUnit, and the remainder in each smaller unit.
+func formatElapsedTime(seconds int64, unit string) string {
+	unitSeconds := secondsByElapsedUnit[unit]
+	text := fmt.Sprintf("%0*d", len(unit), seconds/unitSeconds)
+	for ; unitSeconds > 1; unitSeconds /= 60 {
+		text += fmt.Sprintf(":%02d", seconds%unitSeconds/(unitSeconds/60))
 	}
-	return text + suffix
+	return text
 }

@@ -9,9 +9,10 @@ import (
 )
 
 func (e *extractor) extractPDF(body []byte) SkipReason {
-	hasText, hasOmission := false, false
+	hasText, hasOmission, isEncrypted := false, false, false
 	err := pdfium.VisitPages(e.ctx, body, &e.budget.pdf, func(page pdfium.Page) bool {
 		hasText, hasOmission = hasText || strings.TrimSpace(page.Text+page.Annotations) != "", hasOmission || page.HasOmission
+		isEncrypted = page.IsEncrypted
 		e.writePage(page)
 		return e.err == nil
 	})
@@ -25,6 +26,11 @@ func (e *extractor) extractPDF(body []byte) SkipReason {
 		return TooLarge
 	case err != nil:
 		e.err = err
+	case e.hasPDFDataLoss(body, isEncrypted):
+		if !hasText {
+			return Damaged
+		}
+		e.isPartial = true
 	case !hasText:
 		return NoTextLayer
 	case hasOmission:

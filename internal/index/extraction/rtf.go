@@ -25,6 +25,10 @@ type rtfGroup struct {
 	isHidden bool
 	// isDeleted is set within a deleted revision.
 	isDeleted bool
+	// isInstruction is set within a field instruction or a shape property, whose text goes to rtfParser.instruction.
+	isInstruction bool
+	// isShapeFallback is set where a shape is repeated for older readers.
+	isShapeFallback bool
 	// asideCount is the number of open asides.
 	asideCount int
 	font       int
@@ -47,6 +51,7 @@ type rtfParser struct {
 	undecoded     []byte
 	skippedCount  int
 	highSurrogate rune
+	instruction   []byte
 }
 
 // extractRTF takes charset as the default code page, or if it is UTF-8, as the encoding of the unescaped bytes above 0x7f.
@@ -83,6 +88,9 @@ func (e *extractor) parseRTF(body []byte, charset string) (reason SkipReason, ha
 			p.flushText()
 			if last := len(p.outerGroups) - 1; last >= 0 {
 				p.rtfGroup, p.outerGroups, p.skippedCount = p.outerGroups[last], p.outerGroups[:last], 0
+			}
+			if !p.isInstruction {
+				p.flushInstruction()
 			}
 			for len(p.asides.open) > p.asideCount {
 				p.closeAside()
@@ -130,7 +138,7 @@ func (p *rtfParser) addByte(value byte) {
 
 func (p *rtfParser) addText(text string) {
 	if p.flushText(); !p.isHidden && !p.isDeleted {
-		p.writeString(text)
+		p.writeGroupText([]byte(text))
 	}
 }
 
@@ -143,12 +151,12 @@ func (p *rtfParser) flushText() {
 		}
 		text, _ = current.NewDecoder().Bytes(text) // A decoder substitutes U+FFFD for invalid input.
 	}
-	p.writeBytes(text)
+	p.writeGroupText(text)
 	p.undecoded = p.undecoded[:0]
 }
 
 // textDestinations are the optional destinations that hold text of the document.
-var textDestinations = [][]byte{[]byte(`\footnote`), []byte(`\shpinst`), []byte(`\annotation`)}
+var textDestinations = [][]byte{[]byte(`\footnote`), []byte(`\shpinst`), []byte(`\annotation`), []byte(`\fldinst`), []byte(`\do\`)}
 
 // parseControl consumes what follows a backslash.
 func (p *rtfParser) parseControl() {
@@ -184,7 +192,7 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 	switch string(word) {
 	case "par", "line", "tab", "cell", "nestcell", "row", "page", "sect", "column", "emspace", "enspace", "bullet", "qmspace":
 		p.addText("\n")
-	case "footnote", "annotation", "shptxt", "header", "headerl", "headerr", "headerf", "footer", "footerl", "footerr", "footerf":
+	case "footnote", "annotation", "shptxt", "dptxbxtext", "header", "headerl", "headerr", "headerf", "footer", "footerl", "footerr", "footerf":
 		if p.flushText(); string(word) != "annotation" { // Only a comment is invisible at its anchor.
 			p.addText("\n")
 		}
@@ -198,8 +206,15 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		p.addText("'")
 	case "ldblquote", "rdblquote":
 		p.addText(`"`)
-	case "fonttbl", "colortbl", "stylesheet", "info", "pict", "fldinst", "objdata", "sp", "listtable", "listoverridetable":
+	case "fonttbl", "colortbl", "stylesheet", "info", "pict", "objdata", "listtable", "listoverridetable":
 		p.isHidden = true
+	case "fldinst", "sp":
+		p.flushText()
+		p.isInstruction = true
+	case "shprslt":
+		p.isShapeFallback = true
+	case "do":
+		p.isHidden = p.isHidden || p.isShapeFallback
 	case "bin":
 		p.takeBytes(parameter)
 	case "uc":

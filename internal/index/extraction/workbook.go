@@ -21,11 +21,12 @@ type workbook struct {
 
 // writeWorkbook writes the names of the sheets, and then their cells in row order.
 func (a *archive) writeWorkbook() {
+	a.hasCellEscapes = true
 	w := workbook{archive: a, sharedOffsets: []uint32{0}}
 	a.visitTokens("xl/workbook.xml", func(token xml.Token) {
 		switch element, _ := token.(xml.StartElement); element.Name.Local {
 		case "sheet":
-			a.writeString(getAttribute(element, "name") + "\n")
+			a.writeBytes(decodeCellEscapes([]byte(getAttribute(element, "name") + "\n")))
 		case "workbookPr":
 			hasEpoch1904, _ := strconv.ParseBool(getAttribute(element, "date1904"))
 			w.hasEpoch1904 = w.hasEpoch1904 || hasEpoch1904
@@ -76,6 +77,7 @@ func (w *workbook) visitValues(pattern, localName string, visit func(element xml
 		switch token := token.(type) {
 		case xml.StartElement:
 			name := token.Name.Local
+			w.isPartial = w.isPartial || name == "oleObject"
 			if name == localName {
 				element, value = token, value[:0]
 			}

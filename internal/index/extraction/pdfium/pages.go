@@ -35,8 +35,11 @@ type Page struct {
 	Text string
 	// Annotations has a line for each form value and each comment.
 	Annotations string
-	// HasOmission is set if the page has an image and no text, or if the file has attachments or an XFA form.
+	// HasOmission is set if the page has an image and no text, a right-to-left vowel mark, or mostly characters without a Unicode value. It is also set
+	// if the file has attachments or an XFA form, or is encrypted and has an invalid cross-reference table.
 	HasOmission bool
+	// IsEncrypted is set if the file is encrypted with an empty user password.
+	IsEncrypted bool
 }
 
 // VisitPages calls visit with each page of file, until visit returns false.
@@ -71,6 +74,8 @@ func (i *instance) visitPages(file []byte, visit func(Page) bool) error {
 	}
 	formType := i.callFunction("FPDF_GetFormType", document)
 	hasOmission := formType == formTypeXFA || i.callFunction("FPDFDoc_GetAttachmentCount", document) > 0
+	isEncrypted := int32(i.callFunction("FPDF_GetSecurityHandlerRevision", document)) >= 0
+	hasOmission = hasOmission || isEncrypted && i.callFunction("FPDF_DocumentHasValidCrossReferenceTable", document) == 0
 	var form uint64
 	if formType != formTypeNone {
 		form = i.openForm(document)
@@ -81,8 +86,9 @@ func (i *instance) visitPages(file []byte, visit func(Page) bool) error {
 			return ErrDamaged
 		}
 		textPage := i.callFunction("FPDFText_LoadPage", page)
-		result := Page{Text: i.readText(textPage)}
-		result.HasOmission = hasOmission || strings.TrimSpace(result.Text) == "" && i.hasImage(page)
+		result := Page{Text: i.readText(textPage), IsEncrypted: isEncrypted}
+		result.HasOmission = hasOmission || strings.ContainsFunc(result.Text, isRightToLeftMark) || i.hasUnmappedText(textPage) ||
+			strings.TrimSpace(result.Text) == "" && i.hasImage(page)
 		if i.readAnnotations(form, page, &result); !visit(result) {
 			break
 		}

@@ -20,26 +20,62 @@ const (
 type glyph struct {
 	code                     rune
 	left, top, right, bottom float32
+	// position is the result of getBaselinePosition for a right-to-left letter.
+	position float64
 }
 
 func (i *instance) readText(textPage uint64) string {
-	address := i.callFunction("malloc", rectangleBytes)
+	address := i.callFunction("malloc", max(rectangleBytes, matrixBytes))
 	defer i.callFunction("free", address)
 	var units []uint16
 	var run []glyph
+	var phrase rightToLeftPhrase
+	flushRun := func() {
+		if len(run) == 0 {
+			return
+		}
+		start := len(units)
+		units = appendWords(units, run)
+		phrase.addWord(units, start, run)
+		run = run[:0]
+	}
 	for index := range uint64(max(0, int32(i.callFunction("FPDFText_CountChars", textPage)))) {
 		code := rune(i.callFunction("FPDFText_GetUnicode", textPage, index))
 		if code == hyphenCode {
 			code = LineEndHyphen
 		}
 		if unicode.IsSpace(code) {
-			units, run = utf16.AppendRune(appendWords(units, run), code), run[:0]
+			flushRun()
+			if units = utf16.AppendRune(units, code); code == '\n' {
+				phrase.restoreWordOrder(units)
+			}
 		} else if code != 0 && i.callFunction("FPDFText_GetLooseCharBox", textPage, index, address) != 0 {
 			box, _ := i.module.Memory().Read(uint32(address), rectangleBytes)
-			run = append(run, glyph{code, decodeFloat(box), decodeFloat(box[4:]), decodeFloat(box[8:]), decodeFloat(box[12:])})
+			current := glyph{code: code, left: decodeFloat(box), top: decodeFloat(box[4:]), right: decodeFloat(box[8:]), bottom: decodeFloat(box[12:])}
+			if isRightToLeftLetter(code) && i.callFunction("FPDFText_GetMatrix", textPage, index, address) != 0 {
+				matrix, _ := i.module.Memory().Read(uint32(address), matrixBytes)
+				current.position = getBaselinePosition(current, matrix)
+			}
+			run = append(run, current)
 		}
 	}
-	return string(utf16.Decode(appendWords(units, run)))
+	flushRun()
+	phrase.restoreWordOrder(units)
+	return string(utf16.Decode(units))
+}
+
+// hasUnmappedText reports whether most of a sample of the characters have no Unicode value, as after the loss of a
+// ToUnicode map. Intact files have a few such characters, mostly mathematical symbols.
+func (i *instance) hasUnmappedText(textPage uint64) bool {
+	const maxSampleCount = 64
+	characterCount := uint64(max(0, int32(i.callFunction("FPDFText_CountChars", textPage))))
+	sampleCount, unmappedCount := min(characterCount, maxSampleCount), uint64(0)
+	for index := range sampleCount {
+		if i.callFunction("FPDFText_HasUnicodeMapError", textPage, index*characterCount/sampleCount) == 1 {
+			unmappedCount++
+		}
+	}
+	return unmappedCount > sampleCount/2
 }
 
 func decodeFloat(encoded []byte) float32 {
@@ -49,12 +85,14 @@ func decodeFloat(encoded []byte) float32 {
 // appendWords appends run, which has no white space, with a space at each word gap. PDFium misses the
 // gaps that Ghostscript writes as character spacing.
 func appendWords(units []uint16, run []glyph) []uint16 {
+	restoreLogicalOrder(run)
 	letterSpacing := float32(math.MaxFloat32)
 	for index := 1; index < len(run); index++ {
 		letterSpacing = min(letterSpacing, max(0, run[index].left-run[index-1].right))
 	}
 	for index, current := range run {
-		if height := current.top - current.bottom; index > 0 && height > 0 && current.left-run[index-1].right-letterSpacing > minWordGap*height {
+		if height := current.top - current.bottom; index > 0 && height > 0 && current.left-run[index-1].right-letterSpacing > minWordGap*height &&
+			!isRightToLeftMark(current.code) && !isRightToLeftMark(run[index-1].code) {
 			units = append(units, ' ')
 		}
 		if utf16.IsSurrogate(current.code) {
