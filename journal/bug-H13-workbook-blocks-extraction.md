@@ -11,3 +11,11 @@ The tenant's limit now holds for the whole node, and a batch gives up its slot a
 **Cost.** A tenant in several partitions of a node uses one slot fewer. A deleted document that is already queued may still be extracted, at its own tenant's expense.
 
 **Tests.** `TestWorkbookExtractionIsLinear` and `TestTenantLeavesOneSlotToOthers`. The reproduction script `xlsx-number-format-blocks-extraction` passes.
+
+## Further triggers
+
+A later model-made test of the clients held both slots of a node with two docx files of 1.6 MB. Their 10,000 entries shared one deflate stream of empty blocks, and only decompressed
+bytes were charged. An archive whose entries have more compressed bytes than the file is now `damaged`, so the work is linear in its size. Charging compressed bytes was rejected, since a small file
+could still cost 512 MiB of input. Cells such as `5e-324` took 40 µs each; numbers are now rounded as decimal strings.
+
+`TestArchiveWithOverlappingEntriesIsDamaged` shows the first trigger. The reproduction script `zip-work-is-not-charged` passes.

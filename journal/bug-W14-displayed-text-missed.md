@@ -24,3 +24,27 @@ Mail is buffered at each level of nesting. A phrase is still missed if it spans 
 **Tests.** `TestDisplayedPhrasesAreExtracted`, `TestUTF8LabelOverridesOnlyAnOutdatedDeclaration`, `TestResavedFilesKeepTheirText`, `TestMailWithUnreadableTextIsPartial`,
 `TestDocumentWithOmittedTextIsPartial` and `TestPartialDocumentIsSearchedAndCounted`. The reproduction scripts `declared-utf8-ignored` and `document-text-missed` pass.
 Recall and speed on the document corpus were not measured again.
+
+## Further triggers
+
+A later model-made test of the clients, and its leads, found more files with the status `indexed` and missing words.
+
+| Input | Cause | Fix |
+|---|---|---|
+| A PDF file with a zeroed sector, or after a CRLF conversion | PDFium skips lost objects and undecodable streams without an error | One scan checks Flate checksums, zeroed ranges and the objects of cross-reference tables. Pages whose characters mostly lack a Unicode mapping count too. The status is `partial`, or `damaged` if no text remains |
+| Arabic in PDF | PDFium reverses the letters within a ligature, and leaves some words and phrases in visual order | Letters and adjacent words are ordered by position |
+| Arabic with vowel marks in PDF | PDFium splits, joins and reorders the words | The status is `partial`. The text is not repaired |
+| 2.675 as `0.00`, `[h]:mm:ss` and `_x000D_` in xlsx | Binary rounding; the unit was dropped; no decoding | Decimal rounding; durations; decoding |
+| Mail that starts with 512 bytes of `References` or `X-` fields | No listed field in the head | Common fields that fill half of the head suffice |
+| `delsp=yes`; unquoted or repeated MIME parameters | Ignored | Applied |
+| XHTML CDATA, `21<sup>st</sup>`, RTF WordArt, drawing text and ruby bases | Dropped or split | Read |
+| An OLE object in xlsx | Not noticed | `partial` |
+
+An invalid cross-reference table alone was rejected as evidence of damage, except in encrypted files, since PDFium repairs it without loss. Marking only the Arabic words
+that PDFium splits at a vowel mark was tried, and missed a Chromium file in which it dropped a space. With 512 bytes of a ten-page file zeroed or randomized at 133 offsets each, no changed text was reported as complete.
+
+**Cost.** Text indexes are rebuilt. PDF streams other than images are decompressed twice; the time was not measured. One vowel mark makes a PDF file `partial`.
+Damage stays unnoticed if it is not zeros and lies within an encrypted stream or one without a checksum.
+
+**Tests.** `TestPDFWithDataLossIsNotComplete`, `TestPDFWithoutDataLossIsComplete`, `TestRightToLeftPDFTextIsInLogicalOrder`, `TestNumbersAreFormattedAsDisplayed`, `TestCellEscapesAreDecoded`,
+`TestMailWithLongLeadingFieldsIsDecoded` and `TestContentParametersAreApplied`. The reproduction scripts `damaged-pdf-counts-as-indexed`, `xlsx-cell-values-are-wrong`, `mail-text-missed` and `arabic-pdf-words-missed` pass.

@@ -66,6 +66,7 @@ func TestPDFWithoutDataLossIsComplete(t *testing.T) {
 	for name, body := range map[string]string{
 		"padding":                   intact + strings.Repeat("\x00", 512),
 		"wrong offsets and lengths": strings.ReplaceAll(intact, "/Length ", "/Length 1"),
+		"table numbered from 1":     strings.Replace(intact, "xref\n0 ", "xref\n1 ", 1),
 		"no checksum":               buildTwoPagePDF(encodePDFStream("/Filter/FlateDecode", compressed[:len(compressed)-4])),
 		"ASCII85":                   buildTwoPagePDF(encodePDFStream("/Filter [ /ASCII85Decode /FlateDecode ]", string(printable)+"~>")),
 		"CRLF without compression":  strings.ReplaceAll(buildTwoPagePDF(encodePDFStream("", secondPageOperators)), "\n", "\r\n"),

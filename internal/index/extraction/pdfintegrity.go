@@ -9,6 +9,7 @@ import (
 	"errors"
 	"hash/adler32"
 	"io"
+	"math"
 	"regexp"
 	"strconv"
 
@@ -90,7 +91,9 @@ func (v *pdfVerifier) recordObjectNumbers(syntax []byte) {
 		switch {
 		case isInTable && (string(token) == "n" || string(token) == "f"):
 			if operandCount >= len(operands) { // The header of a subsection precedes the entry.
-				entryNumber = operands[0]
+				if entryNumber = operands[0]; entryNumber == 1 && operands[3] == math.MaxUint16 {
+					entryNumber = 0 // Some scanners number the head of the free list, object 0, as 1.
+				}
 			}
 			if token[0] == 'n' && operands[2] > 0 { // Quartz lists unused objects with the offset 0.
 				v.listedObjects.Add(entryNumber)
