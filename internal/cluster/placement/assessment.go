@@ -105,8 +105,9 @@ func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 	assignments := make(map[topology.NodeID]*Assignment, len(p.members))
 	for _, m := range p.members {
 		assignment := &counts[m.index]
-		// A replica keeps a range until a successor has its journal too.
-		hasJournal := m.IsUp && len(m.HeldRanges) > 0
+		// A replica keeps a range until a successor has its journal too. One with a stalled disk releases nothing.
+		hasJournal := m.IsUp && len(m.HeldRanges) > 0 &&
+			(!m.Report.IsDiskStalled || slices.ContainsFunc(p.shards, func(set *replicaSet) bool { return set.hasOnlyJournal(m) }))
 		assignment.IsEmpty = *assignment == Assignment{} && !m.IsVoter && !hasJournal && !m.hasUncountedData()
 		assignments[m.Id] = assignment
 	}

@@ -46,7 +46,7 @@ func (p *planner) balanceSets(pl *pool, sets []*replicaSet) {
 }
 
 func (pl *pool) canTakeOptionalMove(m *member) bool {
-	return m.IsUp && !m.isFull && pl.targetCounts[m.index] < pl.maxMoveCount/2
+	return m.IsUp && m.acceptsData() && pl.targetCounts[m.index] < pl.maxMoveCount/2
 }
 
 // improveSpread starts a move that takes a member of set out of a shared failure domain.

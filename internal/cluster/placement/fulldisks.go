@@ -9,9 +9,9 @@ func listExcessFullMembers(members []*member, memberCount int) []*member {
 	return full[min(len(full), memberCount/2):]
 }
 
-// cannotComplete reports whether m may lack chunks of the group of set, and has no space to copy them.
+// cannotComplete reports whether m may lack chunks of the group of set, and its disk cannot take them.
 func (set *replicaSet) cannotComplete(m *member) bool {
-	return set.group != nil && m.IsUp && m.isFull && slices.Contains(m.Report.IncompleteGroups, set.id)
+	return set.group != nil && m.IsUp && (m.isFull && slices.Contains(m.Report.IncompleteGroups, set.id) || m.Report.IsDiskStalled && !set.hasCopy(m))
 }
 
 // isBlockedByFullMember reports whether set needs a node with free space instead of its member m.

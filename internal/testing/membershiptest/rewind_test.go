@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -215,5 +216,46 @@ func TestFencedNodeDoesNotCallAnUploadInvalid(t *testing.T) {
 		if _, err := uploadPart(holderIndex, first.Part); !errcode.Has(err, errcode.Unavailable) {
 			t.Errorf("the second part returned %v, expected unavailable", err)
 		}
+	})
+}
+
+// The image is that of a cut-off leader, whose last entry the next leader replaced. Its bundle is then reclaimed.
+func TestKnownIssueRetainedEntryWithoutABundleStopsItsShards(t *testing.T) {
+	knownissue.ExpectFailure(t, "has a wrong body, or error")
+	options := newSeparatedOptions(6)
+	options.Init.ConflictWindow = 10 * time.Second
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		leader := f.FindLeader()
+		lagging, abandoned := (leader+1)%3, (leader+2)%3
+		laggingImage, client := f.CopyDisk(lagging), f.Connect(3)
+		f.Partition([]int{leader}, []int{lagging, abandoned})
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		if _, err := client.Put(ctx, "unacknowledged", nil); err == nil {
+			t.Fatal("a leader without a quorum acknowledged a put")
+		}
+		leaderImage := f.CopyDisk(leader)
+		f.CutPower(3, 4, 5)
+		time.Sleep(5 * time.Second)
+		f.Heal()
+		f.restartNodes(3, 4, 5)
+		f.retryUntilSuccess(func() error {
+			_, err := client.Put(t.Context(), "dropped", nil)
+			return err
+		})
+		time.Sleep(45 * time.Second)
+		f.CutPower(0, 1, 2, 3, 4, 5)
+		f.ReplaceDisk(leader, leaderImage)
+		f.ReplaceDisk(lagging, laggingImage)
+		f.restartNodes(leader, lagging)
+		f.forceRecovery(lagging)
+		f.restartNodes(abandoned, 3, 4, 5)
+		time.Sleep(30 * time.Second)
+		if status := f.getStatus(); status.Healthy {
+			_, err := client.Stat(t.Context(), "a/0")
+			f.requireNoError(err)
+		}
+		f.requireObjects()
 	})
 }
