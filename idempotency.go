@@ -4,7 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // idSequence yields the transaction ids of an idempotency key. Every caller advances number only
@@ -14,8 +15,9 @@ type idSequence struct {
 	number    int
 }
 
-// getID is a stored format: callers of different releases must derive the same ids.
-func (s *idSequence) getID() string { return fmt.Sprintf("k%x.%d", s.keyDigest[:16], s.number) }
+func (s *idSequence) getID() string {
+	return keyspace.FormatIdempotencyID([16]byte(s.keyDigest[:]), s.number)
+}
 
 func (t *transaction) runIdempotently(ctx context.Context, key string) (Result, error) {
 	if key == "" {

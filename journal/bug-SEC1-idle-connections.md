@@ -9,7 +9,7 @@ credential get 25%, and a new one evicts the oldest. Refusing the new one would 
 
 A model-made test then broke it: with 55% held by clients, strangers reached 80% below their own share, and excluded peers too. Above 70% in all, their share is now 3%.
 
-One valid token could still take all 75%. A token now gets 8/9 of what other tokens leave of 70% (`TestOnePrincipalLeavesConnectionsForOthers`).
+One valid token could still take all 75%. A token now gets 8/9 of what other tokens leave of 70% (`TestOneTokenLeavesConnectionsForOthers`).
 
 **Cost.** Three `getrlimit` calls for each connection, and a mutex for each HTTP request. A flood of a quarter of the limit within one handshake can still evict that handshake.
 

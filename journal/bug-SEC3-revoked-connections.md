@@ -11,8 +11,12 @@
 passes through `serveUntilRevoked`, which fails further reads and large writes, interrupts blocked ones, and closes a framed connection after 0.5 s.
 That delay lets waiting calls report `unauthenticated`.
 
-Closing HTTP connections was rejected, because a proxy may carry several tokens on one. So was setting a read deadline outside a read: it ends net/http's
+Closing every HTTP connection was rejected, because a proxy may carry several tokens on one. So was setting a read deadline outside a read: it ends net/http's
 background read, and with it the context of every later request on that connection.
+
+A second model-made test found two more ways. Idle HTTP connections kept the token's share of connections from its replacement; they now close
+3 s after the revocation, unless another token has used them. `quire-s3` also wrote 12 MiB that it had read ahead; it now checks the token before each write,
+through its cache of one second (`TestRevocationEndsADownload` of that package).
 
 **Tests.** `TestRevocationClosesFramedConnections`, `TestRevocationEndsStalledRequestBodies` and `TestRevocationEndsADownload`.
 The reproduction script `revoked-token-blocks-replacement` passes.

@@ -16,7 +16,8 @@ same writes. So the record of a token's chosen id carries a hash of the id and t
 beside the outcome, and refuses a second record with it. That check is in the log, so it also holds while the first send is still in flight,
 which a lookup at the gateway would miss. Answering "committed" was rejected: two services may mean two writes, and one token could then
 suppress another's. The refusal reveals one fact about another token's id, and only to a caller that may write the same keys and knows the exact
-request. Root and `separate` tokens neither store nor check the hash.
+request. Root and `separate` tokens neither store nor check the hash. A model-made test passed the check with an idempotency key, whose ids differ by
+attempt. Their hash now omits the attempt number and the bodies, and keeps the written keys.
 
 After the restore of a backup that has decisions and no page of owners, one former token stands for all unknown owners, and every new writing token needs
 `--replaces` or `--separate`. What cannot be refused: a mistyped `--replaces` after such a restore, and the resend of a commit of 0.3.0 under another prefix

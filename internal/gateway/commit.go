@@ -115,7 +115,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if attempt.id == "" {
 		attempt.id = keyspace.FormatGeneratedID(record.Snapshot, rand.Uint32(), rand.Uint64())
 	}
-	identifyRecord(ctx, record, attempt.id, len(request.Writes) > 0)
+	identifyRecord(ctx, record, attempt.id, writes)
 
 	if record.Snapshot < g.config.View.GetState().Watermarks.ConflictFloor {
 		// The floor never falls, so the certifier cannot commit this record, whatever its keys.

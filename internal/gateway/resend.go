@@ -21,13 +21,23 @@ const transientLookupTimeout = 200 * time.Millisecond
 
 // identifyRecord sets the id of record, whose WritesDigest must be set. A token that is not declared separate may
 // have taken over another token's unanswered requests, so its chosen ids also get a request hash.
-func identifyRecord(ctx context.Context, record *certifier.Record, id string, hasWrites bool) {
+func identifyRecord(ctx context.Context, record *certifier.Record, id string, writes []write) {
 	principal, _ := auth.GetPrincipal(ctx)
 	record.ID = certifier.NewTransactionID(principal.Name, id)
 	// Requests without writes have one digest, whatever the prefixes of their tokens.
-	if hasWrites && record.ID.Snapshot == 0 && principal.AccessKeyID != "" && !principal.IsSeparate {
-		record.RequestHash = certifier.NewRequestHash(id, record.WritesDigest)
+	if len(writes) == 0 || record.ID.Snapshot != 0 || principal.AccessKeyID == "" || principal.IsSeparate {
+		return
 	}
+	digest := record.WritesDigest
+	if sharedPart, isIdempotencyID := keyspace.TrimAttemptNumber(id); isIdempotencyID {
+		// A second run of the function may have another attempt number, and derive other bodies from its reads.
+		keyHash := sha256.New()
+		for index := range writes {
+			keyHash.Write(codec.AppendBytes(nil, writes[index].key))
+		}
+		id, digest = sharedPart, [8]byte(keyHash.Sum(nil))
+	}
+	record.RequestHash = certifier.NewRequestHash(id, digest)
 }
 
 // replaceRefusal gives attempt the decision of id, which an earlier send may have obtained. Without one it returns refusal.

@@ -152,11 +152,9 @@ func (n *Node) serveClient(writer http.ResponseWriter, request *http.Request, ha
 		return err
 	}
 	connection := latewrite.GetConnection(request.Context())
-	if !principal.IsRoot() {
-		if err := n.anonymous.Listener.AssignConnection(connection, principal.Name); err != nil {
-			writer.Header().Set("Connection", "close")
-			return err
-		}
+	if err := n.anonymous.Listener.AssignConnection(principal.Validity, connection, principal.AccessKeyID, revokedConnectionTimeout); err != nil {
+		writer.Header().Set("Connection", "close")
+		return err
 	}
 	n.anonymous.RemoveConnection(connection)
 	serveUntilRevoked(principal.Validity, writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)), handler)

@@ -14,6 +14,8 @@ import (
 const (
 	// revocationGracePeriod lets the calls of a revoked token send their errors before their transfers are broken.
 	revocationGracePeriod = 500 * time.Millisecond
+	// revokedConnectionTimeout also lets interrupted transfers report their error, and a commit in progress its outcome.
+	revokedConnectionTimeout = 3 * time.Second
 	// maxRevokedResponseBytes fits an error, or the outcome of a commit that was in progress.
 	maxRevokedResponseBytes = 16 << 10
 )

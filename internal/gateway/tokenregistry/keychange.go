@@ -56,9 +56,10 @@ func (l Leader) adoptKey(ctx context.Context, request *topologypb.AccessToken) (
 	return &tokenregistrypb.TokenList{}, err
 }
 
-// adoptOldTokens attributes the tokens of earlier releases to this node's key. Its next run repeats a failed call.
+// adoptOldTokens attributes the tokens of earlier releases to this node's key, once that has verified the secret of one.
+// Its next run repeats a failed call.
 func (r *Registry) adoptOldTokens(ctx context.Context) {
-	if slices.ContainsFunc(r.table.Load().tokens, lacksFingerprint) {
+	if r.hasVerifiedOldToken.Load() && slices.ContainsFunc(r.table.Load().tokens, lacksFingerprint) {
 		_, _ = sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
 			return adoptKeyMethod.Call(ctx, peer, &topologypb.AccessToken{KeyFingerprint: r.signingKey.GetFingerprint()})
 		})

@@ -64,7 +64,8 @@ type Registry struct {
 	table           atomic.Pointer[table]
 	refreshRequests chan struct{}
 	// isRefreshing spares callers the mutex while a refresh is requested or running.
-	isRefreshing atomic.Bool
+	isRefreshing        atomic.Bool
+	hasVerifiedOldToken atomic.Bool
 
 	mutex       sync.Mutex
 	nextRefresh *refresh
@@ -91,6 +92,9 @@ func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Princi
 	found, err := r.findEntry(ctx, accessKeyID)
 	if err != nil {
 		return auth.Principal{}, err
+	}
+	if lacksFingerprint(found.token) {
+		r.hasVerifiedOldToken.Store(true)
 	}
 	return auth.Principal{
 		Name: auth.GetPrincipalName(accessKeyID), AccessKeyID: accessKeyID, Validity: found.validity,

@@ -25,7 +25,7 @@ type Listener struct {
 	net.Listener
 	GetOpenFileLimit func() int64
 	openCount        atomic.Int64
-	shares           principalShares
+	shares           tokenShares
 }
 
 // Accept implements net.Listener.
@@ -36,12 +36,11 @@ func (l *Listener) Accept() (net.Conn, error) {
 		if !isTCP {
 			return socket, err
 		}
-		address := tcpSocket.RemoteAddr()
-		l.shares.addConnection(address)
 		counted := &countedSocket{TCPConn: tcpSocket, releaseSlot: sync.OnceFunc(func() {
-			l.shares.removeConnection(address)
+			l.shares.removeConnection(tcpSocket.RemoteAddr())
 			l.openCount.Add(-1)
 		})}
+		l.shares.addConnection(counted)
 		if l.openCount.Add(1) <= l.GetOpenFileLimit()*maxOpenPercent/100 {
 			return counted, nil
 		}

@@ -1,13 +1,16 @@
 package connectionlimit
 
 import (
+	"context"
+	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
-func TestOnePrincipalLeavesConnectionsForOthers(t *testing.T) {
+func TestOneTokenLeavesConnectionsForOthers(t *testing.T) {
 	socket, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -28,24 +31,31 @@ func TestOnePrincipalLeavesConnectionsForOthers(t *testing.T) {
 	}
 	const shareCount = 63
 	var last net.Conn
+	validity, revoke := context.WithCancel(t.Context())
+	defer revoke()
 	for index := range shareCount {
 		last = acceptConnection()
-		if err := listener.AssignConnection(last, "first"); err != nil {
+		if err := listener.AssignConnection(validity, last, "first", 0); err != nil {
 			t.Fatalf("connection %d: %v", index, err)
 		}
 	}
 	excess := acceptConnection()
-	if err := listener.AssignConnection(excess, "first"); !errcode.Has(err, errcode.Overloaded) {
+	if err := listener.AssignConnection(validity, excess, "first", 0); !errcode.Has(err, errcode.Overloaded) {
 		t.Fatalf("a connection beyond the share got %v, expected overloaded", err)
 	}
-	if err := listener.AssignConnection(last, "first"); err != nil {
+	if err := listener.AssignConnection(validity, last, "first", 0); err != nil {
 		t.Errorf("a second request of an assigned connection: %v", err)
 	}
 	_ = last.Close()
-	if err := listener.AssignConnection(excess, "first"); err != nil {
+	if err := listener.AssignConnection(validity, excess, "first", 0); err != nil {
 		t.Errorf("the successor of a closed connection: %v", err)
 	}
-	if err := listener.AssignConnection(acceptConnection(), "second"); err != nil {
-		t.Errorf("a connection of another principal: %v", err)
+	if err := listener.AssignConnection(t.Context(), acceptConnection(), "second", 0); err != nil {
+		t.Errorf("a connection of another token: %v", err)
+	}
+	revoke()
+	_ = excess.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := excess.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("a read after the revocation returned %v, expected a closed connection", err)
 	}
 }

@@ -112,3 +112,23 @@ func TestBackupWithoutIDOwnersMakesNewTokensNameTheirPredecessor(t *testing.T) {
 		connectWithTokenOptions(t, destination, quire.TokenOptions{Prefix: "other/", ReadOnly: true})
 	})
 }
+
+func TestIdempotencyKeyOfAnotherTokenIsRefusedAtEveryAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		first, _ := connectWithToken(t, cluster, "")
+		second, _ := connectWithToken(t, cluster, "")
+		putWithKey := func(client *quire.Client, key, body string) error {
+			_, err := client.Transact(t.Context(), func(tx *quire.Tx) error {
+				tx.Put(key, []byte(body))
+				return nil
+			}, quire.WithIdempotencyKey("invoice-1"))
+			return err
+		}
+		requireNoError(t, putWithKey(first, "acme/counter", "1"))
+		for range 2 {
+			requireError(t, putWithKey(second, "acme/counter", "2"), quire.ErrPermissionDenied)
+		}
+		requireNoError(t, putWithKey(second, "acme/other", "1"))
+	})
+}

@@ -35,6 +35,24 @@ func TestWrongAndRevokedCredentialsAreRefused(t *testing.T) {
 		t.Fatalf("a gateway without the root credential started with error %v", err)
 	}
 
+	f.revokeToken()
+}
+
+func TestRevocationEndsADownload(t *testing.T) {
+	f := startFixture(t)
+	// The gateway reads all of this body ahead.
+	f.putObject("key", createRandomBody(12<<20))
+	output, err := f.client.GetObject(f.ctx, newGetInput("key"))
+	f.requireNoError(err)
+	defer output.Body.Close()
+	f.revokeToken()
+	if byteCount, err := io.Copy(io.Discard, output.Body); err == nil {
+		t.Fatalf("the download delivered all %d bytes after the revocation", byteCount)
+	}
+}
+
+// revokeToken returns once the gateway refuses the fixture's token.
+func (f *fixture) revokeToken() {
 	f.requireNoError(f.native.RevokeToken(f.ctx, f.token.AccessKeyID))
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
 		_, err := f.client.ListBuckets(f.ctx, &s3.ListBucketsInput{})
@@ -42,7 +60,7 @@ func TestWrongAndRevokedCredentialsAreRefused(t *testing.T) {
 			break
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("a revoked token gives error %v", err)
+			f.Fatalf("a revoked token gives error %v", err)
 		}
 	}
 }

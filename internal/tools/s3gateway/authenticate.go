@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"net/mail"
 	"strconv"
@@ -84,7 +85,7 @@ func (r *request) authenticateCaller(encodedPath string) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := r.server.anonymous.Listener.AssignConnection(r.wire.connection, r.resources.caller.token.AccessKeyID); err != nil {
+	if err := r.server.anonymous.Listener.AssignConnection(context.Background(), r.wire.connection, r.resources.caller.token.AccessKeyID, 0); err != nil {
 		return newError(http.StatusServiceUnavailable, "SlowDown", "%v", err)
 	}
 	r.server.anonymous.RemoveConnection(r.wire.connection)

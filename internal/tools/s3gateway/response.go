@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 )
 
@@ -28,6 +29,9 @@ func (r *request) sendStream(source io.ReadCloser, size int64) {
 
 // Read implements io.Reader.
 func (s *responseStream) Read(buffer []byte) (int, error) {
+	if err := s.checkToken(); err != nil {
+		return 0, err
+	}
 	count, err := s.source.Read(buffer)
 	_ = s.connection.SetWriteDeadline(time.Now().Add(idleTimeout))
 	return count, err
@@ -35,7 +39,33 @@ func (s *responseStream) Read(buffer []byte) (int, error) {
 
 // WriteTo implements io.WriterTo, so that a source that implements it too is not copied.
 func (s *responseStream) WriteTo(writer io.Writer) (int64, error) {
-	return io.Copy(slowlink.Writer{Destination: writer, SetDeadline: s.connection.SetWriteDeadline, Timeout: idleTimeout}, s.source)
+	return io.Copy(slowlink.Writer{Destination: checkedWriter{writer, s}, SetDeadline: s.connection.SetWriteDeadline, Timeout: idleTimeout}, s.source)
+}
+
+// checkToken fails once the caller's token is revoked, if source is a body, which may have been read far ahead.
+func (s *responseStream) checkToken() error {
+	if _, isObjectBody := s.source.(*quire.BodyReader); !isObjectBody {
+		return nil
+	}
+	callers := s.resources.server.callers
+	current, err := callers.acquireCaller(context.Background(), s.resources.caller.token.AccessKeyID)
+	if err == nil {
+		callers.releaseCaller(current)
+	}
+	return err
+}
+
+// checkedWriter calls checkToken before each write.
+type checkedWriter struct {
+	destination io.Writer
+	stream      *responseStream
+}
+
+func (w checkedWriter) Write(data []byte) (int, error) {
+	if err := w.stream.checkToken(); err != nil {
+		return 0, err
+	}
+	return w.destination.Write(data)
 }
 
 // Close implements io.Closer.

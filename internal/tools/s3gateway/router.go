@@ -76,6 +76,10 @@ func (r *request) runOperation() error {
 	uri.SetPath(path)
 	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err := r.authenticateCaller(encodedPath); err != nil {
+		// A revoked token could otherwise keep its share of the connections.
+		if r.server.anonymous.Listener.IsAssigned(r.wire.connection) {
+			r.exchange.Response().Header.SetConnectionClose()
+		}
 		return err
 	}
 	routes := serviceRoutes
