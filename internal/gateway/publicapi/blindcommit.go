@@ -31,19 +31,18 @@ func (s *Server) serveCommit(ctx context.Context, request *quirev1.CommitRequest
 	return recordLoad((*Backend).commitRequest)(backend, ctx, request)
 }
 
-// listBlindKeys returns the first keys that writes replace without reading them. It returns nil if one of writes
+// listBlindKeys returns the first keys that writes replace or remove. It returns nil if one of writes
 // is recursive, since the gateway must then choose the snapshot under its prefix lock.
 func listBlindKeys(writes []*quirev1.Write) (keys []string) {
 	for _, write := range writes {
-		key, transfer := cmp.Or(write.GetPut().GetKey(), write.GetDelete().GetKey()), cmp.Or(write.GetMove(), write.GetCopy())
+		transfer := cmp.Or(write.GetMove(), write.GetCopy())
 		if write.GetDelete().GetRecursive() || transfer.GetRecursive() {
 			return nil
 		}
-		if transfer.GetOverwrite() {
-			key = transfer.To
-		}
-		if key != "" && len(keys) < maxGuardedKeyCount {
-			keys = append(keys, key)
+		for _, key := range []string{write.GetPut().GetKey(), write.GetDelete().GetKey(), transfer.GetTo(), write.GetMove().GetFrom()} {
+			if key != "" && len(keys) < maxGuardedKeyCount {
+				keys = append(keys, key)
+			}
 		}
 	}
 	return keys

@@ -39,6 +39,7 @@ type objectWrite struct {
 	guard    *latewrite.Guard
 	// hasTriedKnownVersion is set once an attempt has used the known version of guard as its snapshot.
 	hasTriedKnownVersion bool
+	hasLostConflict      bool
 }
 
 // getKnownVersion returns 0 on a node that is starting.
@@ -185,9 +186,18 @@ func (w *objectWrite) isSingleKey() bool {
 
 func (w *objectWrite) getKeys() []string { return append([]string{w.key}, w.otherKeys...) }
 
+// isBlindRetry reports that a write of several keys has lost a conflict without having stalled. Such writes form
+// no groups, so those that share a key would otherwise wait for each other until all have stalled.
+func (w *objectWrite) isBlindRetry() bool {
+	return w.hasLostConflict && !w.hasTriedKnownVersion && !w.isSingleKey()
+}
+
 // buildDependencies returns a range of each key, which also conflicts with a recursive delete. Only a
 // conditional write has read the key, whose body is then taken for a manifest and stored inline.
 func (w *objectWrite) buildDependencies() []*quirev1.ReadDependency {
+	if w.isBlindRetry() {
+		return nil
+	}
 	var reads []*quirev1.ReadDependency
 	for _, key := range w.getKeys() {
 		keyRange := &quirev1.KeyRange{Start: []byte(key), End: []byte(keyspace.GetSuccessor(key))}
@@ -259,29 +269,30 @@ func (o *objectServer) runAttempts(ctx context.Context, header http.Header, writ
 		return err == nil
 	}
 	for deadline := time.Now().Add(retryTimeout); ; {
-		snapshot, err := o.checkConditions(ctx, write)
+		freshSnapshot, err := o.checkConditions(ctx, write)
 		if err != nil {
 			return nil, err
 		}
-		if snapshot, err = o.chooseSnapshot(ctx, write, snapshot); err != nil {
+		snapshot, err := o.chooseSnapshot(ctx, write, freshSnapshot)
+		if err != nil {
 			return nil, err
 		}
 		response, err := o.sendAttempt(ctx, header, write, &quirev1.CommitRequest{Snapshot: snapshot, TurnTicket: turnTicket, WriteGroup: write.guard.StartGroup(snapshot)})
 		outcome := response.GetOutcome()
 		turnTicket = 0
 		switch {
+		case snapshot < freshSnapshot && (errcode.Has(err, errcode.NotFound) || errcode.Has(err, errcode.AlreadyExists)):
+			// The operand of a move or copy may have changed since the known version.
 		case err != nil || outcome.Committed || write.isRPC && (outcome.Reason == string(errcode.UploadExpired) || time.Now().After(deadline)):
 			return response, err
 		case outcome.Reason == string(errcode.UploadExpired):
 			return nil, errcode.New(errcode.UploadExpired, "the lease of the body expired before the commit; send it again")
 		case time.Now().After(deadline):
 			return nil, errcode.New(errcode.Aborted, "every attempt within %v was aborted, the last with the reason %s", retryTimeout, outcome.Reason)
-		case response.Contention != nil && write.isSingleKey():
+		case response.Contention != nil && (write.isSingleKey() || write.hasLostConflict):
 			waitForTurn(response.Contention.Name)
-		case response.Contention != nil:
-			// Such transactions form no groups, so their queue for a hot key may be long.
-			write.guard.RunExemptWait(func() bool { return waitForTurn(response.Contention.Name) })
 		}
+		write.hasLostConflict = true
 	}
 }
 

@@ -41,13 +41,6 @@ func (g *Guard) endStep() {
 	}
 }
 
-// RunExemptWait calls wait, whose duration is no stall if it returns true.
-func (g *Guard) RunExemptWait(wait func() bool) {
-	if g.endStep(); wait() {
-		g.stepStartTime = time.Now()
-	}
-}
-
 // GetKnownVersion returns the version through which the request may replace every write of its keys.
 func (g *Guard) GetKnownVersion() uint64 { return g.knownVersion }
 

@@ -1,0 +1,69 @@
+package publicapi_test
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+// commitAfterStall cuts node 0 off while it has a JSON commit, calls duringStall, and returns the commit's status.
+func (f *fixture) commitAfterStall(body string, duringStall func()) (status int) {
+	f.root = f.cluster.Connect(1, 2)
+	f.cluster.WaitUntilHealthy(time.Minute)
+	f.cluster.Partition([]int{0}, []int{1, 2})
+	var request sync.WaitGroup
+	request.Go(func() { status = f.sendRequest(f.newWriteRequest(http.MethodPost, body)).status })
+	time.Sleep(1100 * time.Millisecond)
+	duringStall()
+	f.cluster.Heal()
+	request.Wait()
+	return status
+}
+
+func TestStalledMoveLeavesANewerSource(t *testing.T) {
+	for _, canOverwrite := range []bool{false, true} {
+		runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+			body := fmt.Sprintf(`{"writes": [{"move": {"from": "acme/a", "to": "acme/b", "overwrite": %v}}]}`, canOverwrite)
+			f.commitAfterStall(body, func() { f.putText("acme/a", "new") })
+			f.expectStored("acme/a", "new")
+		})
+	}
+}
+
+func TestStalledCopyIsNotRefusedAtAStaleSnapshot(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		const body = `{"writes": [{"copy": {"from": "acme/source", "to": "acme/b", "overwrite": true}}]}`
+		if status := f.commitAfterStall(body, func() { f.putText("acme/source", "new") }); status != http.StatusOK && status != http.StatusServiceUnavailable {
+			f.Errorf("the status is %d, expected 200 or 503", status)
+		}
+	})
+}
+
+func TestBlindCommitsWithOneSharedKeyFormNoQueue(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		var writers sync.WaitGroup
+		const writerCount = 400
+		for index := range writerCount {
+			body := fmt.Sprintf(`{"writes": [{"put": {"key": "acme/%d"}}, {"put": {"key": "acme/manifest"}}]}`, index)
+			writers.Go(func() { f.sendRequest(f.newWriteRequest(http.MethodPost, body)) })
+		}
+		// Each caller times out, and writes its key again.
+		time.Sleep(1500 * time.Millisecond)
+		newer := f.root.Begin()
+		for index := range writerCount {
+			newer.Put(fmt.Sprint("acme/", index), []byte("new"))
+		}
+		_, err := newer.Commit(f.Context())
+		f.requireNoError(err)
+		writers.Wait()
+		for index := 0; index < writerCount && !f.Failed(); index++ {
+			f.expectStored(fmt.Sprint("acme/", index), "new")
+		}
+	})
+}
