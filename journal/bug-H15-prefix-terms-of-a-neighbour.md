@@ -7,4 +7,4 @@ No answer is wrong, and a longer prefix avoids it. A fix needs dictionaries for 
 
 `TestKnownIssueTermsOutsideTheScopeTimeOutAPrefix` shows it with a deadline that counts work.
 
-Partitions that stayed `comparing` while members were down ([fleet.md](fleet.md)) were not tested again. A partition keeps that state while a body is unreadable, but now answers for all scopes without that body.
+Partitions that stayed `comparing` while members were down ([fleet.md](fleet.md)) did not show in `TestComparisonEndsWhileAMemberIsDown`, with one of three members down. A partition keeps that state while a body is unreadable, but now answers for all scopes without that body.

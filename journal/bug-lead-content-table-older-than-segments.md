@@ -11,3 +11,5 @@ rounds. Loading it failed with "does not match the bindings and segments", which
 
 Another lead, `snapshot_too_old` on later pages during a PDF import, did not show in 165 pages over 50 s with six splits, after the fix in
 [bug-H12-one-body-stops-a-partition.md](bug-H12-one-body-stops-a-partition.md).
+A unit test found one way to it: after a drop, a restore exceeded its limits with bodies that the builder was about to index anyway. That is now `index_unavailable`,
+and the same token works later. `TestLaterPageWaitsForDocumentsThatAreIndexedAgain` failed before.

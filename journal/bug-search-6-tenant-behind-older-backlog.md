@@ -1,16 +1,16 @@
 # A tenant with pending documents did not advance behind an older backlog
 
-**Found by** a model-made test of the search fixes. **Partly fixed.** A search at a version whose bodies in the scope were all indexed got `index_unavailable`.
+**Found by** a model-made test of the search fixes. A search at a version whose bodies in the scope were all indexed got `index_unavailable`.
 
 **Cause.** Only the newest and the settled checkpoint were published again, and both bound the tenant's later documents.
 
 **Fix.** Each queue retains a checkpoint, publishes it when its own documents of that checkpoint are done, and then retains the newest one.
-The catalog keeps that generation for a minute, within its memory bound. A checkpoint for every tenant was rejected, since each may grow to a full copy of the bindings.
+The catalog keeps that generation until the queue's next one, within its memory bound. A new queue holds the generation before its first document.
+A lease of a minute came first, and ended before long backlogs did. A checkpoint for every tenant was rejected, since each may grow to a full copy of the bindings.
 
-**Cost.** A partition retains up to four more sets of bindings during backlogs.
+**Cost.** A partition retains four more sets of bindings during backlogs, or as many as fit in 1/32 of the memory.
 
-**Open.** The refusal remains when four older checkpoints are awaited, for a version between two of the tenant's checkpoints, and once the minute has passed.
-It ends with the tenant's own backlog. A narrower scope is answered meanwhile.
+A partition that has reached that number gives further tenants a checkpoint only when one is free. Until then, a scope that always has a pending document does not advance.
 
-**Tests.** `TestTenantAdvancesBehindAnOlderBacklog` failed before. `TestKnownIssueTenantCheckpointExpiresBehindAnOlderBacklog` is an expected failure.
+**Tests.** `TestTenantAdvancesBehindAnOlderBacklog`, `TestTenantCheckpointLastsAsLongAsItsBacklog` and `TestVersionBeforeTheFirstPendingBodyOfATenantStaysSearchable` failed before.
 The reproduction script `search-6-backlog-delays-other-tenant` passes.

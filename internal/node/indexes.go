@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 const indexDirectory = "index"
@@ -22,6 +23,7 @@ func (n *Node) startIndexes(
 	catalog := generation.NewCatalog()
 	n.deferClose(catalog.Close)
 	query.Serve(env, catalog)
+	env.FS = disk.DisposableFS{Guard: n.disk}
 	host, err := builder.Open(builder.Config{
 		Environment: env, Directory: n.getPath(indexDirectory), Catalog: catalog, Shards: shards, Blobs: blobs, Sequencer: leader, Extractor: extractor,
 	})

@@ -1,12 +1,12 @@
 package builder
 
 import (
-	"cmp"
 	"context"
 	"hash/crc32"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -46,6 +46,8 @@ type deferredDocuments struct {
 	queues map[string]*tenantQueue
 	// queuedBytes is the sum of the byteCount of queues.
 	queuedBytes int
+	// lastBatchTime is when a batch of a queue last ended.
+	lastBatchTime time.Time
 }
 
 func newDeferredDocuments() deferredDocuments {
@@ -92,8 +94,14 @@ func (l *lineage) deferJobLocked(job tokenizerJob) bool {
 		return false
 	}
 	tenant := strings.Clone(l.deferred.selectQueueName(job.tenant))
-	queue := cmp.Or(l.deferred.queues[tenant], &tenantQueue{})
-	l.deferred.queues[tenant] = queue
+	queue := l.deferred.queues[tenant]
+	if queue == nil {
+		queue = &tenantQueue{}
+		l.deferred.queues[tenant] = queue
+		if l.newestPartial != nil {
+			l.holdGeneration(queue, l.newestPartial)
+		}
+	}
 	l.deferred.queuedBytes += job.getQueueBytes()
 	// The descriptor is part of a whole page of the journal, which the job must not keep in memory.
 	job.tenant, job.descriptor = tenant, append([]byte(nil), job.descriptor...)
@@ -134,6 +142,7 @@ func (l *lineage) drainDeferredQueue(ctx context.Context, tenant string, queue *
 		remaining := l.tokenizeBatch(ctx, batch, maxBatchDuration)
 		l.mutex.Lock()
 		l.deferred.queuedBytes += queue.restoreJobs(remaining)
+		l.recordDeferredBatchLocked()
 		l.finishDeferredJobsLocked(queue, batch[:len(batch)-len(remaining)])
 		l.mutex.Unlock()
 	}
@@ -149,6 +158,7 @@ func (l *lineage) popDeferredBatch(tenant string, queue *tenantQueue) []tokenize
 	if len(batch) == 0 {
 		if queue.workerCount--; queue.workerCount == 0 {
 			delete(l.deferred.queues, tenant)
+			l.holdGeneration(queue, nil)
 		}
 	}
 	return batch

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -19,6 +20,9 @@ const (
 	handoverPollInterval = 20 * time.Millisecond
 	// retireDelay is how long a predecessor still answers coordinators that have an older map.
 	retireDelay = 3 * time.Second
+	// A node's first documents take seconds, to start the extractor. If a predecessor has indexed one within warmupTimeout,
+	// it keeps answering until its successor keeps up with them too, for at most warmupTimeout.
+	warmupTimeout = 15 * time.Second
 )
 
 var handoverMethod = transport.NewMethod[builderpb.PollGenerationRequest, builderpb.PollGenerationResponse]("index.PrepareHandover", transport.LaneRead)
@@ -60,13 +64,37 @@ func (h *Host) handleHandover(ctx context.Context, request *builderpb.PollGenera
 	for {
 		current := h.findPartition(request.PartitionId).getCurrent()
 		if current == nil || current.getHandoverState() == handoverReady {
-			return &builderpb.PollGenerationResponse{Generation: current.describeStoredGeneration()}, nil
+			return &builderpb.PollGenerationResponse{Generation: current.describeStoredGeneration(), IsExtracting: current.isExtracting()}, nil
 		}
 		current.advanceHandover(handoverRequested)
 		if current.diskSignal.Send(); !lifetime.Sleep(ctx, handoverPollInterval) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// isExtracting returns false if l is nil.
+func (l *lineage) isExtracting() bool {
+	if l == nil {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.deferred.queues) > 0 || time.Since(l.deferred.lastBatchTime) < warmupTimeout
+}
+
+// recordDeferredBatchLocked ends the partition's warm-up if the text is recent, or lacks only failed documents.
+func (l *lineage) recordDeferredBatchLocked() {
+	l.deferred.lastBatchTime = time.Now()
+	if l.deferred.documents.GetCardinality() == l.deferred.failed.GetCardinality() ||
+		l.host.timeline.getLag(l.published[generation.KindText].through, l.deferred.lastBatchTime) <= maxCurrentLag {
+		l.partition.warmupDeadline.Store(nil)
+	}
+}
+
+func (p *partition) isWarmingUp() bool {
+	deadline := p.warmupDeadline.Load()
+	return deadline != nil && time.Now().Before(*deadline)
 }
 
 // requestHandovers returns the final generations of the predecessors that supply one.
@@ -78,7 +106,9 @@ func (p *partition) requestHandovers(ctx context.Context, predecessors []*topolo
 		request := &builderpb.PollGenerationRequest{PartitionId: predecessor.Id}
 		response, err := handoverMethod.Call(ctx, p.host.config.Peers.GetPeer(predecessor.Builder), request)
 		if source := decodeSource(predecessor.Builder, response); source.Manifest != nil && source.Location.DropID == p.dropID {
-			sources = append(sources, source)
+			if sources = append(sources, source); response.IsExtracting {
+				p.warmupDeadline.Store(new(time.Now().Add(warmupTimeout)))
+			}
 		} else {
 			p.logger.Debug("a predecessor handed over no generation", "predecessor", predecessor.Id, "error", err)
 		}

@@ -4,11 +4,17 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -77,4 +83,40 @@ func (f *fixture) moveAndSearch(noteCount int64) {
 			}
 		}
 	}
+}
+
+// coldStartFS delays the first text of over 1 MiB on each node, as the first PDF file waits for the compilation of PDFium.
+type coldStartFS struct {
+	vfs.FS
+	getReadyTime func() time.Time
+}
+
+func (fs coldStartFS) MkdirAll(path string, mode os.FileMode) error {
+	if strings.HasPrefix(path, indexPath) && strings.Contains(path, "spill") {
+		time.Sleep(time.Until(fs.getReadyTime()))
+	}
+	return fs.FS.MkdirAll(path, mode)
+}
+
+func TestDrainKeepsThePredecessorUntilTheSuccessorIndexesDocuments(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options := testcluster.Options{NodeCount: 4, LogLevel: slog.LevelWarn, ConfigureNode: func(_ int, config *node.Config) {
+			config.FS = coldStartFS{config.FS, sync.OnceValue(func() time.Time { return time.Now().Add(longTextDuration) })}
+		}}
+		f := &fixture{Cluster: testcluster.Start(t, options), t: t, random: rand.New(rand.NewPCG(1, 1))}
+		f.client = f.Connect()
+		f.expectBudgetCount("acme/", f.commit(func(tx *quire.Tx) { tx.Put("acme/report", longText) }), 1)
+		drained := f.getStatus()[0].Builder
+		f.requireNoError(f.client.DrainNode(t.Context(), drained))
+		for index := range 20 {
+			version := f.commit(func(tx *quire.Tx) { tx.Put("acme/report", fmt.Appendf(nil, "%s%d", longText, index)) })
+			_, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope("acme/"), quire.WithMinVersion(version), quire.WithMaxWait(2*time.Second))
+			f.requireNoError(err)
+			time.Sleep(time.Second)
+		}
+		if f.getStatus()[0].Builder == drained {
+			t.Errorf("the drained node %d still builds the partition", drained)
+		}
+	})
 }

@@ -9,11 +9,14 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
@@ -190,5 +193,32 @@ func TestSlowTenantLeavesTheSharedQueue(t *testing.T) {
 		version := f.commit(func(tx *quire.Tx) { tx.Put("acorn/note", []byte("budget")) })
 		_, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope("acorn/"), quire.WithMinVersion(version), quire.WithMaxWait(2*longTextDuration))
 		f.requireNoError(err)
+	})
+}
+
+func TestFailedSyncOfAnIndexFileStopsNoNode(t *testing.T) {
+	var isFailing atomic.Bool
+	options := testcluster.Options{ConfigureNode: func(index int, config *node.Config) {
+		disablePlacement(index, config)
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+			if isSync && strings.HasPrefix(operation.Path, indexPath) && isFailing.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}}
+	runClusterTest(t, options, func(f *fixture) {
+		isFailing.Store(true)
+		version := f.populate()
+		time.Sleep(journalRetention)
+		f.checkIndexes()
+		if persisted := f.getStatus()[0].PersistedVersion; persisted >= version {
+			f.t.Errorf("version %d counts as persisted without a sync", persisted)
+		}
+		isFailing.Store(false)
+		f.waitForStandbys(version)
+		f.Restart(0)
+		f.expectRecovery(0, "journal", 0)
 	})
 }

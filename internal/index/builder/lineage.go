@@ -79,6 +79,8 @@ type lineage struct {
 	// isServing is false while the lineage is a replacement.
 	isServing bool
 	published [2]publication
+	// newestPartial is the published generation of the newest checkpoint, or nil if that is complete.
+	newestPartial *generation.Generation
 	// settledThrough is the newest version whose published text lacks only deferred documents.
 	settledThrough uint64
 	recovery       string
@@ -134,6 +136,9 @@ func (l *lineage) close(shouldPersist bool) {
 		owned.Release()
 	}
 	l.segments = nil
+	for _, queue := range l.deferred.queues {
+		l.holdGeneration(queue, nil)
+	}
 }
 
 // startServing publishes the lineage's generations from now on.
@@ -187,7 +192,7 @@ func (l *lineage) hasTextThrough(version uint64) bool {
 // finishRoundLocked makes set, which has changeCount more changes, the newest state.
 func (l *lineage) finishRoundLocked(set *bindings.Set, sourceNodes map[uint64]uint64, changeCount int) {
 	l.tracker.FinishRound(set, sourceNodes)
-	l.deferred.assignCheckpoint(l.tracker.GetNewestCheckpoint())
+	l.assignCheckpointLocked(l.tracker.GetNewestCheckpoint())
 	l.changeCount += uint64(changeCount)
 	l.publishPathLocked()
 	l.publishTextLocked(false)

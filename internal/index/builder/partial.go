@@ -27,7 +27,7 @@ func (l *lineage) publishPartialTextLocked() {
 	if isSettled && settled.Round < newest.Round {
 		l.publishPartialCheckpointLocked(settled, pending)
 	}
-	l.publishPartialCheckpointLocked(newest, pending)
+	l.newestPartial = l.publishPartialCheckpointLocked(newest, pending)
 }
 
 // publishPartialCheckpointLocked returns nil if pending is nil or a complete generation has reached checkpoint.

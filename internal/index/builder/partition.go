@@ -27,6 +27,8 @@ type partition struct {
 	summary        atomic.Pointer[partitionSummary]
 	tokenizedCount atomic.Uint64
 	standbyVersion atomic.Uint64
+	// warmupDeadline is nil unless the partition waits for its first documents.
+	warmupDeadline atomic.Pointer[time.Time]
 	growth         growthMeter
 	// publishedCounts numbers the generations of each kind.
 	publishedCounts [2]atomic.Uint64

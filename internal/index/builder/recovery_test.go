@@ -315,3 +315,18 @@ func TestExhaustedDocumentIDsStartRebuild(t *testing.T) {
 		f.expectRecovery(0, "rebuild", 31)
 	})
 }
+
+func TestComparisonEndsWhileAMemberIsDown(t *testing.T) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: disablePlacement}, func(f *fixture) {
+		f.waitForStandbys(f.populate())
+		f.client = f.Connect(0, 1)
+		f.Partition([]int{0, 1}, []int{2})
+		time.Sleep(10 * time.Second)
+		f.setPartitions(newPartition(100, "", keyspace.MaxBound, 1, 2))
+		time.Sleep(15 * time.Second)
+		if status := f.getStatus()[0]; status.LastRecovery != "comparison" || status.State != "following" {
+			f.t.Errorf("the partition is %s after recovery %q, expected following after a comparison", status.State, status.LastRecovery)
+		}
+		f.checkIndexes()
+	})
+}

@@ -34,6 +34,8 @@ type generationRestorer struct {
 	lastDocument uint32
 	queue        tokenizerQueue
 	queuedBytes  uint64
+	// hasPendingContent is set if the lineage is about to index a content of added, so that a retry has less to do.
+	hasPendingContent bool
 }
 
 // restoreGeneration is a generation.RestoreFunc. It returns SnapshotTooOld if version has left the
@@ -52,7 +54,9 @@ func (h *Host) restoreGeneration(ctx context.Context, selector generation.Select
 		err = r.tokenizeAddedContents(ctx)
 	}
 	if err != nil {
-		r.result.Release()
+		if r.result.Release(); r.hasPendingContent {
+			return nil, errcode.New(errcode.IndexUnavailable, "bodies of version %d are still being indexed: %v", version, err)
+		}
 		return nil, err
 	}
 	h.metrics.restoredGenerations.Inc()
@@ -112,10 +116,12 @@ func (r *generationRestorer) bindEntry(entry object.Entry) (bindings.Binding, er
 	}
 	r.lineage.mutex.Lock()
 	binding.Document = r.lineage.tracker.FindDocument(content)
+	isScanning := r.lineage.progress.isScanning
 	r.lineage.mutex.Unlock()
 	if r.indexed.Contains(binding.Document) {
 		return binding, nil
 	}
+	r.hasPendingContent = r.hasPendingContent || binding.Document != 0 || isScanning
 	r.lastDocument++
 	r.queuedBytes += descriptor.Size
 	binding.Document, r.added[content] = r.lastDocument, r.lastDocument

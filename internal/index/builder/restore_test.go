@@ -1,6 +1,7 @@
 package builder_test
 
 import (
+	"bytes"
 	"errors"
 	"reflect"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -57,4 +59,26 @@ func TestLaterPageOutlivesItsGeneration(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLaterPageWaitsForDocumentsThatAreIndexedAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test commits 65 MiB")
+	}
+	options := testcluster.Options{Init: quire.InitOptions{ReadWindow: 2 * time.Minute}, ConfigureNode: func(_ int, config *node.Config) { config.FS = slowSpillFS{config.FS} }}
+	runClusterTest(t, options, func(f *fixture) {
+		f.expectBudgetCount("acme/", f.commit(func(tx *quire.Tx) {
+			tx.Put("acme/first", longText)
+			tx.Put("acme/second", bytes.Repeat(longText, 64)) // It exceeds the limit of a restore.
+		}), 2)
+		first, err := f.client.Search(f.t.Context(), quire.MatchText("budget"), quire.InScope("acme/"), quire.WithPageSize(1))
+		f.requireNoError(err)
+		f.requireNoError(f.client.DropIndexes(f.t.Context()))
+		time.Sleep(time.Second)
+		f.waitUntil("the second page is no longer unavailable", func() bool {
+			_, err = f.client.Search(f.t.Context(), quire.MatchText("budget"), quire.InScope("acme/"), quire.WithPageToken(first.NextPageToken))
+			return !errors.Is(err, quire.ErrIndexUnavailable)
+		})
+		f.requireNoError(err)
+	})
 }

@@ -146,7 +146,7 @@ func (h *Host) FillReport(report *topologypb.NodeReport) {
 		if summary := running.summary.Load(); summary != nil {
 			entry.ObjectCount, entry.SplitKey = summary.objectCount, []byte(summary.splitKey)
 			entry.AddedObjectCount = running.growth.measureGrowth(summary.objectCount, time.Now())
-			entry.IsCurrent = summary.settledThrough > 0 && h.timeline.getLag(summary.settledThrough, time.Now()) <= maxCurrentLag
+			entry.IsCurrent = !running.isWarmingUp() && summary.settledThrough > 0 && h.timeline.getLag(summary.settledThrough, time.Now()) <= maxCurrentLag
 		}
 		report.IndexPartitions = append(report.IndexPartitions, entry)
 	}

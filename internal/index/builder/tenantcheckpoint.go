@@ -9,8 +9,12 @@ import (
 	"github.com/palisade-docs/quire/internal/index/generation"
 )
 
-// maxAwaitedCheckpointCount bounds the Sets of bindings that the queues of a lineage retain.
-const maxAwaitedCheckpointCount = 4
+// Each Set of bindings that the queues of a lineage retain may grow to a full copy. They retain minAwaitedCheckpointCount,
+// or as many as fit in the node's memory divided by awaitedMemoryDivisor.
+const (
+	minAwaitedCheckpointCount = 4
+	awaitedMemoryDivisor      = 32
+)
 
 // tenantQueue is a queue of deferred documents.
 type tenantQueue struct {
@@ -26,15 +30,15 @@ func (q *tenantQueue) hasDocumentOf(checkpoint coverage.Checkpoint) bool {
 	return !q.documents.IsEmpty() && checkpoint.MayBind(q.documents.Minimum())
 }
 
-// assignCheckpoint makes the queues without a checkpoint await newest, within maxAwaitedCheckpointCount.
-func (d *deferredDocuments) assignCheckpoint(newest coverage.Checkpoint) {
-	rounds := []uint32{newest.Round}
+// assignCheckpointLocked makes the queues without a checkpoint await newest, if there is memory for it.
+func (l *lineage) assignCheckpointLocked(newest coverage.Checkpoint) {
+	d, rounds := &l.deferred, []uint32{newest.Round}
 	for _, queue := range d.queues {
 		if round := queue.awaited.Round; round != 0 && !slices.Contains(rounds, round) {
 			rounds = append(rounds, round)
 		}
 	}
-	if len(rounds) > maxAwaitedCheckpointCount {
+	if len(rounds) > minAwaitedCheckpointCount && int64(len(rounds))*newest.Bindings.GetMemoryBytes() > l.host.config.GetMemoryBytes()/awaitedMemoryDivisor {
 		return
 	}
 	for _, queue := range d.queues {
@@ -58,11 +62,16 @@ func (l *lineage) finishDeferredJobsLocked(queue *tenantQueue, attempted []token
 		return // publishPartialTextLocked has published a newer checkpoint that suffices.
 	}
 	newest, pending := l.tracker.FindPartialCheckpoint()
-	l.deferred.assignCheckpoint(newest)
+	l.assignCheckpointLocked(newest)
 	if checkpoint.From = max(checkpoint.From, l.tracker.GetFloor()); !l.isServing || checkpoint.From > checkpoint.Through {
 		return
 	}
 	if published := l.publishPartialCheckpointLocked(checkpoint, pending); published != nil {
-		l.host.config.Catalog.Lease(generation.Selector{PartitionID: l.partition.id, Kind: generation.KindText}, published, generation.PriorityFirstPage)
+		l.holdGeneration(queue, published)
 	}
+}
+
+// holdGeneration keeps g, which may be nil, in the catalog in place of the previous one of queue.
+func (l *lineage) holdGeneration(queue *tenantQueue, g *generation.Generation) {
+	l.host.config.Catalog.Hold(generation.Selector{PartitionID: l.partition.id, Kind: generation.KindText}, g, queue)
 }

@@ -2,13 +2,13 @@ package builder_test
 
 import (
 	"fmt"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -40,7 +40,28 @@ func TestTenantAdvancesBehindAnOlderBacklog(t *testing.T) {
 	searchBetweenBacklogs(t, 30*time.Second)
 }
 
-func TestKnownIssueTenantCheckpointExpiresBehindAnOlderBacklog(t *testing.T) {
-	knownissue.ExpectFailure(t, `scope "acorn/" has 0 hits`)
+func TestTenantCheckpointLastsAsLongAsItsBacklog(t *testing.T) {
 	searchBetweenBacklogs(t, 2*time.Minute)
+}
+
+func TestVersionBeforeTheFirstPendingBodyOfATenantStaysSearchable(t *testing.T) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: func(index int, config *node.Config) {
+		newExtractorRemover(t)(index, config)
+		config.FS = slowSpillFS{config.FS}
+	}}, func(f *fixture) {
+		f.commit(func(tx *quire.Tx) { tx.Put("acme/page", []byte("<html>budget")) })
+		version := f.commit(func(tx *quire.Tx) { tx.Put("acorn/note", []byte("budget")) })
+		f.expectBudgetCount("acorn/", version, 1)
+		f.commit(func(tx *quire.Tx) {
+			for index := range runtime.GOMAXPROCS(0)/4 + 3 { // Over two rounds of the slots.
+				tx.Put(fmt.Sprint("acorn/long", index), fmt.Appendf(nil, "%s%d", longText, index))
+			}
+		})
+		for range 3 {
+			time.Sleep(time.Second)
+			f.commit(func(tx *quire.Tx) { tx.Put("acme/other", nil) })
+		}
+		time.Sleep(longTextDuration * 3 / 2)
+		f.expectBudgetCount("acorn/", version, 1)
+	})
 }

@@ -98,6 +98,7 @@ func (c *Catalog) Publish(partitionID uint64, kind Kind, g *Generation) {
 		history := slices.DeleteFunc(c.histories[key], func(earlier *entry) bool {
 			isReplaced := g.canReplace(earlier.generation)
 			if isReplaced {
+				added.holders = append(added.holders, earlier.holders...)
 				added.leaseExpiries, replaced = earlier.leaseExpiries, append(replaced, earlier)
 			}
 			return isReplaced

@@ -42,6 +42,8 @@ type entry struct {
 	supersededAt time.Time
 	// leaseExpiries is indexed by Priority.
 	leaseExpiries [priorityRecent]time.Time
+	// holders are those of Hold.
+	holders []any
 	// unsharedBytes is the memory that generation adds to the next entry, whose generation is successor.
 	unsharedBytes int64
 	successor     *Generation
@@ -56,13 +58,28 @@ func (c *Catalog) Lease(selector Selector, g *Generation, priority Priority) {
 	}
 }
 
+// Hold is a Lease with PriorityFirstPage that lasts until the next call with the same comparable holder. g may be nil.
+func (c *Catalog) Hold(selector Selector, g *Generation, holder any) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, candidate := range c.histories[selector.getHistoryKey()] {
+		candidate.holders = slices.DeleteFunc(candidate.holders, func(other any) bool { return other == holder })
+	}
+	if g == nil {
+		return
+	}
+	if found := c.findEntry(selector, g); found != nil {
+		found.holders = append(found.holders, holder)
+	}
+}
+
 func (e *entry) getPriority(now time.Time) Priority {
 	switch {
 	case now.Sub(e.supersededAt) < recentDuration:
 		return priorityRecent
 	case now.Before(e.leaseExpiries[PriorityLaterPage]):
 		return PriorityLaterPage
-	case now.Before(e.leaseExpiries[PriorityFirstPage]):
+	case now.Before(e.leaseExpiries[PriorityFirstPage]) || len(e.holders) > 0:
 		return PriorityFirstPage
 	}
 	return priorityUnleased

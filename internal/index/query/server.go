@@ -125,7 +125,7 @@ func (s *server) acquireGeneration(ctx context.Context, selector generation.Sele
 	if request.IsLaterPage {
 		ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
 		defer cancel()
-		if g, err = s.catalog.AcquireOrRestore(ctx, selector, request.Version); err != nil && (ctx.Err() == nil || errcode.Has(err, errcode.Overloaded)) {
+		if g, err = s.catalog.AcquireOrRestore(ctx, selector, request.Version); err != nil && (ctx.Err() == nil || errcode.Has(err, errcode.Overloaded) || errcode.Has(err, errcode.IndexUnavailable)) {
 			return nil, err
 		}
 	} else {

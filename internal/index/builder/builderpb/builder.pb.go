@@ -474,7 +474,9 @@ func (x *PollGenerationRequest) GetHasFoundDamage() bool {
 type PollGenerationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset while the builder has persisted nothing.
-	Generation    *StoredGeneration `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation *StoredGeneration `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set in a handover if documents are arriving.
+	IsExtracting  bool `protobuf:"varint,2,opt,name=is_extracting,json=isExtracting,proto3" json:"is_extracting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +516,13 @@ func (x *PollGenerationResponse) GetGeneration() *StoredGeneration {
 		return x.Generation
 	}
 	return nil
+}
+
+func (x *PollGenerationResponse) GetIsExtracting() bool {
+	if x != nil {
+		return x.IsExtracting
+	}
+	return false
 }
 
 type ReadFileRequest struct {
@@ -735,11 +744,12 @@ const file_internal_index_builder_builderpb_builder_proto_rawDesc = "" +
 	"\x15PollGenerationRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12%\n" +
 	"\x0ecopied_version\x18\x02 \x01(\x04R\rcopiedVersion\x12(\n" +
-	"\x10has_found_damage\x18\x03 \x01(\bR\x0ehasFoundDamage\"h\n" +
+	"\x10has_found_damage\x18\x03 \x01(\bR\x0ehasFoundDamage\"\x8d\x01\n" +
 	"\x16PollGenerationResponse\x12N\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\v2..quire.internal.index.builder.StoredGenerationR\n" +
-	"generation\"\x81\x01\n" +
+	"generation\x12#\n" +
+	"\ris_extracting\x18\x02 \x01(\bR\fisExtracting\"\x81\x01\n" +
 	"\x0fReadFileRequest\x12B\n" +
 	"\blocation\x18\x01 \x01(\v2&.quire.internal.index.builder.LocationR\blocation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

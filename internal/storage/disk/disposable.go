@@ -1,0 +1,56 @@
+package disk
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// DisposableFS is a Guard for derived data, whose failed syncs are not fatal. The kernel reports a failed writeback
+// to the file that it concerns, so no other file misses one. The caller must not rely on a file whose sync has failed.
+type DisposableFS struct{ *Guard }
+
+func markDisposable(opened vfs.File, err error) (vfs.File, error) {
+	if guarded, isGuarded := opened.(*file); isGuarded {
+		return disposableFile{guarded}, err
+	}
+	return opened, err
+}
+
+// Create implements vfs.FS.
+func (fs DisposableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return markDisposable(fs.Guard.Create(name, category))
+}
+
+// OpenReadWrite implements vfs.FS.
+func (fs DisposableFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return markDisposable(fs.Guard.OpenReadWrite(name, category, options...))
+}
+
+// OpenDir implements vfs.FS.
+func (fs DisposableFS) OpenDir(name string) (vfs.File, error) {
+	return markDisposable(fs.Guard.OpenDir(name))
+}
+
+type disposableFile struct{ *file }
+
+// runSync lets the Guard detect a stall of sync, and hides its error.
+func (f disposableFile) runSync(runGuarded func(string, func() error) error, sync func() error) (syncError error) {
+	guardError := runGuarded(f.name, func() error {
+		syncError = sync()
+		return nil
+	})
+	return cmp.Or(guardError, syncError)
+}
+
+func (f disposableFile) Sync() error { return f.runSync(f.guard.runTimedSync, f.File.Sync) }
+
+func (f disposableFile) SyncData() error { return f.runSync(f.guard.runTimedSync, f.File.SyncData) }
+
+func (f disposableFile) SyncTo(length int64) (isFullSync bool, err error) {
+	err = f.runSync(f.guard.runSync, func() (err error) {
+		isFullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return isFullSync, err
+}
