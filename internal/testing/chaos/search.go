@@ -23,17 +23,22 @@ func (c *Client) Search(ctx context.Context, search history.Search, maxWait time
 	}
 	pages := c.store.SearchPages(ctx, query,
 		quire.InScope(search.Scope), quire.WithMinVersion(search.MinVersion), quire.WithMaxWait(maxWait), quire.WithPageSize(search.PageSize))
+	var pageStart time.Duration
 	for page, err := range pages {
 		if err != nil {
+			search.FailedPageStart = pageStart
 			return c.recorder.recordOperation(operation, err)
 		}
-		recorded := history.SearchPage{Version: page.Version, Total: page.Total, TotalBytes: page.TotalBytes, HasNextPage: len(page.NextPageToken) > 0}
+		recorded := history.SearchPage{
+			Version: page.Version, Total: page.Total, TotalBytes: page.TotalBytes, Unindexed: new(page.Unindexed), HasNextPage: len(page.NextPageToken) > 0,
+		}
 		for _, hit := range page.Hits {
 			recorded.Hits = append(recorded.Hits, history.Hit{Key: hit.Key, Size: hit.Size, Version: hit.Version, Score: hit.Score})
 		}
 		if search.Pages = append(search.Pages, recorded); recorded.HasNextPage && shouldContinue != nil && !shouldContinue() {
 			break
 		}
+		pageStart = c.recorder.GetTime()
 	}
 	return c.recorder.recordOperation(operation, nil)
 }

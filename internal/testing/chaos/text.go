@@ -38,6 +38,10 @@ func (g *generator) generateTextPut(key string, size int) Write {
 		body = append(append(body, next.spelling...), separators[g.IntN(len(separators))]...)
 		terms = append(terms, next.terms)
 	}
+	// A quarter of the bodies are documents, which pass through the extractor and the tenants' queues.
+	if len(body)%4 == 3 {
+		body = append([]byte("<html>"), body...)
+	}
 	put := NewTextPut(key, string(body), strings.Join(terms, " "))
 	if g.drawPercent(50) {
 		put.ContentType = "" // The server detects it.

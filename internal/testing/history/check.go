@@ -145,9 +145,10 @@ func (c *checker) checkError(operation *Operation) {
 			c.checkTruncation(operation)
 		}
 	case ErrorSnapshotTooOld:
-		if operation.Kind == KindSearch || operation.Kind == KindWatch {
-			// An index may lose the version of a paged answer at any time.
-			isExplained = operation.Kind == KindSearch && (len(operation.Search.Pages) > 0 || c.isForeignVersion(operation.Search.MinVersion))
+		if isExplained = operation.Kind == KindSearch && len(operation.Search.Pages) > 0; isExplained {
+			c.checkTokenExpiry(operation)
+		} else if operation.Kind == KindSearch || operation.Kind == KindWatch {
+			isExplained = operation.Kind == KindSearch && c.isForeignVersion(operation.Search.MinVersion)
 		} else if isExplained = true; !c.mayHaveExpired(operation, operation.End, c.header.SnapshotWindow) {
 			c.addViolation(RuleExpiry, operation, "snapshot %d was refused as too old within the window of %v", operation.Snapshot, c.header.SnapshotWindow)
 		}

@@ -6,10 +6,17 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 )
 
 // scoreTolerance is the relative difference that another order of floating-point operations explains.
 const scoreTolerance = 1e-9
+
+// A page token may expire within the read window if restoring its version exceeds one of these limits.
+const (
+	restoreTimeout       = 5 * time.Second
+	maxRestoredTextBytes = 64 << 20
+)
 
 // SearchKind is the meaning of Search.Pattern.
 type SearchKind string
@@ -32,6 +39,8 @@ type Search struct {
 	MinVersion uint64       `json:"min_version,omitempty"`
 	PageSize   int          `json:"page_size"`
 	Pages      []SearchPage `json:"pages,omitempty"`
+	// FailedPageStart is the time at which a later page was requested, if that failed.
+	FailedPageStart time.Duration `json:"failed_page_start,omitempty"`
 }
 
 func (s *Search) String() string {
@@ -40,9 +49,11 @@ func (s *Search) String() string {
 
 // SearchPage is one reply to a Search.
 type SearchPage struct {
-	Version     uint64 `json:"version"`
-	Total       int64  `json:"total"`
-	TotalBytes  int64  `json:"total_bytes"`
+	Version    uint64 `json:"version"`
+	Total      int64  `json:"total"`
+	TotalBytes int64  `json:"total_bytes"`
+	// Unindexed is nil in the histories of release 0.3.0 and earlier.
+	Unindexed   *int64 `json:"unindexed,omitempty"`
 	Hits        []Hit  `json:"hits,omitempty"`
 	HasNextPage bool   `json:"has_next_page,omitempty"`
 }
@@ -97,15 +108,54 @@ func (c *checker) checkSearch(operation *Operation) {
 	if version < c.header.StartVersion {
 		return // The model does not know the store at this version.
 	}
-	matches := c.findMatches(search, version)
-	if difference := cmp.Or(describeHitDifference(search, matches), describePageDifference(search, matches)); difference != "" {
+	objects := c.listScope(search)
+	matches := c.findMatches(search, objects)
+	if difference := cmp.Or(describeHitDifference(search, matches), describePageDifference(search, matches), describeUnindexedDifference(search, objects)); difference != "" {
 		c.addViolation(RuleSearchAnswer, operation, "%v at version %d %s", search, version, difference)
 	}
 }
 
-// findMatches scans the model, and returns the matches in key order.
-func (c *checker) findMatches(search *Search, version uint64) []match {
-	objects := c.model.answerQuery(Query{Key: search.Scope, IsListing: true, IsRecursive: true}, version).objects
+// listScope returns the objects in the scope of search at the version of its first page.
+func (c *checker) listScope(search *Search) []Object {
+	return c.model.answerQuery(Query{Key: search.Scope, IsListing: true, IsRecursive: true}, search.Pages[0].Version).objects
+}
+
+// checkTokenExpiry checks a search whose later page failed with snapshot_too_old.
+func (c *checker) checkTokenExpiry(operation *Operation) {
+	search, version := operation.Search, operation.Search.Pages[0].Version
+	if version < c.header.StartVersion || operation.End-max(operation.Start, search.FailedPageStart) >= restoreTimeout ||
+		c.mayHaveExpired(&Operation{Snapshot: version}, operation.End, c.header.SnapshotWindow) {
+		return
+	}
+	var textBytes int64
+	for _, object := range c.listScope(search) {
+		if object.IsText && search.Kind == SearchText {
+			textBytes += object.Size
+		}
+	}
+	if textBytes <= maxRestoredTextBytes {
+		c.addViolation(RuleExpiry, operation, "the page token of %v at version %d expired within the window of %v", search, version, c.header.SnapshotWindow)
+	}
+}
+
+// describeUnindexedDifference returns "" if every page of a text search counts the objects that are not text.
+func describeUnindexedDifference(search *Search, objects []Object) string {
+	var expectedCount int64
+	for _, object := range objects {
+		if !object.IsText && search.Kind == SearchText {
+			expectedCount++
+		}
+	}
+	for index, page := range search.Pages {
+		if page.Unindexed != nil && *page.Unindexed != expectedCount {
+			return fmt.Sprintf("has %d unindexed objects on page %d, expected %d", *page.Unindexed, index+1, expectedCount)
+		}
+	}
+	return ""
+}
+
+// findMatches returns the matches among objects in key order.
+func (c *checker) findMatches(search *Search, objects []Object) []match {
 	if search.Kind == SearchText {
 		return search.Expression.scoreObjects(objects, c.termsByHash)
 	}

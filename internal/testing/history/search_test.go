@@ -37,7 +37,7 @@ func newIndexScript() *script {
 	// Three of four objects of equal length contain x, so one occurrence scores ln(1 + 1.5/3.5).
 	const score = 0.3566749439387324
 	addSearch("text", Search{Kind: SearchText, Pattern: "x", Expression: newPhrase("x"), Scope: "d/", PageSize: 2, Pages: []SearchPage{
-		{Version: 4, Total: 3, TotalBytes: 9, Hits: []Hit{{"d/b", 3, 2, 1.375 * score}, {"d/a", 3, 2, score}}, HasNextPage: true},
+		{Version: 4, Total: 3, TotalBytes: 9, Hits: []Hit{{"d/b", 3, 2, 1.375 * score}, {"d/a", 3, 2, score}}, HasNextPage: true, Unindexed: new(int64(1))},
 	}})
 	negation := &Expression{Operator: OperatorNot, Operands: []*Expression{newPhrase("x", "y")}}
 	addSearch("negation", Search{Kind: SearchText, Pattern: `NOT "x y"`, Expression: negation, PageSize: 9, Pages: []SearchPage{
@@ -63,6 +63,24 @@ func TestValidSearchesAndWatchesPass(t *testing.T) {
 	s.byName["truncated"].End, s.byName["text"].Error = 2*time.Minute, ErrorSnapshotTooOld
 	if report := s.checkFile(t); report.ViolationCount > 0 {
 		t.Fatal(report)
+	}
+}
+
+func TestEarlyExpiryOfAPageTokenFails(t *testing.T) {
+	for name, test := range map[string]struct {
+		pageStart, end time.Duration
+		expectedCount  int
+	}{
+		"at once":                        {time.Second, 2 * time.Second, 1},
+		"after a pause of the client":    {19 * time.Second, 20 * time.Second, 1},
+		"after the timeout of a restore": {time.Second, time.Second + restoreTimeout, 0},
+	} {
+		s := newIndexScript()
+		operation := s.byName["text"]
+		s.header.SnapshotWindow, operation.Error, operation.Search.FailedPageStart, operation.End = time.Minute, ErrorSnapshotTooOld, test.pageStart, test.end
+		if report := s.checkFile(t); report.ViolationCount != test.expectedCount {
+			t.Errorf("%s: %v, expected %d violations", name, report, test.expectedCount)
+		}
 	}
 }
 
@@ -99,6 +117,8 @@ func TestDoctoredSearchOrWatchFails(t *testing.T) {
 		{"the total bytes are wrong", RuleSearchAnswer, "text", func(o *Operation) { o.Search.Pages[0].TotalBytes++ }},
 		{"the scope is ignored", RuleSearchAnswer, "path", func(o *Operation) { o.Search.Scope = "d/s/" }},
 		{"a page before a refusal is wrong", RuleSearchAnswer, "text", func(o *Operation) { o.Error, o.Search.Pages[0].Total = ErrorSnapshotTooOld, 4 }},
+		{"the unindexed count is wrong", RuleSearchAnswer, "text", func(o *Operation) { o.Search.Pages[0].Unindexed = new(int64(99)) }},
+		{"a binary object counts as indexed", RuleSearchAnswer, "text", func(o *Operation) { o.Search.Pages[0].Unindexed = new(int64) }},
 		{"there is no page", RuleSearchAnswer, "refused", func(o *Operation) { o.Error = "" }},
 		{"pages differ in version", RuleSearchVersion, "path", func(o *Operation) { o.Search.Pages[1].Version = 2 }},
 		{"the minimum version is ignored", RuleSearchVersion, "path", func(o *Operation) { o.Search.MinVersion = 4 }},
