@@ -10,6 +10,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
@@ -29,7 +30,7 @@ const (
 
 // isDeferred reports whether indexing the body of descriptor may take longer than a round.
 func isDeferred(descriptor *object.Descriptor) bool {
-	return !descriptor.IsText || descriptor.IsDocument || descriptor.Size > maxBufferedBodyBytes
+	return !descriptor.IsText || descriptor.IsDocument || descriptor.Size > maxBufferedBodyBytes || contenttype.GetMediaType(descriptor.ContentType) == contenttype.Mail
 }
 
 // getTenant returns the first path segment of key, or "" if it has only one.

@@ -22,6 +22,8 @@ type Variant struct {
 	HasUTF8Label bool
 	// IsHTML is set if the content type declares HTML.
 	IsHTML bool
+	// IsMail is set if the content type declares a mail message.
+	IsMail bool
 	// IsText makes a body plain text even if it has binary bytes.
 	IsText bool
 }
@@ -33,6 +35,7 @@ var PlainVariant = Variant{IsText: true}
 func GetVariant(descriptor *object.Descriptor) Variant {
 	mediaType := contenttype.GetMediaType(descriptor.ContentType)
 	variant := Variant{IsText: contenttype.IsTextType(mediaType), IsHTML: mediaType == "text/html" || mediaType == "application/xhtml+xml"}
+	variant.IsMail = mediaType == contenttype.Mail
 	if charset := analysis.FindCharset(descriptor.ContentType); charset == analysis.DefaultCharset {
 		variant.HasUTF8Label = true
 	} else {
@@ -61,6 +64,8 @@ func detectFormat(body []byte, variant Variant) string {
 		return contenttype.Binary
 	case variant.IsHTML, detected == contenttype.HTML, hasHTMLRoot(body, detected):
 		return contenttype.HTML
+	case variant.IsMail && detected != contenttype.XML:
+		return contenttype.Mail
 	}
 	return contenttype.PlainText
 }

@@ -3,6 +3,9 @@ package extraction
 import (
 	"strings"
 	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/contenttype"
+	"github.com/palisade-docs/quire/internal/base/object"
 )
 
 func TestMailWithLongLeadingFieldsIsDecoded(t *testing.T) {
@@ -12,6 +15,12 @@ func TestMailWithLongLeadingFieldsIsDecoded(t *testing.T) {
 			expectPhrase(t, field+"From: a\n"+encodePart("text/plain", []byte("invoice")), PlainVariant, "invoice")
 		}
 	}
+}
+
+func TestDeclaredMailIsDecodedWithAnyLeadingField(t *testing.T) {
+	variant := GetVariant(&object.Descriptor{ContentType: contenttype.Mail})
+	expectPhrase(t, "Custom: "+strings.Repeat("a", 600)+"\n"+encodePart("text/plain", []byte("invoice")), variant, "invoice")
+	expectTerms(t, []byte("no header here\nat all"), variant, "no header here at all")
 }
 
 func TestLongKeyValueTextIsPlainText(t *testing.T) {

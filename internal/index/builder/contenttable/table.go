@@ -16,7 +16,7 @@ import (
 const (
 	minSlotCount = 64
 	// formatVersion also covers the derivation of a ContentID, and which bodies have one.
-	formatVersion     = 4
+	formatVersion     = 5
 	encodedEntryBytes = len(ContentID{}) + 4
 )
 
@@ -29,7 +29,7 @@ type ContentID [16]byte
 func ComputeContentID(descriptor *object.Descriptor) ContentID {
 	id := ContentID(descriptor.SHA256[:])
 	if variant := extraction.GetVariant(descriptor); variant != extraction.PlainVariant {
-		mask := sha256.Sum256(fmt.Appendf(nil, "%s %t %t %t", variant.Charset, variant.HasUTF8Label, variant.IsHTML, variant.IsText))
+		mask := sha256.Sum256(fmt.Appendf(nil, "%s %t %t %t %t", variant.Charset, variant.HasUTF8Label, variant.IsHTML, variant.IsMail, variant.IsText))
 		for index := range id {
 			id[index] ^= mask[index]
 		}
