@@ -238,7 +238,7 @@ func (r *request) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	source, err := r.openChecksummedPayload(upload.getAlgorithm())
+	source, err := r.openObjectPayload(upload.getAlgorithm())
 	if err != nil {
 		return err
 	}

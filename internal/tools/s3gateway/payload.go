@@ -124,6 +124,16 @@ func (r *request) openChecksummedPayload(required types.ChecksumAlgorithm) (*pay
 	return body, body.computeChecksum(algorithm)
 }
 
+// openObjectPayload is openChecksummedPayload for an object or a part. Without Content-Length or chunked
+// encoding, the HTTP server ignores the body, so a digest must confirm that the caller has sent an empty one.
+func (r *request) openObjectPayload(required types.ChecksumAlgorithm) (*payload, error) {
+	body, err := r.openChecksummedPayload(required)
+	if err == nil && r.wire.stream == nil && cmp.Or(body.expectedSHA256, body.expectedMD5, body.expectedChecksum) == "" {
+		return nil, s3err.GetAPIError(s3err.ErrMissingContentLength)
+	}
+	return body, err
+}
+
 // computeChecksum adds a checksum to the digests, unless algorithm is empty.
 func (p *payload) computeChecksum(algorithm types.ChecksumAlgorithm) (err error) {
 	if algorithm != "" {

@@ -2,6 +2,8 @@ package s3gateway
 
 import (
 	"cmp"
+	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -137,19 +139,26 @@ func (r *request) validateInput(selected *route) error {
 			return newInvalidArgumentError("The query parameter %q is repeated.", names[index])
 		}
 	}
-	switch {
-	case r.hasQuery("versionId") && r.getQuery("versionId") == "":
+	if r.hasQuery("versionId") && r.getQuery("versionId") == "" {
 		return newInvalidArgumentError("The versionId is empty.")
-	case !selected.headers.containsHeader(decodedLengthHeader) && r.hasPayload():
-		return newInvalidArgumentError("The request has a body, and this operation takes none.")
+	}
+	if !selected.headers.containsHeader(decodedLengthHeader) {
+		if err := r.validateEmptyBody(); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(r.validateHeaders(selected.headers), validateVersionID(r.key, r.getQuery("versionId")))
 }
 
-// hasPayload consumes a byte of the body, because a chunked one may be empty.
-func (r *request) hasPayload() bool {
-	count, _ := r.wire.Read(make([]byte, 1))
-	return count > 0
+// validateEmptyBody consumes a byte of the body, because a chunked one may be empty.
+func (r *request) validateEmptyBody() error {
+	switch count, err := r.wire.Read(make([]byte, 1)); {
+	case count > 0:
+		return newInvalidArgumentError("The request has a body, and this operation takes none.")
+	case !errors.Is(err, io.EOF):
+		return err
+	}
+	return nil
 }
 
 // validateObjectName checks that bucket and key form a Quire key that S3 callers may use.

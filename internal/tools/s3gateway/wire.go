@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3err"
 )
 
@@ -26,7 +27,10 @@ const (
 	trailerSignatureBytes = len("\r\nx-amz-trailer-signature:") + 2*sha256.Size + len("\r\n\r\n")
 )
 
-var errIncompleteBody error = s3err.GetAPIError(s3err.ErrIncompleteBody)
+var (
+	errIncompleteBody error = s3err.GetAPIError(s3err.ErrIncompleteBody)
+	errHTTPTrailer          = newInvalidArgumentError("An HTTP trailer is not supported. Send its fields as headers, or a checksum in an aws-chunked payload.")
+)
 
 // wireReader reads the HTTP body. Unlike the stream under it, it returns io.EOF only after all of
 // Content-Length, and stays at its end.
@@ -35,13 +39,16 @@ type wireReader struct {
 	connection net.Conn
 	// remainingBytes is negative for a chunked body.
 	remainingBytes int64
+	// headerCount is the length of header before the first read. The stream appends the unsigned fields of a trailer to header.
+	header      *fasthttp.RequestHeader
+	headerCount int
 	// deadline, if set, replaces the idle timeout.
 	deadline time.Time
 	err      error
 }
 
 func newWireReader(exchange fiber.Ctx) wireReader {
-	reader := wireReader{stream: exchange.Request().BodyStream(), connection: exchange.RequestCtx().Conn(), err: io.EOF}
+	reader := wireReader{stream: exchange.Request().BodyStream(), connection: exchange.RequestCtx().Conn(), header: &exchange.Request().Header, err: io.EOF}
 	if length := exchange.Request().Header.ContentLength(); reader.stream != nil && (length > 0 || length == chunkedLength) {
 		reader.remainingBytes, reader.err = int64(length), nil
 	}
@@ -57,8 +64,13 @@ func (w *wireReader) Read(buffer []byte) (int, error) {
 		deadline = time.Now().Add(idleTimeout)
 	}
 	_ = w.connection.SetReadDeadline(deadline)
+	if w.remainingBytes < 0 && w.headerCount == 0 {
+		w.headerCount = w.header.Len()
+	}
 	count, err := w.stream.Read(buffer)
 	switch w.remainingBytes -= int64(count); {
+	case err != nil && w.remainingBytes < 0 && w.header.Len() > w.headerCount:
+		w.err = errHTTPTrailer
 	case w.remainingBytes == 0, err == io.EOF && w.remainingBytes < 0 && !hasInputEnded(w.connection):
 		w.err = io.EOF
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -124,6 +136,10 @@ func (d *decodedReader) Read(buffer []byte) (count int, err error) {
 	d.framing.budgetBytes = len(buffer) + maxFramingBytes
 	for count == 0 && d.err == nil && len(buffer) > 0 {
 		count, d.err = d.decoder.Read(buffer)
+	}
+	// The decoder may stop before the last HTTP chunk.
+	if wire := d.framing.wire; errors.Is(d.err, io.EOF) && !wire.discardRemainder() && errors.Is(wire.err, errHTTPTrailer) {
+		d.err = wire.err
 	}
 	return count, d.err
 }

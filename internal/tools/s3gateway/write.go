@@ -94,7 +94,7 @@ func (r *request) putObject() error {
 	if err != nil {
 		return err
 	}
-	source, err := r.openChecksummedPayload("")
+	source, err := r.openObjectPayload("")
 	if err != nil {
 		return err
 	}
