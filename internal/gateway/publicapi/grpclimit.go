@@ -6,8 +6,12 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// maxGRPCResponseBytes is the largest message that gRPC clients accept by default.
-const maxGRPCResponseBytes = 4 << 20
+// maxGRPCResponseBytes is the largest message that gRPC clients accept by default, less a margin for gzip,
+// which adds about 1.3 KB to incompressible data.
+const maxGRPCResponseBytes = 4<<20 - 4<<10
+
+// trimmedBodyBytes is the data of a ReadBody response that would exceed maxGRPCResponseBytes.
+const trimmedBodyBytes = 2 << 20
 
 // trimGRPCResponse shortens a response only if it exceeds maxGRPCResponseBytes.
 func trimGRPCResponse(request, response any) {
@@ -16,7 +20,7 @@ func trimGRPCResponse(request, response any) {
 		trimReadResponse(response)
 	case *quirev1.ReadBodyResponse:
 		if request.(*quirev1.ReadBodyRequest).Length == 0 && response.SizeVT() > maxGRPCResponseBytes {
-			response.Data = response.Data[:min(len(response.Data), maxGRPCResponseBytes/2)]
+			response.Data = response.Data[:min(len(response.Data), trimmedBodyBytes)]
 			response.Crc32C = codec.ComputeChecksum(response.Data)
 		}
 	case *quirev1.WatchResponse:

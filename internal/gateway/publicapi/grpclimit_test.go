@@ -143,3 +143,15 @@ func TestGRPCReadBodyIsShortenedOnlyIfItsDefaultLengthExceedsTheLimit(t *testing
 		}
 	})
 }
+
+func TestIncompressibleResponsesFitTheDefaultGRPCLimitAfterCompression(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		store := quirev1connect.NewStoreServiceClient(f.http, "http://"+f.cluster.GetAddress(0), defaultGRPCOptions)
+		f.putText("video", generateBody(4<<20-200))
+		_, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video"})
+		f.expectError("ReadBody", err, nil)
+		f.putText("photo", generateBody(1<<20-200))
+		_, err = store.Read(f.Context(), &quirev1.ReadRequest{Gets: slices.Repeat([]*quirev1.Get{{Key: "photo", WithBody: true}}, 4)})
+		f.expectError("Read", err, nil)
+	})
+}
