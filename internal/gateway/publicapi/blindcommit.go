@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -24,11 +25,19 @@ func (s *Server) serveCommit(ctx context.Context, request *quirev1.CommitRequest
 	}
 	if request.Id == "" && request.Snapshot == 0 && len(request.Reads) == 0 && request.TurnTicket == 0 {
 		if keys := listBlindKeys(request.Writes); len(keys) > 0 {
-			write := &objectWrite{key: keys[0], otherKeys: keys[1:], isRPC: true, writes: request.Writes, guard: s.objects.newGuard(ctx)}
+			write := &objectWrite{key: keys[0], otherKeys: keys[1:], isRPC: true, writes: request.Writes, guard: s.getCommitGuard(ctx)}
 			return s.objects.commitWrite(ctx, nil, write)
 		}
 	}
 	return recordLoad((*Backend).commitRequest)(backend, ctx, request)
+}
+
+// getCommitGuard returns the guard that began with the header of a gRPC or JSON call, or a new one for a framed call.
+func (s *Server) getCommitGuard(ctx context.Context) *latewrite.Guard {
+	if call, isRPC := ctx.Value(rpcCallKey{}).(*rpcCall); isRPC {
+		return call.body.guard
+	}
+	return s.objects.newGuard(ctx)
 }
 
 // listBlindKeys returns the first keys that writes replace or remove. It returns nil if one of writes

@@ -2,6 +2,7 @@ package publicapi_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"testing"
@@ -64,6 +65,28 @@ func TestBlindCommitsWithOneSharedKeyFormNoQueue(t *testing.T) {
 		writers.Wait()
 		for index := 0; index < writerCount && !f.Failed(); index++ {
 			f.expectStored(fmt.Sprint("acme/", index), "new")
+		}
+	})
+}
+
+func TestCommitWithAStalledBodyIsRefusedOnlyForANewerWrite(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		for _, test := range []struct {
+			newerKey, expectedBody string
+			expectedStatus         int
+		}{{"acme/a", "new", http.StatusServiceUnavailable}, {"acme/b", "old", http.StatusOK}} {
+			body, sender := io.Pipe()
+			go func() {
+				defer sender.Close()
+				_, _ = io.WriteString(sender, `{"writes": [{"put": {"key": "acme/a", "body": "b2xk"}}`)
+				time.Sleep(2 * time.Second)
+				f.putText(test.newerKey, "new")
+				_, _ = io.WriteString(sender, "]}")
+			}()
+			status := f.sendRequest(f.newRequest(http.MethodPost, "/quire.v1.StoreService/Commit", body, "Content-Type: application/json")).status
+			if f.expectStored("acme/a", test.expectedBody); status != test.expectedStatus {
+				f.Errorf("the status after a put of %q is %d, expected %d", test.newerKey, status, test.expectedStatus)
+			}
 		}
 	})
 }

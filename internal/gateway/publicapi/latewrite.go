@@ -20,7 +20,12 @@ const journalWaitMs = 20
 const periodicCheckTimeout = 2 * time.Second
 
 func (o *objectServer) estimateArrival() (time.Time, uint64) {
-	return o.pauses.EstimateArrival(o.getKnownVersion(), latewrite.DefaultStallThreshold)
+	backend, err := o.getBackend()
+	if err != nil {
+		// The periodic calls have not begun, so the detector would take the gap until the next call for a pause.
+		return time.Now(), 0
+	}
+	return o.pauses.EstimateArrival(backend.GetKnownVersion(), latewrite.DefaultStallThreshold)
 }
 
 func (o *objectServer) newGuard(ctx context.Context) *latewrite.Guard {
@@ -32,14 +37,10 @@ func (o *objectServer) newGuard(ctx context.Context) *latewrite.Guard {
 // write first tries its known version, so that a newer write aborts it.
 func (o *objectServer) chooseSnapshot(ctx context.Context, write *objectWrite, freshSnapshot uint64) (uint64, error) {
 	guard := write.guard
-	if guard.GetKnownVersion() == 0 {
-		// The node was starting when the request arrived.
-		guard.ConfirmVersion(freshSnapshot)
-	}
 	if err := guard.CheckAttempt(ctx, freshSnapshot); err != nil || guard.GetKnownVersion() >= freshSnapshot {
 		return freshSnapshot, err
 	}
-	if !write.hasTriedKnownVersion {
+	if !write.hasTriedKnownVersion && guard.GetKnownVersion() != 0 {
 		write.hasTriedKnownVersion = true
 		return guard.GetKnownVersion(), nil
 	}
@@ -59,6 +60,9 @@ func (o *objectServer) observeFreshVersion(ctx context.Context, write *objectWri
 // checkJournal returns Unavailable unless the key of write is unchanged from its known version through snapshot.
 // The change journal has deletes too, and outlasts the conflict window.
 func (o *objectServer) checkJournal(ctx context.Context, write *objectWrite, snapshot uint64) error {
+	if write.guard.GetKnownVersion() == 0 {
+		return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because it arrived while this node was starting; send it again", write.key)
+	}
 	backend, err := o.getBackend()
 	if err != nil {
 		return err

@@ -48,6 +48,27 @@ func TestStalledWriteUndoesNoNewerWrite(t *testing.T) {
 	}
 }
 
+func TestWriteThatStallsAtAStartingNodeUndoesNoNewerWrite(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.root = f.cluster.Connect(1, 2)
+		for _, test := range []struct{ method, body string }{{http.MethodPut, "late"}, {http.MethodDelete, ""}} {
+			f.cluster.WaitUntilHealthy(time.Minute)
+			f.http.CloseIdleConnections()
+			f.cluster.Kill(0)
+			f.cluster.Partition([]int{0}, []int{1, 2})
+			f.cluster.Restart(0)
+			var request sync.WaitGroup
+			request.Go(func() { f.expectStatus(http.StatusServiceUnavailable, test.method, objects+"acme/a", test.body) })
+			time.Sleep(1100 * time.Millisecond)
+			f.putText("acme/a", "new")
+			f.cluster.Heal()
+			request.Wait()
+			f.expectStored("acme/a", "new")
+			f.expectStatus(http.StatusOK, test.method, objects+"acme/a", test.body)
+		}
+	})
+}
+
 func TestConcurrentUnconditionalWritesOfOneKeyAllCommit(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		var requests sync.WaitGroup

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -38,7 +39,10 @@ const (
 // without a context to charge, so it gets an empty message instead, and the handler reads this.
 type rpcBody struct {
 	request    *http.Request
+	source     io.Reader
 	controller *http.ResponseController
+	// guard is nil unless the call is a Commit.
+	guard *latewrite.Guard
 	// Connect has checked the content type and the name of the compression before the handler runs.
 	isJSON, hasEnvelope bool
 	receivedBytes       int
@@ -48,9 +52,14 @@ type rpcBody struct {
 func newRPCBody(writer http.ResponseWriter, request *http.Request) *rpcBody {
 	contentType := strings.ToLower(request.Header.Get("Content-Type"))
 	return &rpcBody{
-		request: request, controller: http.NewResponseController(writer), startTime: time.Now(),
+		request: request, source: request.Body, controller: http.NewResponseController(writer), startTime: time.Now(),
 		isJSON: strings.Contains(contentType, "json"), hasEnvelope: strings.HasPrefix(contentType, "application/grpc"),
 	}
+}
+
+// trackProgress reports each read to guard. The change journal cannot be checked until the keys are decoded.
+func (b *rpcBody) trackProgress(guard *latewrite.Guard, getVersion func() uint64) {
+	b.guard, b.source = guard, &latewrite.Reader{Guard: guard, Source: b.source, GetVersion: getVersion, CheckJournal: func() {}}
 }
 
 // getEmptyMessage returns the body that Connect reads.
@@ -66,7 +75,7 @@ func (b *rpcBody) Read(destination []byte) (int, error) {
 	timeout := min(stallTimeout, transport.GetBodyTimeout(b.receivedBytes)-time.Since(b.startTime))
 	// Both protocols of the node's server support deadlines.
 	_ = b.controller.SetReadDeadline(time.Now().Add(timeout))
-	count, err := b.request.Body.Read(destination)
+	count, err := b.source.Read(destination)
 	if b.receivedBytes += count; err == io.EOF {
 		_ = b.controller.SetReadDeadline(time.Time{})
 	}

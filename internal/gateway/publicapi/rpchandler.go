@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -83,6 +84,10 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 	}, getHandlerOptions()...)
 
 	return func(writer http.ResponseWriter, request *http.Request) {
+		var guard *latewrite.Guard
+		if method.name == api.Commit.GetName() {
+			guard = s.objects.newGuard(request.Context())
+		}
 		admitted, err := method.admitCall(request.Context(), s.memory, 0)
 		if err != nil {
 			WriteError(writer, request, err)
@@ -90,6 +95,9 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 		}
 		defer admitted.Release()
 		body := newRPCBody(writer, request)
+		if guard != nil {
+			body.trackProgress(guard, s.objects.getKnownVersion)
+		}
 		if admitted.ResponseFactor = binaryResponseFactor; body.isJSON {
 			admitted.ResponseFactor = jsonResponseFactor
 		}

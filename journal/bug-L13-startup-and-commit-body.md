@@ -1,0 +1,14 @@
+# Late writes at a starting node, and in the body of a commit
+
+A model-made test of the HTTP interfaces found two abandoned writes that undid a newer acknowledged put.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| The write reached a node during its startup | The node knew no version, and took the first fresh one even after a stall | A stalled write without a known version gets 503 | `TestWriteThatStallsAtAStartingNodeUndoesNoNewerWrite` |
+| The body of a JSON commit without an id stalled | Its guard began after the decoding | It begins with the header, and counts each read | `TestCommitWithAStalledBodyIsRefusedOnlyForANewerWrite` |
+
+The pause detector now ignores requests during the startup. It would take the rest of the startup for a pause, and every write of the next 2 s would be refused.
+
+The reproduction scripts `starting-node-commits-late-writes` and `commit-body-stall-is-not-counted` pass.
+
+Cost: a write that waits for over a second at a starting node gets 503 even if nothing overtook it.
