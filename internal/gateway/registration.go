@@ -201,11 +201,19 @@ func (g *Gateway) beginWrite(ctx context.Context, request *gatewaypb.BeginWriteR
 		})
 	}
 	response := &gatewaypb.BeginWriteResponse{IsBlocked: result.IsBlocked, IsContended: result.IsContended}
-	entries, err := g.config.Shards.Get(ctx, request.Version, selectKeys(keys, request.CheckedMask))
-	if index := slices.IndexFunc(entries, object.Entry.Exists); index >= 0 {
-		response.OccupiedKey = entries[index].Key
+	// Only the first occupied key matters, and each may have a descriptor of 500 KB.
+	const stepKeyCount = 8
+	for step := range slices.Chunk(selectKeys(keys, request.CheckedMask), stepKeyCount) {
+		entries, err := g.config.Shards.Get(ctx, request.Version, step)
+		if err != nil {
+			return response, err
+		}
+		if index := slices.IndexFunc(entries, object.Entry.Exists); index >= 0 {
+			response.OccupiedKey = entries[index].Key
+			break
+		}
 	}
-	return response, err
+	return response, nil
 }
 
 // endRegistrations ends those that their homes will not end by applying the commit.

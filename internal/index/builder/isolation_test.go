@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
@@ -220,5 +221,31 @@ func TestFailedSyncOfAnIndexFileStopsNoNode(t *testing.T) {
 		f.waitForStandbys(version)
 		f.Restart(0)
 		f.expectRecovery(0, "journal", 0)
+	})
+}
+
+func TestRecoverySkipsASourceWhoseReadTimedOut(t *testing.T) {
+	var isStalled atomic.Bool
+	options := testcluster.Options{ConfigureNode: func(index int, config *node.Config) {
+		disablePlacement(index, config)
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			for index == 0 && operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".bindings") && isStalled.Load() {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return nil
+		}))
+	}}
+	runClusterTest(t, options, func(f *fixture) {
+		defer isStalled.Store(false)
+		f.setPartitions(newPartition(100, "", keyspace.MaxBound, 1, 0))
+		version := f.populate()
+		f.waitUntil("the partition is persisted", func() bool { return f.getStatus()[0].PersistedVersion >= version })
+		isStalled.Store(true)
+		f.setPartitions(newPartition(101, "", keyspace.MaxBound, 3, 0))
+		time.Sleep(18 * time.Second) // One read times out after 10 s.
+		if status := f.getStatus()[0]; status.State != "following" {
+			f.t.Fatalf("the partition is %s, expected following", status.State)
+		}
+		f.checkIndexes()
 	})
 }

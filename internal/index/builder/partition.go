@@ -38,6 +38,8 @@ type partition struct {
 	isEvicted      atomic.Bool
 	// wasEvicted stays set after an eviction.
 	wasEvicted atomic.Bool
+	// timedOutNodes are the sources that the current recovery skips. It belongs to the goroutine of runLineages.
+	timedOutNodes []topology.NodeID
 	// loadingBytes is the sum of the loadingCharges.
 	loadingBytes atomic.Int64
 
@@ -72,6 +74,7 @@ func startPartition(host *Host, assigned assignment, predecessors []*topologypb.
 
 // runLineages loads and serves the partition until ctx ends. The caller closes the lineages.
 func (p *partition) runLineages(ctx context.Context, handedOver []generationstore.Source, copyHolders []topology.NodeID) {
+	p.timedOutNodes = nil
 	current := p.loadBestSource(ctx, handedOver, true)
 	if current == nil {
 		current = p.recoverLineage(ctx, copyHolders)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -67,7 +68,7 @@ func (p *partition) listRemoteSources(ctx context.Context, nodes []topology.Node
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range nodes {
-		if p.host.config.View.GetState().IsDown(node) {
+		if p.host.config.View.GetState().IsDown(node) || slices.Contains(p.timedOutNodes, node) {
 			continue
 		}
 		calls.Go(func() {
@@ -99,6 +100,9 @@ func (p *partition) loadBestSource(ctx context.Context, sources []generationstor
 		return cmp.Or(slices.Compare(rankSource(b, p.keyRange), rankSource(a, p.keyRange)), cmp.Compare(b.Location.Lineage, a.Location.Lineage))
 	})
 	for _, source := range sources {
+		if slices.Contains(p.timedOutNodes, source.Node) {
+			continue
+		}
 		directory := p.getDirectory(source.Location.Lineage)
 		var err error
 		isLocal := source.Node == p.host.config.NodeID
@@ -117,6 +121,10 @@ func (p *partition) loadBestSource(ctx context.Context, sources []generationstor
 		}
 		if loaded.close(false); ctx.Err() != nil {
 			break
+		}
+		// A node with a stalled disk may still list its generations.
+		if errors.Is(err, context.DeadlineExceeded) {
+			p.timedOutNodes = append(p.timedOutNodes, source.Node)
 		}
 		p.logger.Warn("cannot load an index generation", "source_node", source.Node, "location", source.Location, "error", err)
 	}

@@ -62,6 +62,7 @@ func (s *Store) handleRead(ctx context.Context, request *builderpb.ReadFileReque
 //
 // After an error the previous manifest is still in force, and the next call resumes. If
 // allowsPartial, a segment that cannot be copied is no error: the generation then lacks its file.
+// A timeout is always an error, since every further file would probably take as long.
 func (d *Directory) CopyGeneration(ctx context.Context, source Source, trusted []*builderpb.File, allowsPartial bool) error {
 	if err := d.EnsureExists(); err != nil {
 		return err
@@ -80,7 +81,7 @@ func (d *Directory) CopyGeneration(ctx context.Context, source Source, trusted [
 		}
 		hasChanged = true
 		isOptional := allowsPartial && slices.Contains(source.Manifest.Segments, file)
-		if err := d.copyFile(ctx, source, file); err != nil && (!isOptional || ctx.Err() != nil) {
+		if err := d.copyFile(ctx, source, file); err != nil && (!isOptional || ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded)) {
 			return err
 		}
 	}
