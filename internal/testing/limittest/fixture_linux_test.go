@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/testing/selfexec"
 	"github.com/palisade-docs/quire/internal/tools/cli"
 	"github.com/palisade-docs/quire/internal/tools/devcluster"
 	"github.com/palisade-docs/quire/internal/tools/s3gateway/command"
@@ -37,6 +38,7 @@ func TestMain(m *testing.M) {
 		heapsize.SetMemoryLimit(memoryLimitMiB << 20)
 		os.Exit(command.Run(cli.NewSignalContext(), os.Args[2:], os.Stdout, os.Stderr))
 	}
+	selfexec.RunSubcommand()
 	m.Run()
 }
 

@@ -10,15 +10,13 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/tools/cli"
+	"github.com/palisade-docs/quire/internal/testing/selfexec"
 	"github.com/palisade-docs/quire/internal/tools/devcluster"
 )
 
 // TestMain lets the test binary serve as Options.Binary.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "server" {
-		os.Exit(cli.Run(cli.NewSignalContext(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
-	}
+	selfexec.RunSubcommand()
 	m.Run()
 }
 
