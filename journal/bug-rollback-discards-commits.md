@@ -16,3 +16,6 @@ as malformed entries without effect.
 `TestOpenMakesEarlierReleasesRefuseTheDirectory` and a seed of `FuzzApply` test this. The reproduction script
 `rollback-discards-commits` passes with 0.2.0 and 0.3.0, after a kill and after a clean stop. The cost is that even an upgrade without
 a commit cannot be undone, and that the first start writes two small files.
+
+A later model-made test ran commit 7ff486d, which is no release, beside its successors. It dropped their commits of two uploads, and as a peer it swept renewed uploads.
+The directory format is now 3 and the peer path `/quire/peer/5`. Raise both with every change of a record or a message, not only at a release.

@@ -115,7 +115,7 @@ func (m *Member) stopDivergedNode(peer *membershippb.Lineage) error {
 
 // checkNotDiverged returns the error with which stopDivergedNode ended an earlier process, if any.
 func checkNotDiverged(config Config) error {
-	reason, err := durable.ReadFile(config.FS, config.FS.PathJoin(config.Directory, divergedFileName), directoryFormatVersion)
+	reason, _, err := durable.ReadFileSince(config.FS, config.FS.PathJoin(config.Directory, divergedFileName), oldestDirectoryFormatVersion, directoryFormatVersion)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
