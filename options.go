@@ -162,6 +162,12 @@ type TransactOption func(*transactOptions)
 
 type transactOptions struct {
 	idempotencyKey *string
+	limitsRetries  bool
+}
+
+// LimitRetriesToTimeout makes Transact return the error of its last attempt once its retries have lasted for Config.Timeout.
+func LimitRetriesToTimeout() TransactOption {
+	return func(options *transactOptions) { options.limitsRetries = true }
 }
 
 // WithIdempotencyKey makes all calls of Transact with this key, from any process of the same

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -34,7 +35,7 @@ func (t *transaction) planPrefixLock(tx *Tx) {
 			prefixes = append(prefixes, scan.prefix)
 		}
 	}
-	if key := tx.decision.ConflictKey; key != "" && (isEscalated || len(prefixes) > 0) {
+	if key := getConflictKey(tx.decision); key != "" && (isEscalated || len(prefixes) > 0) {
 		prefixes = append(prefixes, key)
 	}
 	if len(prefixes) > 0 {
@@ -43,6 +44,14 @@ func (t *transaction) planPrefixLock(tx *Tx) {
 		hold := max(2*t.attemptDuration, t.lock.hold, turn.LockLease) + defaultTurnHold
 		t.lock = lockPlan{prefixes: slices.Compact(prefixes), hold: min(hold, turn.MaxLockHold)}
 	}
+}
+
+// getConflictKey also returns the key of a range of one key, which is how a destination conflicts with a recursive delete.
+func getConflictKey(decision *quirev1.CommitResponse) string {
+	if key := string(decision.GetConflictRange().GetStart()); string(decision.GetConflictRange().GetEnd()) == keyspace.GetSuccessor(key) && keyspace.ValidateKey(key) == nil {
+		return key
+	}
+	return decision.GetConflictKey()
 }
 
 func (t *Tx) listRecursiveSources() (prefixes []string) {

@@ -51,7 +51,11 @@ func (c *Client) runTransaction(ctx context.Context, run *transaction, options [
 	}
 	defer c.transactions.Release(ticket)
 	defer func() { run.bodies.releaseUploads() }()
-	if key := applyOptions(options).idempotencyKey; key != nil {
+	settings := applyOptions(options)
+	if settings.limitsRetries {
+		run.retryTimeout = c.timeout
+	}
+	if key := settings.idempotencyKey; key != nil {
 		return run.runIdempotently(ctx, *key)
 	}
 	return run.runAttempts(ctx)
@@ -69,7 +73,8 @@ type transaction struct {
 	gateway      *routing.Gateway
 	nextSnapshot Version
 	turnTicket   uint64
-	// contention and attemptDuration describe the previous attempt.
+	// hasConflict, contention and attemptDuration describe the previous attempt.
+	hasConflict     bool
 	contention      *quirev1.Contention
 	attemptDuration time.Duration
 	lock            lockPlan
@@ -167,7 +172,8 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
 	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)
 	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
-	if t.contention != nil {
+	t.hasConflict = t.contention != nil || getConflictKey(tx.decision) != ""
+	if t.hasConflict {
 		t.planPrefixLock(tx)
 	}
 	if functionErr != nil {

@@ -102,10 +102,10 @@ func (t *transaction) computeHoldMs() uint32 {
 // takeTurn queues the next attempt behind the others that contend for the same folder or key, and
 // reports whether it got a turn. Turns are advisory, so a failure is no error and is not retried.
 func (t *transaction) takeTurn(ctx context.Context) bool {
-	if t.contention == nil || !t.gateway.IsUsable() {
+	if !t.hasConflict || t.contention == nil && len(t.lock.prefixes) == 0 || !t.gateway.IsUsable() {
 		return false
 	}
-	request := &quirev1.TakeTurnRequest{Name: t.contention.Name, Prefixes: t.lock.prefixes, HoldMs: max(t.computeHoldMs(), uint32(t.lock.hold.Milliseconds()))}
+	request := &quirev1.TakeTurnRequest{Name: t.contention.GetName(), Prefixes: t.lock.prefixes, HoldMs: max(t.computeHoldMs(), uint32(t.lock.hold.Milliseconds()))}
 	response, err := api.TakeTurn.Call(ctx, t.gateway.GetPeer(), request)
 	if err != nil {
 		return false

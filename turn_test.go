@@ -72,6 +72,9 @@ func TestRecursiveWriteEndsItsRetriesAtTheTimeout(t *testing.T) {
 		})
 		_, err := client.MovePrefix(t.Context(), "source/", "archive/")
 		requireError(t, err, quire.ErrConflict)
+		startTime = time.Now()
+		_, err = client.Transact(t.Context(), func(tx *quire.Tx) error { tx.DeletePrefix("source/"); return nil }, quire.LimitRetriesToTimeout())
+		requireError(t, err, quire.ErrConflict)
 	})
 }
 

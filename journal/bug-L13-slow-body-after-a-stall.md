@@ -18,7 +18,7 @@ The reproduction scripts `slow-link-clears-stall-of-abandoned-put`, `long-paced-
 
 A stalled put of a new key committed after a recursive delete of its prefix, since that writes only the keys that exist.
 A recursive delete or move now also deletes two hidden keys that never exist (`keyspace/tombstone.go`). One names the prefix, and the check of
-the journal reads it. The other names its folder, and a write that depends on its key as a range of one key also depends on those of all folders above it.
+the journal reads it. The other names its folder, with [the first character of a partial name](bug-H8-tombstone-livelock.md), and a write that depends on its key as a range of one key also depends on those of all folders above it.
 So a commit that is delayed after its check aborts too, as does one of `put`, `import`, `cp`, `mv` or `txn`.
 
 Rejected: deleting the prefix itself as a key, which watches would show; write ranges in the certifier, which change its history and the record;

@@ -102,7 +102,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	}
 	if prefixes := listRecursiveSources(writes); snapshot == 0 && len(prefixes) > 0 {
 		attempt.turnTicket = cmp.Or(attempt.turnTicket, turn.NewLockTicket(g.config.NodeID))
-		if snapshot, err = g.lockPrefixes(ctx, attempt.turnTicket, prefixes, turn.LockLease); err != nil {
+		if snapshot, err = g.lockPrefixes(ctx, attempt.turnTicket, prefixes, turn.LockLease, turn.MaxHold); err != nil {
 			return err
 		}
 	}

@@ -30,10 +30,19 @@ func (g *Gateway) listLivePeers() (peers []*transport.Peer) {
 }
 
 // lockPrefixes blocks the other writers under prefixes, and returns a snapshot that includes those in flight.
-func (g *Gateway) lockPrefixes(ctx context.Context, ticket turn.Ticket, prefixes []string, hold time.Duration) (keyspace.Version, error) {
+// It first waits up to maxWait for the end of an earlier lock period.
+func (g *Gateway) lockPrefixes(ctx context.Context, ticket turn.Ticket, prefixes []string, hold, maxWait time.Duration) (keyspace.Version, error) {
 	prefixes = sortDistinct(prefixes)
+	prefixes = prefixes[:min(len(prefixes), turn.MaxLockedPrefixCount)]
+	if precedingLocks := g.locks.ListPrecedingLocks(prefixes); len(precedingLocks) > 0 {
+		// The turn would block the writers of its folder during the cooldown.
+		g.endTurn(ticket, 0, false)
+		waitContext, cancel := context.WithTimeout(ctx, maxWait)
+		precedingLocks.WaitForEnd(waitContext)
+		cancel()
+	}
 	request := &gatewaypb.AcquireLockRequest{
-		Ticket: uint64(ticket), Principal: getPrincipalName(ctx), Prefixes: prefixes[:min(len(prefixes), turn.MaxLockedPrefixCount)],
+		Ticket: uint64(ticket), Principal: getPrincipalName(ctx), Prefixes: prefixes,
 		HoldMs: uint32(hold.Milliseconds()), Sequence: g.locks.GetNextSequence(),
 	}
 	defer g.startLockRenewals(ticket).Stop()
@@ -88,7 +97,7 @@ func (g *Gateway) broadcastLockUpdate(request *gatewaypb.UpdateLockRequest) {
 	}
 }
 
-func (g *Gateway) addLock(request *gatewaypb.AcquireLockRequest) (earlierProposals turn.ProposalSet, isAdded bool) {
+func (g *Gateway) addLock(request *gatewaypb.AcquireLockRequest) (earlierProposals turn.WaitSet, isAdded bool) {
 	return g.locks.AddLock(turn.LockRequest{
 		Ticket: turn.Ticket(request.Ticket), Principal: request.Principal, Prefixes: request.Prefixes,
 		Hold: time.Duration(request.HoldMs) * time.Millisecond, Sequence: request.Sequence,

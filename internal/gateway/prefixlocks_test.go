@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -162,4 +163,63 @@ func TestPrefixLockAboveTheLimitIsNotBroadcast(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestPutsCommitBetweenTheLocksOfSlowTransactions(t *testing.T) {
+	for _, functionDuration := range []time.Duration{3 * time.Second, 6 * time.Second} {
+		t.Run(functionDuration.String(), func(t *testing.T) {
+			runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+				const workerCount = 8
+				var commitCount atomic.Int64
+				workers := lifetime.NewGroup()
+				defer workers.Stop()
+				for range workerCount {
+					workers.Start(func(ctx context.Context) {
+						for ctx.Err() == nil {
+							if _, err := f.client.Transact(ctx, func(tx *quire.Tx) error {
+								_, err := tx.List(ctx, "source/", quire.Recursive())
+								lifetime.Sleep(ctx, functionDuration)
+								tx.Put("source/manifest", nil)
+								return err
+							}); err == nil {
+								commitCount.Add(1)
+							}
+						}
+					})
+					time.Sleep(functionDuration / workerCount)
+				}
+				for startTime := time.Now(); time.Since(startTime) < 10*functionDuration; time.Sleep(200 * time.Millisecond) {
+					putTime := time.Now()
+					if _, err := f.client.Put(f.Context(), "source/inbox/a", nil); err != nil || time.Since(putTime) > turn.MaxLockHold+time.Second {
+						f.Fatalf("Put returned %v after %v of simulated time", err, time.Since(putTime))
+					}
+				}
+				if commitCount.Load() < 2 {
+					f.Errorf("%d slow transactions committed, expected at least 2", commitCount.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestMoveCommitsBesideRecursiveDeletesOfAbsentKeys(t *testing.T) {
+	for deletedPrefix, expectedAttempts := range map[string]int{"tmp-": 1, "acme/tmp-": 1, "acme/arch": 2, "acme/archive/": 2, "acme/archive/é": 2} {
+		t.Run(deletedPrefix, func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) {
+				f.commitWrites(newPut("acme/project/été", ""))
+				mover := f.connectWithDelay(150 * time.Millisecond)
+				defer f.startWriter(func(tx *quire.Tx, _ int) { tx.DeletePrefix(deletedPrefix, quire.AllowPartialName()) }).Stop()
+				ctx, cancel := context.WithTimeout(f.Context(), 15*time.Second)
+				defer cancel()
+				result, err := mover.Transact(ctx, func(tx *quire.Tx) error {
+					tx.DependOnDestination("acme/archive/été")
+					tx.MovePrefix("acme/project/", "acme/archive/")
+					return nil
+				})
+				if err != nil || result.Attempts != expectedAttempts {
+					f.Errorf("Transact returned %v after %d attempts, expected a commit after %d", err, result.Attempts, expectedAttempts)
+				}
+			})
+		})
+	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // maxTombstoneReadCount is the number of folder tombstones above which a transaction depends on one range of them.
-const maxTombstoneReadCount = 1024
+const maxTombstoneReadCount = 3072
 
 // addTombstones inserts the tombstones of the recursive deletes and moves among writes into written, which is sorted.
 func addTombstones(ctx context.Context, written []keyState, writes []write) []keyState {
@@ -20,8 +20,9 @@ func addTombstones(ctx context.Context, written []keyState, writes []write) []ke
 		if w := &writes[index]; w.isRecursive && w.kind != writeCopy && !keyspace.IsHidden(w.key) {
 			tombstones = append(tombstones, keyspace.FormatPrefixTombstone(w.key))
 			// A token must not abort the transactions outside its prefix.
-			if principal, _ := auth.GetPrincipal(ctx); strings.HasPrefix(keyspace.GetFolder(w.key), principal.Prefix) {
-				tombstones = append(tombstones, keyspace.FormatFolderTombstone(w.key))
+			scope := keyspace.GetTombstoneScope(w.key)
+			if principal, _ := auth.GetPrincipal(ctx); strings.HasPrefix(scope, principal.Prefix) {
+				tombstones = append(tombstones, keyspace.FolderTombstonePrefix+scope)
 			}
 		}
 	}
@@ -60,9 +61,12 @@ func (p *planner) dependOnTombstones() {
 }
 
 func addAncestorTombstones(tombstones map[string]bool, key string) {
-	tombstone := keyspace.FormatFolderTombstone(key)
-	for len(tombstone) >= len(keyspace.FolderTombstonePrefix) && !tombstones[tombstone] {
+	tombstone := keyspace.FolderTombstonePrefix + keyspace.GetTombstoneScope(key)
+	for !tombstones[tombstone] {
 		tombstones[tombstone] = true
-		tombstone = keyspace.GetFolder(tombstone[:len(tombstone)-1])
+		if scope := tombstone[len(keyspace.FolderTombstonePrefix):]; scope != "" {
+			parentScope := keyspace.GetTombstoneScope(scope[:len(scope)-1])
+			tombstone = tombstone[:len(keyspace.FolderTombstonePrefix)+len(parentScope)]
+		}
 	}
 }

@@ -182,7 +182,7 @@ func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest
 		response, err = takeTurnMethod.Call(ctx, g.config.Peers.GetPeer(home), &quirev1.TakeTurnRequest{Name: request.Name, HoldMs: request.HoldMs})
 	}
 	if err == nil && len(request.Prefixes) > 0 {
-		response.Snapshot, err = g.lockPrefixes(ctx, turn.Ticket(response.Ticket), request.Prefixes, time.Duration(request.HoldMs)*time.Millisecond)
+		response.Snapshot, err = g.lockPrefixes(ctx, turn.Ticket(response.Ticket), request.Prefixes, time.Duration(request.HoldMs)*time.Millisecond, turn.MaxLockHold)
 	}
 	return response, err
 }

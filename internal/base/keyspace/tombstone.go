@@ -1,13 +1,17 @@
 package keyspace
 
-import "strings"
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
 
 // A recursive delete or move writes only the keys that exist. So that a late write of an absent key can detect
 // it, it also deletes two hidden keys that never exist. They appear in the conflict history and the change journal.
 const (
 	// PrefixTombstonePrefix starts the tombstones that name the exact prefix, for readers of the change journal.
 	PrefixTombstonePrefix = HiddenPrefix + "/deleted-prefixes/"
-	// FolderTombstonePrefix starts the tombstones that name its folder, on which a transaction can depend.
+	// FolderTombstonePrefix starts the tombstones that name its GetTombstoneScope, on which a transaction can depend.
 	FolderTombstonePrefix = HiddenPrefix + "/deleted-folders/"
 	// MaxRecordWriteCount is MaxWriteCount with the tombstones.
 	MaxRecordWriteCount = MaxWriteCount + 2*MaxRecursiveWriteCount
@@ -21,6 +25,24 @@ func FormatPrefixTombstone(prefix string) string {
 // FormatFolderTombstone returns the tombstone of the folder of key, or of the deepest ancestor that fits MaxKeyBytes.
 func FormatFolderTombstone(key string) string {
 	return FolderTombstonePrefix + GetFolder(key[:min(len(key), MaxKeyBytes-len(FolderTombstonePrefix))])
+}
+
+// GetTombstoneScope returns the folder of prefix with the first character of its partial name, if it has one.
+// A key thus lies in only two scopes for each folder above it. A prefix is first truncated so that its tombstone fits MaxKeyBytes.
+func GetTombstoneScope(prefix string) string {
+	prefix = strings.ToValidUTF8(prefix[:min(len(prefix), MaxKeyBytes-len(FolderTombstonePrefix))], "")
+	folder := GetFolder(prefix)
+	_, characterBytes := utf8.DecodeRuneInString(prefix[len(folder):])
+	return prefix[:len(folder)+characterBytes]
+}
+
+// ListTombstoneScopes returns the scopes of the folder tombstones among sortedKeys.
+func ListTombstoneScopes(sortedKeys []string) (scopes []string) {
+	index, _ := slices.BinarySearch(sortedKeys, FolderTombstonePrefix)
+	for ; index < len(sortedKeys) && strings.HasPrefix(sortedKeys[index], FolderTombstonePrefix); index++ {
+		scopes = append(scopes, sortedKeys[index][len(FolderTombstonePrefix):])
+	}
+	return scopes
 }
 
 // IsAffectedByChange reports whether changedKey, from the change journal, is key or the tombstone of a prefix of key.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxLockHold bounds the lifetime of a prefix lock, with its renewals. It is below the client's default timeout.
+	// MaxLockHold bounds a lock period, with all renewals. It is below the client's default timeout.
 	MaxLockHold = 8 * time.Second
 	// LockLease is the hold of a first attempt's prefix lock, and the extension of each renewal.
 	LockLease = time.Second
@@ -24,8 +24,9 @@ const (
 type LockRequest struct {
 	Ticket    Ticket
 	Principal string
-	Prefixes  []string
-	Hold      time.Duration
+	// Prefixes is sorted.
+	Prefixes []string
+	Hold     time.Duration
 	// Sequence orders the locks with an equal Hold. It is the same on all nodes.
 	Sequence uint64
 }
@@ -35,10 +36,11 @@ func (r *LockRequest) hasPriorityOver(other *LockRequest) bool {
 	return cmp.Or(cmp.Compare(other.Hold, r.Hold), cmp.Compare(r.Sequence, other.Sequence), cmp.Compare(r.Ticket, other.Ticket)) < 0
 }
 
-// findCoveringPrefix returns a prefix of r that covers one of sortedKeys.
+// findCoveringPrefix returns a prefix of r that covers one of sortedKeys, or lies in the scope of a folder tombstone among them.
 func (r *LockRequest) findCoveringPrefix(sortedKeys []string) (prefix string, isFound bool) {
+	scopes := keyspace.ListTombstoneScopes(sortedKeys)
 	for _, prefix := range r.Prefixes {
-		if index, _ := slices.BinarySearch(sortedKeys, prefix); index < len(sortedKeys) && keyspace.MatchesPrefix(sortedKeys[index], prefix) {
+		if hasKeyWithPrefix(sortedKeys, prefix) || slices.ContainsFunc(scopes, func(scope string) bool { return keyspace.MatchesPrefix(prefix, scope) }) {
 			return prefix, true
 		}
 	}
@@ -47,9 +49,9 @@ func (r *LockRequest) findCoveringPrefix(sortedKeys []string) (prefix string, is
 
 type prefixLock struct {
 	LockRequest
-	startTime, deadline time.Time
-	expiryTimer         *time.Timer
-	released            chan struct{}
+	periodStartTime, deadline, releaseTime time.Time
+	expiryTimer                            *time.Timer
+	released, cooldownEnded                chan struct{}
 }
 
 // LockTable orders the commits of one gateway with the prefix locks of the whole cluster. A commit waits only for
@@ -58,6 +60,8 @@ type LockTable struct {
 	mutex     sync.Mutex
 	locks     map[Ticket]*prefixLock
 	proposals map[*Proposal]struct{}
+	// periodMembers holds the values of locks, and the released locks during their cooldown.
+	periodMembers map[*prefixLock]struct{}
 }
 
 // Proposal is a commit from just before its record is proposed until its outcome is known.
@@ -68,11 +72,11 @@ type Proposal struct {
 	ended chan struct{}
 }
 
-// ProposalSet is the commits that a lock waits for.
-type ProposalSet []chan struct{}
+// WaitSet is the proposals or the locks that a lock waits for.
+type WaitSet []chan struct{}
 
-// WaitForEnd returns once all proposals of s or ctx have ended.
-func (s ProposalSet) WaitForEnd(ctx context.Context) {
+// WaitForEnd returns once all members of s or ctx have ended.
+func (s WaitSet) WaitForEnd(ctx context.Context) {
 	for _, ended := range s {
 		select {
 		case <-ended:
@@ -82,12 +86,12 @@ func (s ProposalSet) WaitForEnd(ctx context.Context) {
 }
 
 // AddLock blocks later commits under the prefixes, and returns the earlier ones. It ignores a known ticket,
-// and a request that would exceed MaxLockedPrefixCount.
-func (t *LockTable) AddLock(request LockRequest) (earlierProposals ProposalSet, isAdded bool) {
+// a request that would exceed MaxLockedPrefixCount, and one whose period has lasted for MaxLockHold.
+func (t *LockTable) AddLock(request LockRequest) (earlierProposals WaitSet, isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	prefixCount := len(request.Prefixes)
-	for _, lock := range t.locks {
+	for lock := range t.periodMembers {
 		if lock.Principal == request.Principal {
 			prefixCount += len(lock.Prefixes)
 		}
@@ -95,15 +99,21 @@ func (t *LockTable) AddLock(request LockRequest) (earlierProposals ProposalSet, 
 	if prefixCount > MaxLockedPrefixCount || t.locks[request.Ticket] != nil {
 		return nil, false
 	}
-	if t.locks == nil {
-		t.locks = map[Ticket]*prefixLock{}
-	}
 	now := time.Now()
+	periodStartTime := t.findPeriodStart(request.Prefixes, now)
 	request.Hold = min(max(request.Hold, time.Millisecond), MaxLockHold)
-	t.locks[request.Ticket] = &prefixLock{
-		LockRequest: request, startTime: now, deadline: now.Add(request.Hold), released: make(chan struct{}),
-		expiryTimer: time.AfterFunc(request.Hold, func() { t.ReleaseLock(request.Ticket) }),
+	lease := min(request.Hold, MaxLockHold-now.Sub(periodStartTime))
+	if lease <= 0 {
+		return nil, false
 	}
+	if t.locks == nil {
+		t.locks, t.periodMembers = map[Ticket]*prefixLock{}, map[*prefixLock]struct{}{}
+	}
+	lock := &prefixLock{
+		LockRequest: request, periodStartTime: periodStartTime, deadline: now.Add(lease), released: make(chan struct{}), cooldownEnded: make(chan struct{}),
+		expiryTimer: time.AfterFunc(lease, func() { t.ReleaseLock(request.Ticket) }),
+	}
+	t.locks[request.Ticket], t.periodMembers[lock] = lock, struct{}{}
 	for proposal := range t.proposals {
 		if _, isCovered := request.findCoveringPrefix(proposal.sortedKeys); isCovered {
 			if proposal.ended == nil {
@@ -137,7 +147,7 @@ func (t *LockTable) RenewLock(ticket Ticket) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if lock := t.locks[ticket]; lock != nil {
-		if lease := min(LockLease, MaxLockHold-time.Since(lock.startTime)); lease > max(time.Until(lock.deadline), 0) {
+		if lease := min(LockLease, MaxLockHold-time.Since(lock.periodStartTime)); lease > max(time.Until(lock.deadline), 0) {
 			lock.deadline = time.Now().Add(lease)
 			lock.expiryTimer.Reset(lease)
 		}
@@ -152,6 +162,7 @@ func (t *LockTable) ReleaseLock(ticket Ticket) {
 		delete(t.locks, ticket)
 		lock.expiryTimer.Stop()
 		close(lock.released)
+		t.startCooldown(lock)
 	}
 }
 

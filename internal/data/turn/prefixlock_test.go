@@ -62,3 +62,26 @@ func TestLockLimitAppliesToEachPrincipal(t *testing.T) {
 		}
 	})
 }
+
+func TestOverlappingLocksShareOnePeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table LockTable
+		startTime := time.Now()
+		for index, prefix := range []string{"a/b/", "a/", "a/b/c", "a/"} {
+			table.AddLock(LockRequest{Ticket: Ticket(index + 1), Prefixes: []string{prefix}, Hold: MaxLockHold})
+			time.Sleep(MaxLockHold / 4)
+		}
+		synctest.Wait()
+		request := LockRequest{Ticket: 5, Prefixes: []string{"a/"}, Hold: MaxLockHold}
+		if table.AddLock(request); isProposalBlocked(&table, "a/b/c", 0) {
+			t.Error("a proposal is blocked after MaxLockHold")
+		}
+		if lockCount := len(table.ListPrecedingLocks([]string{"b/"})); lockCount != 0 {
+			t.Errorf("a disjoint prefix waits for %d locks", lockCount)
+		}
+		table.ListPrecedingLocks(request.Prefixes).WaitForEnd(t.Context())
+		if _, isAdded := table.AddLock(request); !isAdded || time.Since(startTime) != MaxLockHold+cooldownDuration {
+			t.Errorf("isAdded is %v after %v, expected a lock at the end of the cooldown", isAdded, time.Since(startTime))
+		}
+	})
+}

@@ -40,7 +40,7 @@ under "acme/inbox/" in one transaction, and neither deletes "acme/inbox.manifest
 				tx.DeletePrefix(filetree.NormalizePrefix(args[0]))
 			}
 			return nil
-		})
+		}, quire.LimitRetriesToTimeout())
 		if err != nil {
 			return err
 		}

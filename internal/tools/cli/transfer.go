@@ -58,7 +58,7 @@ goes to the same relative path under TO, all in one transaction.`,
 			err = dependOnDestinations(ctx, client, tx, from, to, *isRecursive)
 			transfer(tx, from, to, options...)
 			return err
-		})
+		}, quire.LimitRetriesToTimeout())
 		switch {
 		case errors.Is(err, quire.ErrAlreadyExists):
 			return addHint(err, "Add --overwrite to replace it.")

@@ -52,7 +52,7 @@ func (r *Request) Commit(ctx context.Context, client *quire.Client) (quire.Resul
 				}
 			}
 			return nil
-		})
+		}, quire.LimitRetriesToTimeout())
 	}
 	var options []quire.TxOption
 	if r.ID != "" {
