@@ -8,7 +8,7 @@ in each partition, so a tenant in two partitions took all.
 **Fix.** A linear scanner replaces the expression. Unmatched `</c>` tags, which searched the attributes of one cell again each time, were quadratic too and are fixed.
 The tenant's limit now holds for the whole node, and a batch gives up its slot after the document that ends past 1 s. A time limit for a document was rejected, since nodes would then disagree on its status.
 
-**Cost.** A tenant in several partitions of a node uses one slot fewer. A deleted document that is already queued may still be extracted, at its own tenant's expense.
+**Cost.** A tenant in several partitions of a node uses one slot fewer.
 
 **Tests.** `TestWorkbookExtractionIsLinear` and `TestTenantLeavesOneSlotToOthers`. The reproduction script `xlsx-number-format-blocks-extraction` passes.
 
@@ -19,3 +19,15 @@ bytes were charged. An archive whose entries have more compressed bytes than the
 could still cost 512 MiB of input. Cells such as `5e-324` took 40 µs each; numbers are now rounded as decimal strings.
 
 `TestArchiveWithOverlappingEntriesIsDamaged` shows the first trigger. The reproduction script `zip-work-is-not-charged` passes.
+
+## Deleted documents
+
+The same test saw that an extraction continued after its body had lost its last key.
+
+**Fix.** Every 5 s, if keys changed and a tenant has a queue, the follower cancels the running and queued jobs that no key binds. A later key queues the body again.
+Two simpler designs were rejected by reasoning. Canceling at every check starves a scope whose document is overwritten faster than it is extracted, so a growing queue first finishes what its last cancellation left.
+Removing a canceled document at once raises the floor above the checkpoints that other tenants await, so that waits for a sweep or for the end of the last queue.
+
+**Cost.** A check passes over the partition's keys; this was not timed. A version that had the canceled body is not searchable in its scopes.
+
+**Tests.** `TestDeletingTheLastKeyCancelsRunningAndQueuedExtractions` failed before, with 32 extractions for 1. See also `TestCanceledDocumentIsIndexedWhenAKeyBindsItAgain` and `TestScopeAdvancesWhileOverwritesOutpaceExtraction`.

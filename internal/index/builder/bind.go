@@ -87,7 +87,7 @@ func (b *changeBinder) bindPending() {
 	for index, content := range contents {
 		change := &b.changes[b.changeIndexes[index]]
 		var isNew bool
-		if change.Document, isNew = l.tracker.BindContent(content); !isNew {
+		if change.Document, isNew = l.tracker.BindContent(content); !isNew && !l.deferred.revokeCancellation(change.Document) {
 			continue
 		}
 		l.changeCount++

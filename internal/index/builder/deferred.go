@@ -49,10 +49,15 @@ type deferredDocuments struct {
 	queuedBytes int
 	// lastBatchTime is when a batch of a queue last ended.
 	lastBatchTime time.Time
+	// unbound and canceled hold documents without a key. One moves from the first to the second when its job is dropped.
+	unbound, canceled *roaring.Bitmap
+	// cancelCheckTime is when the first queue began or cancelUnboundJobsIfDue last ran, at the lineage's cancelCheckChangeCount.
+	cancelCheckTime        time.Time
+	cancelCheckChangeCount uint64
 }
 
 func newDeferredDocuments() deferredDocuments {
-	return deferredDocuments{documents: roaring.New(), failed: roaring.New(), queues: map[string]*tenantQueue{}}
+	return deferredDocuments{documents: roaring.New(), failed: roaring.New(), unbound: roaring.New(), canceled: roaring.New(), queues: map[string]*tenantQueue{}}
 }
 
 func (d *deferredDocuments) recordFailure(documents []uint32, cause error) {
@@ -64,6 +69,8 @@ func (d *deferredDocuments) recordFailure(documents []uint32, cause error) {
 // removeDocuments forgets documents that have been indexed or abandoned.
 func (d *deferredDocuments) removeDocuments(documents *roaring.Bitmap) {
 	d.documents.AndNot(documents)
+	d.unbound.AndNot(documents)
+	d.canceled.AndNot(documents)
 	if d.failed.AndNot(documents); d.failed.IsEmpty() {
 		d.lastFailure = nil
 	}
@@ -97,6 +104,9 @@ func (l *lineage) deferJobLocked(job tokenizerJob) bool {
 	tenant := strings.Clone(l.deferred.selectQueueName(job.tenant))
 	queue := l.deferred.queues[tenant]
 	if queue == nil {
+		if len(l.deferred.queues) == 0 {
+			l.deferred.cancelCheckTime = time.Now()
+		}
 		queue = &tenantQueue{}
 		l.deferred.queues[tenant] = queue
 		if l.newestPartial != nil {
@@ -136,31 +146,49 @@ func (l *lineage) deferTenant(tenant string, remaining []tokenizerJob) {
 func (l *lineage) drainDeferredQueue(ctx context.Context, tenant string, queue *tenantQueue) {
 	slots := l.host.deferredSlots
 	for hasJobs := true; hasJobs && l.waitForSegmentMemory(ctx) == nil && slots.acquireSlot(ctx, tenant) == nil; slots.releaseSlot(tenant) {
-		batch := l.popDeferredBatch(tenant, queue)
-		if hasJobs = len(batch) > 0 && ctx.Err() == nil; !hasJobs {
-			continue
-		}
-		remaining := l.tokenizeBatch(ctx, batch, maxBatchDuration)
-		l.mutex.Lock()
-		l.deferred.queuedBytes += queue.restoreJobs(remaining)
-		l.recordDeferredBatchLocked()
-		l.finishDeferredJobsLocked(queue, batch[:len(batch)-len(remaining)])
-		l.mutex.Unlock()
+		hasJobs = l.runDeferredBatch(ctx, tenant, queue)
 	}
 }
 
-// popDeferredBatch removes the calling worker from queue if there is no job.
-func (l *lineage) popDeferredBatch(tenant string, queue *tenantQueue) []tokenizerJob {
+// runDeferredBatch returns false if queue has no job or ctx has ended.
+func (l *lineage) runDeferredBatch(ctx context.Context, tenant string, queue *tenantQueue) bool {
+	batchContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	running := &runningBatch{cancel: cancel}
+	batch := l.popDeferredBatch(tenant, queue, running)
+	if len(batch) == 0 || ctx.Err() != nil {
+		return false
+	}
+	remaining := l.tokenizeBatch(batchContext, batch, maxBatchDuration)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue.runningBatches = slices.DeleteFunc(queue.runningBatches, func(other *runningBatch) bool { return other == running })
+	l.deferred.queuedBytes += queue.restoreJobs(remaining)
+	l.recordDeferredBatchLocked()
+	l.finishDeferredJobsLocked(queue, batch[:len(batch)-len(remaining)])
+	return true
+}
+
+// popDeferredBatch registers its result as running. It removes the calling worker from queue if there is no job.
+func (l *lineage) popDeferredBatch(tenant string, queue *tenantQueue, running *runningBatch) (batch []tokenizerJob) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	previousBytes := queue.byteCount
-	batch := queue.popBatch(maxDeferredBatchBytes)
+	for len(batch) == 0 && len(queue.jobs) > 0 {
+		batch = l.dropUnboundJobsLocked(queue, queue.popBatch(maxDeferredBatchBytes))
+	}
 	l.deferred.queuedBytes -= previousBytes - queue.byteCount
 	if len(batch) == 0 {
 		if queue.workerCount--; queue.workerCount == 0 {
 			delete(l.deferred.queues, tenant)
 			l.holdGeneration(queue, nil)
+			l.releaseCanceledDocumentsLocked()
 		}
+		return nil
 	}
+	for _, job := range batch {
+		running.documents.Add(job.document)
+	}
+	queue.runningBatches = append(queue.runningBatches, running)
 	return batch
 }

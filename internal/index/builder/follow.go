@@ -49,6 +49,7 @@ func (l *lineage) followJournal(ctx context.Context) {
 		}
 		if err == nil {
 			retries, gapTime = backoff{}, time.Time{}
+			l.cancelUnboundJobsIfDue()
 		} else if retries.sleep(ctx) {
 			l.partition.logger.Warn("the index cannot advance", "through", l.getThrough(), "error", err)
 		}

@@ -3,6 +3,8 @@ package builder
 import (
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 )
@@ -33,6 +35,10 @@ func (l *lineage) sweepIfDue(base *sweepBase) {
 	if base.Bindings != nil && l.isSweepDue(base) {
 		bound := base.Bindings.GetView(base.Through, keyspace.FullRange).GetDocuments().Documents
 		l.mutex.Lock()
+		if removed := l.tracker.RemoveCanceledDocuments(base.Checkpoint, roaring.AndNot(l.deferred.canceled, bound)); !removed.IsEmpty() {
+			l.deferred.removeDocuments(removed)
+			l.publishTextLocked(false)
+		}
 		sweep := l.tracker.BeginSweep(base.Checkpoint, bound)
 		l.mutex.Unlock()
 		for hasMore := sweep != nil; hasMore; {

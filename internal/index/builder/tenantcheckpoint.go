@@ -23,7 +23,10 @@ type tenantQueue struct {
 	documents roaring.Bitmap
 	// awaited is published once it binds none of documents. Its Round is 0 if there is none.
 	// Without it, a tenant that keeps adding documents would advance only when all tenants do.
-	awaited coverage.Checkpoint
+	awaited        coverage.Checkpoint
+	runningBatches []*runningBatch
+	// lastRequiredDocument is the highest of documents that the last cancellation left.
+	lastRequiredDocument uint32
 }
 
 func (q *tenantQueue) hasDocumentOf(checkpoint coverage.Checkpoint) bool {

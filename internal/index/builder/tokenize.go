@@ -112,7 +112,7 @@ func (l *lineage) drainQueue(ctx context.Context) {
 }
 
 // tokenizeBatch sorts jobs, adds a segment for them, and marks those that fail as missing.
-// It returns the jobs that it did not begin within maxDuration.
+// It returns the end of jobs: those that it did not begin within maxDuration, or did not finish before errBatchCanceled.
 func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, maxDuration time.Duration) (remaining []tokenizerJob) {
 	startTime := time.Now()
 	slices.SortFunc(jobs, func(a, b tokenizerJob) int { return cmp.Compare(a.document, b.document) })
@@ -121,10 +121,16 @@ func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, maxDur
 		limiter = l.host.config.Background
 	}
 	built, attemptedCount, err := l.buildSegment(ctx, jobs, limiter, maxDuration)
+	isIndexed := func(job tokenizerJob) bool { return built != nil && built.GetDocuments().Contains(job.document) }
+	if errors.Is(context.Cause(ctx), errBatchCanceled) {
+		unfinished := slices.DeleteFunc(slices.Clone(jobs), isIndexed)
+		attemptedCount = len(slices.DeleteFunc(jobs, func(job tokenizerJob) bool { return !isIndexed(job) }))
+		copy(jobs[attemptedCount:], unfinished)
+	}
 	var failed []uint32
 	var indexedBytes, backfilledCount uint64
 	for _, job := range jobs[:attemptedCount] {
-		if built == nil || !built.GetDocuments().Contains(job.document) {
+		if !isIndexed(job) {
 			failed = append(failed, job.document)
 		} else if indexedBytes += job.size; job.isBackfill {
 			backfilledCount++

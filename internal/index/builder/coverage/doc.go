@@ -4,7 +4,7 @@
 // A round binds the content of some commits and ends with a Checkpoint. A document is in one of
 // these states:
 //
-//	queued   a tokenizer has its descriptor
+//	queued   a tokenizer has its descriptor, or its job was canceled since no key binds it
 //	missing  it is in no segment and nobody has its descriptor; a backfill finds one through a key
 //	indexed  it is in a segment
 //	removed  its content left the table; the id is never used again, and merges drop it

@@ -246,10 +246,25 @@ func (t *Tracker) AbandonDocuments(start Checkpoint, unseen *roaring.Bitmap) {
 		return
 	}
 	t.raiseFloor(t.newest.Through)
-	removed := t.removeDocuments(&Sweep{round: start.Round, unbound: unseen}, math.MaxInt)
+	t.removeUnindexedDocuments(start, unseen)
+}
+
+// RemoveCanceledDocuments removes and returns the documents of canceled that have not been bound since base.Through.
+// canceled holds queued documents that no tokenizer will index, and that base does not bind at that version.
+func (t *Tracker) RemoveCanceledDocuments(base Checkpoint, canceled *roaring.Bitmap) *roaring.Bitmap {
+	if canceled.IsEmpty() || !base.MayBind(canceled.Minimum()) {
+		return roaring.New()
+	}
+	t.raiseFloor(base.Through)
+	return t.removeUnindexedDocuments(base, canceled)
+}
+
+func (t *Tracker) removeUnindexedDocuments(base Checkpoint, unbound *roaring.Bitmap) *roaring.Bitmap {
+	removed := t.removeDocuments(&Sweep{round: base.Round, unbound: unbound}, math.MaxInt)
 	t.unindexed.AndNot(removed)
 	t.missing.AndNot(removed)
 	t.deferred.AndNot(removed)
+	return removed
 }
 
 // Sweep is the removal of unbound documents, in progress.
