@@ -1,10 +1,16 @@
 # A neighbour's terms can time out a prefix query
 
-**Found by** a model-made reading of the code. **Open.**
+**Found by** a model-made reading of the code. **Partly fixed.**
 
-A query such as `inv*` visits every term of the partition with that prefix, also those outside its scope. Tens of millions of them reach the timeout, and the search fails with `too_large`.
-No answer is wrong, and a longer prefix avoids it. A fix needs dictionaries for each tenant or a map from documents to terms, which is a new segment format. It was not attempted.
+A query such as `inv*` visited every term of the partition with that prefix, also those outside its scope. Tens of millions of them reached the timeout, and the search failed with `too_large`.
 
-`TestKnownIssueTermsOutsideTheScopeTimeOutAPrefix` shows it with a deadline that counts work.
+**Fix.** A large segment lists the documents of each group of 256 terms, and a prefix skips the groups without a document in scope. With 4 million random terms outside the scope, a query took 51 ms
+for 252 ms if they were in 400,000 documents, and 24 ms for 295 ms in 200 documents (medians of three, on a busy machine). Exempting that work from the timeout was rejected, since nothing else bounds a query.
+
+**Cost.** Those two segments grew by 12% and 2%. One run of `BenchmarkChurn` with 200,000 documents took 12.5 µs a document for 11.3 µs. The segment format changes, but an upgrade already tokenizes all text again.
+
+**Open.** The time is still linear, and extrapolates to the timeout at about 240 million terms. Nothing is skipped where each group has a term of the scope, or over 4,096 documents. A full fix needs a map from documents to terms.
+
+**Tests.** `TestTermsOutsideTheScopeDoNotTimeOutAPrefix` failed before. See also `TestSkippingGroupsOmitsNoTermOfTheFilter`. `TestKnownIssueSummariesOutsideTheScopeTimeOutAPrefix` shows the rest.
 
 Partitions that stayed `comparing` while members were down ([fleet.md](fleet.md)) did not show in `TestComparisonEndsWhileAMemberIsDown`, with one of three members down. A partition keeps that state while a body is unreadable, but now answers for all scopes without that body.

@@ -26,24 +26,32 @@ func (s *Segment) getFirstTerm(blockIndex int) []byte {
 	return s.firstTerms[start:s.blocks[blockIndex].firstTermEnd]
 }
 
+func (s *Segment) getPostingsOffset(blockIndex int) int64 {
+	if blockIndex == 0 {
+		return 0
+	}
+	return s.blocks[blockIndex-1].end
+}
+
 // TermIterator visits the terms of a segment in byte order. It is reusable through Reset.
 type TermIterator struct {
 	// Term and Info describe the current term. Term is valid until the next move.
 	Term []byte
 	Info TermInfo
 
-	segment    *Segment
-	reader     bodyReader
-	nextBlock  int
-	entries    []byte
-	nextOffset int64
-	err        error
+	segment               *Segment
+	reader, summaryReader bodyReader
+	nextBlock             int
+	entries               []byte
+	nextOffset            int64
+	err                   error
 }
 
 // Reset positions the iterator before the first term of s. A nil s drops all references.
 func (t *TermIterator) Reset(s *Segment) {
 	t.reader.reset()
-	*t = TermIterator{segment: s, reader: t.reader, Term: t.Term[:0]}
+	t.summaryReader.reset()
+	*t = TermIterator{segment: s, reader: t.reader, summaryReader: t.summaryReader, Term: t.Term[:0]}
 }
 
 // Err returns the error that ended the iteration, if any.
@@ -99,10 +107,7 @@ func (t *TermIterator) loadBlock() bool {
 	if t.err != nil || t.nextBlock == len(s.blocks) {
 		return false
 	}
-	t.Term, t.nextOffset = t.Term[:0], 0
-	if t.nextBlock > 0 {
-		t.nextOffset = s.blocks[t.nextBlock-1].end
-	}
+	t.Term, t.nextOffset = t.Term[:0], s.getPostingsOffset(t.nextBlock)
 	block := s.blocks[t.nextBlock]
 	t.nextBlock++
 	t.entries, t.err = t.reader.readRange(s, block.end-int64(block.byteCount), int64(block.byteCount))

@@ -29,11 +29,16 @@ type encoder struct {
 	previousTerm   []byte
 	blocks         []dictionaryBlock
 	firstTerms     []byte
+	// summaries is nil for a segment without them.
+	summaries *summaryEncoder
 }
 
-// newEncoder returns an encoder that uses the capacity of body.
-func newEncoder(ctx context.Context, output MergeOutput, body []byte) (*encoder, error) {
+// newEncoder returns an encoder that uses the capacity of body. maxTermCount is an upper bound.
+func newEncoder(ctx context.Context, output MergeOutput, body []byte, documentCount, maxTermCount int) (*encoder, error) {
 	e := &encoder{ctx: ctx, throttle: output.Throttle, body: body[:0]}
+	if maxTermCount >= minSummarizedTermCount {
+		e.summaries = &summaryEncoder{words: make([]uint64, (documentCount+63)/64)}
+	}
 	var err error
 	if output.Path != "" {
 		e.file, err = createFile(output.FS, output.Path, output.isTemporary)
@@ -55,6 +60,9 @@ func (e *encoder) addPosting(ordinal, frequency uint32, positionBytes uint64) {
 	} else {
 		e.list = binary.AppendUvarint(binary.AppendUvarint(e.list, code), uint64(frequency))
 		e.list = binary.AppendUvarint(e.list, positionBytes-uint64(frequency))
+	}
+	if e.summaries != nil {
+		e.summaries.addOrdinal(ordinal)
 	}
 	e.documentCount++
 	e.nextOrdinal = ordinal + 1
@@ -88,8 +96,13 @@ func (e *encoder) finishTerm(term []byte) {
 }
 
 func (e *encoder) finishBlock() {
+	postingsEnd := len(e.body)
+	if e.summaries != nil && len(e.blocks)%blocksPerGroup == blocksPerGroup-1 {
+		e.body = e.summaries.appendSummary(e.body)
+	}
+	summaryBytes := uint32(len(e.body) - postingsEnd)
 	e.body = append(e.body, e.block...)
-	e.blocks = append(e.blocks, dictionaryBlock{end: e.getOffset(), firstTermEnd: int64(len(e.firstTerms)), byteCount: uint32(len(e.block))})
+	e.blocks = append(e.blocks, dictionaryBlock{end: e.getOffset(), firstTermEnd: int64(len(e.firstTerms)), byteCount: uint32(len(e.block)), summaryBytes: summaryBytes})
 	e.block, e.blockTermCount = e.block[:0], 0
 	e.flushIfFull()
 }

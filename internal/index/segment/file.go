@@ -23,7 +23,7 @@ const TermsVersion = analysis.Version + ", " + extraction.Version
 var ErrCorrupt = errors.New("corrupt text segment")
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	footerBytes   = 16
 	pageBytes     = 4096
 	// flushBytes is the unit of file writes and of throttling.
@@ -113,12 +113,12 @@ func (s *Segment) decodeMetadata(metadata []byte) error {
 	var end int64
 	for index := range s.blocks {
 		s.firstTerms = append(s.firstTerms, reader.ReadBytes()...)
-		extent, byteCount := reader.ReadUvarint(), reader.ReadUvarint()
-		if extent > uint64(s.bodyBytes-end) || byteCount > min(extent, math.MaxUint16) || byteCount == 0 {
+		extent, byteCount, summaryBytes := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+		if extent > uint64(s.bodyBytes-end) || byteCount > min(extent, math.MaxUint16) || byteCount == 0 || summaryBytes > min(extent-byteCount, math.MaxUint16) {
 			return codec.ErrMalformed
 		}
 		end += int64(extent)
-		s.blocks[index] = dictionaryBlock{end: end, firstTermEnd: int64(len(s.firstTerms)), byteCount: uint32(byteCount)}
+		s.blocks[index] = dictionaryBlock{end: end, firstTermEnd: int64(len(s.firstTerms)), byteCount: uint32(byteCount), summaryBytes: uint32(summaryBytes)}
 	}
 	s.pageChecksums = make([]uint32, (s.bodyBytes+pageBytes-1)/pageBytes)
 	for index := range s.pageChecksums {
@@ -140,7 +140,7 @@ func (s *Segment) encodeTail(pageChecksums []uint32) []byte {
 	for index, block := range s.blocks {
 		tail = codec.AppendBytes(tail, s.getFirstTerm(index))
 		tail = binary.AppendUvarint(binary.AppendUvarint(tail, uint64(block.end-previousEnd)), uint64(block.byteCount))
-		previousEnd = block.end
+		tail, previousEnd = binary.AppendUvarint(tail, uint64(block.summaryBytes)), block.end
 	}
 	for _, checksum := range pageChecksums {
 		tail = binary.LittleEndian.AppendUint32(tail, checksum)

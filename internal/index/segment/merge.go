@@ -80,15 +80,16 @@ type merger struct {
 
 // mergeInputs concatenates the parts of a document that is in several inputs, in input order.
 func mergeInputs(ctx context.Context, inputs []mergeInput, output MergeOutput) (*Segment, error) {
-	union, estimatedBytes := roaring.New(), int64(0)
+	union, estimatedBytes, maxTermCount := roaring.New(), int64(0), 0
 	for _, input := range inputs {
 		union.Or(input.keep)
+		maxTermCount += len(input.segment.blocks) * termsPerBlock
 		estimatedBytes += estimateLiveBytes(input.segment, input.keep)
 	}
 	if output.Path != "" {
 		estimatedBytes = min(estimatedBytes, 2*flushBytes)
 	}
-	e, err := newEncoder(ctx, output, make([]byte, 0, estimatedBytes+estimatedBytes/8))
+	e, err := newEncoder(ctx, output, make([]byte, 0, estimatedBytes+estimatedBytes/8), int(union.GetCardinality()), maxTermCount)
 	if err != nil {
 		return nil, err
 	}

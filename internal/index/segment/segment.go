@@ -46,6 +46,8 @@ type dictionaryBlock struct {
 	end          int64
 	firstTermEnd int64
 	byteCount    uint32
+	// summaryBytes is the size of the summary that precedes the last block of a group, or 0.
+	summaryBytes uint32
 }
 
 // initialize derives the remaining fields from ids and tokenCounts and takes the first reference.

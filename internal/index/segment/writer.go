@@ -178,11 +178,11 @@ func (w *Writer) prefetchTerms(terms []termSlot) {
 }
 
 func (w *Writer) encodeBuffer(output MergeOutput) (*Segment, error) {
-	e, err := newEncoder(context.Background(), output, w.body)
+	sorted := w.terms.sortTerms()
+	e, err := newEncoder(context.Background(), output, w.body, len(w.ids), len(sorted))
 	if err != nil {
 		return nil, err
 	}
-	sorted := w.terms.sortTerms()
 	w.invertTokens(sorted)
 	var start uint32
 	for index, term := range sorted {

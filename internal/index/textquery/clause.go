@@ -216,6 +216,10 @@ func (e *evaluator) appendPrefixHits(hits []hit, head []segment.TermInfo, prefix
 	}
 	found, infos := e.newSet(), append(slices.Clip(head), segment.TermInfo{})
 	for hasTerm := e.terms.Seek(prefix); hasTerm && bytes.HasPrefix(e.terms.Term, prefix) && e.err == nil; hasTerm = e.terms.Next() {
+		if isSkipped, readBytes := e.terms.SkipDisjointGroup(filter); !e.chargeWork(readBytes) || isSkipped {
+			e.chargeWork(termWork)
+			continue
+		}
 		infos[len(head)] = e.terms.Info
 		e.termHits = e.appendExpansionHits(e.termHits[:0], infos, filter)
 		for _, h := range e.termHits {

@@ -44,6 +44,14 @@ func TestTermsOutsideTheScopeChangeNoAnswer(t *testing.T) {
 	}
 }
 
+// The deadline of expiringContext is an amount of work, which one document in scope does not reach.
+func TestTermsOutsideTheScopeDoNotTimeOutAPrefix(t *testing.T) {
+	segments := buildSegment(t, 100_000, func(id uint32) string { return fmt.Sprint("inv", id) })
+	if _, err := parseQuery(t, "inv*").Evaluate(&expiringContext{Context: t.Context()}, segments, Scope{Documents: roaring.BitmapOf(1)}); err != nil {
+		t.Errorf("a prefix query over one document failed: %v", err)
+	}
+}
+
 // Objects outside a scope decide where its partitions split, so no limit may apply per partition.
 func TestPartitionBoundariesChangeNoAnswer(t *testing.T) {
 	const documentCount = 260_000
