@@ -40,3 +40,7 @@ Tests: `TestDateOfAVersionThatARestoreDroppedDoesNotMatch` and `TestOnlyTheLastD
 
 Cost: until it is written again, an object from those seconds gets no 304 for its own date, and fails `If-Unmodified-Since` with it. A date condition
 that passes takes one more read.
+
+Only versions show which objects survived a forced recovery, so the last date before it matched again after a backup and restore, or after a second recovery.
+A model-made review suspected the first. A backup now adds a record of those dates, and a gateway finds the latest change of each history.
+See `TestLastDateBeforeEachForcedRecoveryDoesNotMatchEvenAfterARestore`. Backups of earlier releases lack that record.

@@ -20,3 +20,15 @@ func ContainsDroppedDate(key string, second int64) bool {
 	_, err := fmt.Sscanf(key[len(DroppedDatesPrefix):], droppedDatesLayout, &firstSecond, &lastSecond)
 	return err == nil && firstSecond <= second && second <= lastSecond
 }
+
+// SurvivorSeconds holds the latest Unix change time among the objects of each history that a forced recovery has ended.
+// A dropped version may share it. The map's key is a version divided by MinVersionJump, which differs between histories.
+type SurvivorSeconds map[uint64]int64
+
+// AddObject records an object with version whose change time is second.
+func (s SurvivorSeconds) AddObject(version Version, second int64) {
+	s[version/MinVersionJump] = max(s.GetLatestSecond(version), second)
+}
+
+// GetLatestSecond returns a lower bound of the latest change time in the history of version, or 0.
+func (s SurvivorSeconds) GetLatestSecond(version Version) int64 { return s[version/MinVersionJump] }

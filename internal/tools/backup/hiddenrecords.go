@@ -23,20 +23,53 @@ func isHiddenRecord(info *quire.ObjectInfo) bool {
 
 func (t table) hasHiddenRecords() bool { return len(t) > 0 && keyspace.IsHidden(t[0].Key) }
 
-// scanSavedKeys yields the objects and then the hidden records, which is their key order.
-func scanSavedKeys(ctx context.Context, objectReader, recordReader quire.Reader) iter.Seq2[quire.ListItem, error] {
+// scanSavedKeys yields the objects and then the hidden records, which is their key order. It adds a record for each
+// forced recovery, because the versions that show one do not survive a restore.
+func scanSavedKeys(ctx context.Context, objectReader, recordReader *quire.Snapshot) iter.Seq2[quire.ListItem, error] {
 	return func(yield func(quire.ListItem, error) bool) {
+		survivors := keyspace.SurvivorSeconds{}
 		for item, err := range objectReader.Scan(ctx, "", quire.Recursive()) {
-			if !yield(item, err) {
+			if !yield(item, err) || err != nil {
 				return
 			}
+			if !keyspace.IsSameHistory(item.Version, objectReader.Version()) {
+				survivors.AddObject(item.Version, item.ChangeTime.Unix())
+			}
+		}
+		pendingKeys := listDroppedDatesKeys(survivors)
+		// yieldPendingRecords yields those below nextKey, or all if it is empty. It omits one that is stored as nextKey.
+		yieldPendingRecords := func(nextKey string) bool {
+			for ; len(pendingKeys) > 0 && (nextKey == "" || pendingKeys[0] <= nextKey); pendingKeys = pendingKeys[1:] {
+				if pendingKeys[0] != nextKey && !yield(quire.ListItem{ObjectInfo: newHiddenRecord(pendingKeys[0])}, nil) {
+					return false
+				}
+			}
+			return true
 		}
 		for item, err := range recordReader.Scan(ctx, keyspace.HiddenPrefix, quire.Recursive()) {
-			if (err != nil || isHiddenRecord(&item.ObjectInfo)) && !yield(item, err) {
+			if err != nil {
+				yield(item, err)
+				return
+			}
+			if isHiddenRecord(&item.ObjectInfo) && (!yieldPendingRecords(item.Key) || !yield(item, nil)) {
 				return
 			}
 		}
+		yieldPendingRecords("")
 	}
+}
+
+// listDroppedDatesKeys returns the sorted keys of the dates that a version which a forced recovery has dropped may have had.
+func listDroppedDatesKeys(survivors keyspace.SurvivorSeconds) (keys []string) {
+	for _, second := range survivors {
+		keys = append(keys, keyspace.FormatDroppedDatesKey(second-1, second))
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+func newHiddenRecord(key string) quire.ObjectInfo {
+	return quire.ObjectInfo{Key: key, SHA256: sha256.Sum256(nil)}
 }
 
 // restoreHiddenRecords runs after restoreObjects, because an S3 gateway removes the date records of absent objects.
@@ -60,7 +93,7 @@ func (r *restorer) recordDroppedDates(ctx context.Context) error {
 	if snapshotSecond == 0 || r.latestSecond < snapshotSecond-1 {
 		return nil
 	}
-	return r.writeRecords(ctx, table{{Key: keyspace.FormatDroppedDatesKey(snapshotSecond-1, r.latestSecond), SHA256: sha256.Sum256(nil)}})
+	return r.writeRecords(ctx, table{newHiddenRecord(keyspace.FormatDroppedDatesKey(snapshotSecond-1, r.latestSecond))})
 }
 
 // writeRecords halves records while they exceed a node's memory for one request.

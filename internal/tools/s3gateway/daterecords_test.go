@@ -109,6 +109,54 @@ func TestDateOfAVersionThatARestoreDroppedDoesNotMatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { checkSharedDateAfterRestore(t, "first") })
 }
 
+func TestLastDateBeforeEachForcedRecoveryDoesNotMatchEvenAfterARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 3})
+		requireSuccess := func(_ any, err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		expectedMatches := map[string]bool{}
+		for _, prefix := range []string{"acme/1/", "acme/2/"} {
+			cluster.WaitUntilHealthy(time.Minute)
+			client := cluster.Connect(0)
+			for _, name := range []string{"first", "last"} {
+				requireSuccess(client.Put(ctx, prefix+name, nil))
+				expectedMatches[prefix+name] = name == "first"
+				time.Sleep(5 * time.Second)
+			}
+			cluster.CutPower(0, 1, 2)
+			cluster.Restart(0)
+			cluster.Restart(1)
+			time.Sleep(30 * time.Second)
+			plan, err := client.PlanRecovery(ctx)
+			requireSuccess(nil, err)
+			requireSuccess(nil, client.ForceRecovery(ctx, plan))
+			cluster.Restart(2)
+			time.Sleep(10 * time.Second)
+		}
+		for restoreCount := range 3 {
+			if restoreCount > 0 {
+				options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
+				requireSuccess(backup.Create(ctx, cluster.Connect(0), options))
+				cluster = testcluster.Start(t, testcluster.Options{NodeCount: 1})
+				requireSuccess(backup.Restore(ctx, cluster.Connect(0), options))
+			}
+			client := cluster.Connect(0)
+			r := &request{ctx: ctx, server: &Server{callers: &callerCache{root: client}}, client: client}
+			for key, expected := range expectedMatches {
+				info, err := client.Stat(ctx, key)
+				requireSuccess(nil, err)
+				if isMatch, err := r.matchesDate(&info, getLastModified(&info)); isMatch != expected || err != nil {
+					t.Errorf("after %d restores, the date of %q matches: %v with error %v, expected %v", restoreCount, key, isMatch, err, expected)
+				}
+			}
+		}
+	})
+}
+
 func TestNativeWriteWithAnEarlierDateCountsAsModified(t *testing.T) {
 	checkWriteWithAnEarlierDate(t, 5*time.Second)
 	checkWriteWithAnEarlierDate(t, 14*time.Minute)

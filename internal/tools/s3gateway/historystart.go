@@ -14,9 +14,9 @@ const maxSurvivorScanCount = 100_000
 type historyStart struct {
 	version quire.Version
 	time    time.Time
-	// firstVersion follows the jump. survivorTime is a change time that an object with a lower version has.
+	// firstVersion follows the jump. survivors describes the objects with a lower version, and is nil until it is needed.
 	firstVersion quire.Version
-	survivorTime time.Time
+	survivors    keyspace.SurvivorSeconds
 }
 
 // mayBeOfOtherHistory reports whether date, which is not before the Last-Modified of info, may be that of a
@@ -44,8 +44,8 @@ func (r *request) mayBeOfOtherHistory(info *quire.ObjectInfo, date time.Time) (b
 		return false, nil
 	}
 	// Every dropped commit followed every surviving one.
-	survivorTime, err := r.findSurvivorTime(start, info)
-	return survivorTime.Sub(date) < currentDateDuration, err
+	survivors, err := r.findSurvivors(start)
+	return time.Unix(survivors.GetLatestSecond(info.Version), 0).Sub(date) < currentDateDuration, err
 }
 
 func (r *request) readHistoryStart(version quire.Version) (*historyStart, error) {
@@ -65,24 +65,24 @@ func (r *request) readHistoryStart(version quire.Version) (*historyStart, error)
 	return start, nil
 }
 
-// findSurvivorTime returns a lower bound of the latest change time from before start, as is that of survivor.
-func (r *request) findSurvivorTime(start *historyStart, survivor *quire.ObjectInfo) (time.Time, error) {
-	if !start.survivorTime.IsZero() {
-		return start.survivorTime, nil
+// findSurvivors returns lower bounds of the latest change times from before start. The result must not be modified.
+func (r *request) findSurvivors(start *historyStart) (keyspace.SurvivorSeconds, error) {
+	if start.survivors != nil {
+		return start.survivors, nil
 	}
 	completed, itemCount := *start, 0
-	completed.survivorTime = survivor.ChangeTime
+	completed.survivors = keyspace.SurvivorSeconds{}
 	for item, err := range r.server.callers.root.Scan(r.ctx, "", quire.Recursive()) {
 		if err != nil {
-			return time.Time{}, err
+			return nil, err
 		}
-		if item.Version < start.firstVersion && item.ChangeTime.After(completed.survivorTime) {
-			completed.survivorTime = item.ChangeTime
+		if item.Version < start.firstVersion {
+			completed.survivors.AddObject(item.Version, item.ChangeTime.Unix())
 		}
 		if itemCount++; itemCount == maxSurvivorScanCount {
 			break
 		}
 	}
 	r.server.callers.historyStart.CompareAndSwap(start, &completed)
-	return completed.survivorTime, nil
+	return completed.survivors, nil
 }
