@@ -83,6 +83,15 @@ func TestReadOnlyTokenChangesNothing(t *testing.T) {
 	f.requireNativeKeys("acme/key")
 }
 
+// A put enters the queue of its key after the verification of its body, which would report BadDigest.
+func TestReadOnlyPutIsRefusedBeforeItJoinsAWriteGroup(t *testing.T) {
+	f := startFixture(t)
+	input := newPutInput("key", []byte("body"))
+	input.ContentMD5 = new("AAAAAAAAAAAAAAAAAAAAAA==")
+	_, err := f.newClient(f.createToken(quire.TokenOptions{ReadOnly: true})).PutObject(f.ctx, input)
+	f.requireCode(err, "AccessDenied")
+}
+
 func TestPrefixTokenStaysInsideItsPrefix(t *testing.T) {
 	f := startFixture(t)
 	f.putObject("private", []byte("private"))

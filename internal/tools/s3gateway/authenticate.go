@@ -89,7 +89,7 @@ func (r *request) authenticateCaller(encodedPath string) (err error) {
 		return newError(http.StatusServiceUnavailable, "SlowDown", "%v", err)
 	}
 	r.server.anonymous.RemoveConnection(r.wire.connection)
-	r.tokenPrefix = r.resources.caller.token.Prefix
+	r.tokenPrefix, r.isTokenReadOnly = r.resources.caller.token.Prefix, r.resources.caller.token.ReadOnly
 	r.client, err = r.server.callers.getClient(r.ctx, r.resources.caller)
 	return err
 }

@@ -17,7 +17,9 @@ const maxDeleteCount = 1000
 func (r *request) deleteObject() error {
 	object := deletedObject{Key: r.key, Size: r.getHeader("X-Amz-If-Match-Size"), LastModifiedTime: r.getHeader("X-Amz-If-Match-Last-Modified-Time")}
 	object.conditions = r.parseConditions("")
-	r.queueWrite()
+	if r.canWriteObject() {
+		r.queueWrite()
+	}
 	failures, err := r.deleteBatch([]deletedObject{object})
 	if err != nil {
 		return err

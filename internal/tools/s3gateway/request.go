@@ -36,10 +36,11 @@ type request struct {
 	// arrivalTime is that of the header, and startTime that of the handler.
 	arrivalTime, startTime time.Time
 	// key is empty for an operation on a bucket, and bucket too for one on the service.
-	bucket, key string
-	tokenPrefix string
-	client      *quire.Client
-	resources   resources
+	bucket, key     string
+	tokenPrefix     string
+	isTokenReadOnly bool
+	client          *quire.Client
+	resources       resources
 	// guard is nil for the expiry of uploads, which has no caller.
 	guard *latewrite.Guard
 	// writtenKeys are those that the request replaces or deletes for its caller. It is nil for an operation on a bucket.

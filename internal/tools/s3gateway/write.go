@@ -19,9 +19,14 @@ type writeTarget struct {
 	bucketID string
 }
 
+// canWriteObject reports whether the caller's token may write the object of the request.
+func (r *request) canWriteObject() bool {
+	return !r.isTokenReadOnly && strings.HasPrefix(r.getObjectKey(), r.tokenPrefix)
+}
+
 func (r *request) findTarget() (writeTarget, error) {
-	if !strings.HasPrefix(r.getObjectKey(), r.tokenPrefix) {
-		// The cluster would refuse only the commit, after the whole upload.
+	if !r.canWriteObject() {
+		// The cluster would refuse only the commit, after the whole upload, and its write group would wait for it.
 		return writeTarget{}, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	r.writtenKeys = []string{r.getObjectKey()}
