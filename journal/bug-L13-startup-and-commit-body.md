@@ -12,3 +12,16 @@ The pause detector now ignores requests during the startup. It would take the re
 The reproduction scripts `starting-node-commits-late-writes` and `commit-body-stall-is-not-counted` pass.
 
 Cost: a write that waits for over a second at a starting node gets 503 even if nothing overtook it.
+
+## Read-only tokens
+
+By the code, a read-only token's S3 put joined the write group of its key, which then waited for a commit that the node refused.
+The gateway now refuses it before the body (`TestReadOnlyPutIsRefusedBeforeItJoinsAWriteGroup`), and does not queue such a delete. The delay was not measured.
+
+## What stays open
+
+| Test | Why there is no small fix |
+|---|---|
+| `TestKnownIssueStalledRecursiveCommitUndoesANewerWrite` | The snapshot follows the wait for the prefix lock. Counting that as a stall could refuse every delete of a busy prefix |
+| `TestKnownIssueStalledRetryOfACommitUndoesANewerWrite` | With dependencies, commits that share a key queue until all have stalled |
+| `TestKnownIssueLateCommitUndoesAPartialNameDelete` | The folder's tombstone would let one tenant abort the commits of others |

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -87,6 +88,38 @@ func TestCommitWithAStalledBodyIsRefusedOnlyForANewerWrite(t *testing.T) {
 			if f.expectStored("acme/a", test.expectedBody); status != test.expectedStatus {
 				f.Errorf("the status after a put of %q is %d, expected %d", test.newerKey, status, test.expectedStatus)
 			}
+		}
+	})
+}
+
+func TestKnownIssueStalledRecursiveCommitUndoesANewerWrite(t *testing.T) {
+	knownissue.ExpectFailure(t, "does not have the expected")
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.commitAfterStall(`{"writes": [{"delete": {"key": "acme/", "recursive": true}}]}`, func() { f.putText("acme/a", "new") })
+		f.expectStored("acme/a", "new")
+	})
+}
+
+// A put of "acme/b" aborts the first attempt, and node 0 is partitioned at each stage of the second.
+func TestKnownIssueStalledRetryOfACommitUndoesANewerWrite(t *testing.T) {
+	knownissue.ExpectFailure(t, "does not have the expected")
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.root = f.cluster.Connect(1, 2)
+		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		for delay := 9 * time.Millisecond; delay < 80*time.Millisecond && !f.Failed(); delay += 2 * time.Millisecond {
+			f.cluster.WaitUntilHealthy(time.Minute)
+			var requests sync.WaitGroup
+			requests.Go(func() { _, _ = f.root.Put(f.Context(), "acme/b", nil) })
+			requests.Go(func() {
+				f.sendRequest(f.newWriteRequest(http.MethodPost, `{"writes": [{"put": {"key": "acme/a"}}, {"put": {"key": "acme/b"}}]}`))
+			})
+			time.Sleep(delay)
+			f.cluster.Partition([]int{0}, []int{1, 2})
+			time.Sleep(1100 * time.Millisecond)
+			f.putText("acme/a", "new")
+			f.cluster.Heal()
+			requests.Wait()
+			f.expectStored("acme/a", "new")
 		}
 	})
 }
