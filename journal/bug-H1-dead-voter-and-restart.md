@@ -34,6 +34,9 @@ CI runs all bounds of both models. They keep 64-bit fingerprints of the visited 
 `TestVotersRestartBesideDeadVoters`, `TestVoterResumesBesideADeadVoter`, `TestImageFromADormancyLosesNoCommit`, `TestDormantVoterIsReplaced` and `TestForcedRecoveryCountsADormantVoter`.
 The reproduction scripts `dead-voter-and-restart-stop-cluster` and `dead-voter-and-pause-stop-cluster` pass.
 
+A model-made test of the fix found two defects. After a forced recovery, the entry that ended one of two dormancies restored the other, and so ended the quorum again
+(`TestForcedRecoveryCountsTwoDormantVoters`). And a leader that got SIGTERM just after a voter's return left it dormant; it now ends the dormancy first (`TestStoppingLeaderFirstEndsADormancy`).
+
 ## Cost
 
 A restart in the first minute after a voter's death still waits for it.
@@ -41,3 +44,4 @@ A restart in the first minute after a voter's death still waits for it.
 If a voter is cut off for over a minute, and another fails before a leader has heard the first again, the remaining majority now needs `cluster recover`. It used to elect a leader if
 none of its processes had restarted. Both cases cannot be automatic: after such an election, an image from the dormancy and the failed voter would form a quorum that lacks the new commits.
 For the same reason, a voter that `cluster recover` has abandoned counts as an old image until it has rejoined.
+A stalled disk counts as such a failure while it lasts, which the reproduction script `dormant-voter-and-stalled-disk` shows (`TestKnownIssueDormantVoterDoesNotReplaceAStalledOne`).

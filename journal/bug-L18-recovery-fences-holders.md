@@ -27,6 +27,8 @@ version, the replaced files stay in `shard.before-rewind-VERSION`.
 
 **Dropped joins.** If the dropped history had moved data to nodes that joined in it, those were no members, and stopped with the only copies. They now rewind and join under new
 ids, and the members take their data as that of former holders. A rewound member reports the addresses of such nodes until they are members, if they were a write quorum of a blob group.
+If the dropped history had also removed all members, nobody took that data. The leader now adds such holders to a shard or group none of whose members has responded for 10 s
+(`TestDroppedRemovalOfAllStorageNodesStrandsNoData`, and the reproduction script `dropped-replacement-strands-shards`).
 
 **A long dropped history.** A node that ran for longer than the read window after the first dropped commit has reclaimed the values that later commits overwrote, and the
 traces of deletes. No rewind can restore them. It used to stop, with its chunks. It now rejoins without those ranges, keeps their files, and is a problem in the status.

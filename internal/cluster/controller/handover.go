@@ -16,15 +16,15 @@ const handoverPassCount = 2
 
 var findMajorityMethod = transport.NewMethod[controllerpb.FindMajorityRequest, controllerpb.FindMajorityResponse]("controller.FindMajority", transport.LaneCommit)
 
-// runHandovers transfers the leadership toward a voter that hears a majority of the members, while this one
-// leads without, and so refuses all commits.
+// runHandovers transfers the leadership toward a voter that hears and reaches a majority of the members, while this one
+// leads without, and so refuses all commits or repairs nothing.
 func (c *Controller) runHandovers(ctx context.Context) {
 	for passCount := 0; lifetime.Sleep(ctx, passInterval); {
-		if passCount++; !c.config.Log.IsLeader() || c.config.Heartbeats.CheckMajority() == nil {
+		if passCount++; !c.config.Log.IsLeader() || c.config.Heartbeats.HasDialableMajority() {
 			passCount = 0
 		} else if passCount == handoverPassCount {
 			passCount = 0
-			if id := c.findSuccessor(ctx, true); id != 0 && c.config.Heartbeats.CheckMajority() != nil {
+			if id := c.findSuccessor(ctx, true); id != 0 && !c.config.Heartbeats.HasDialableMajority() {
 				c.config.Logger.Warn("transferring the leadership, because this node hears no majority of the members", "successor", id)
 				c.config.Log.TransferLeadershipTo(id)
 			}
@@ -63,6 +63,6 @@ func (c *Controller) findSuccessor(ctx context.Context, shouldAskPeers bool) top
 }
 
 func (c *Controller) findMajority(ctx context.Context, request *controllerpb.FindMajorityRequest) (*controllerpb.FindMajorityResponse, error) {
-	hasMajority := c.config.Heartbeats.CheckMajority() == nil
+	hasMajority := c.config.Heartbeats.ProbeMajority(ctx)
 	return &controllerpb.FindMajorityResponse{HasMajority: hasMajority, HasPeerWithMajority: !hasMajority && request.ShouldAskPeers && c.findSuccessor(ctx, false) != 0}, nil
 }

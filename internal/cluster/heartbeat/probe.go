@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
@@ -15,6 +16,7 @@ const (
 	ProbeInterval = time.Second
 	// maxProbeFailureCount is the number of consecutive failures at which a member counts as down.
 	maxProbeFailureCount = 5
+	majorityProbeTimeout = 700 * time.Millisecond
 )
 
 type failureSpan struct {
@@ -33,7 +35,7 @@ func (t *Tracker) ProbeMembers(ctx context.Context) {
 			continue
 		}
 		calls.Go(func() {
-			if _, err := getIncarnationMethod.Call(ctx, t.env.Peers.GetPeer(member.Id), &heartbeatpb.GetIncarnationRequest{}); err != nil {
+			if t.probeMember(ctx, member.Id) != nil {
 				t.mutex.Lock()
 				defer t.mutex.Unlock()
 				previous := t.probeFailures[member.Id]
@@ -51,4 +53,35 @@ func (t *Tracker) hasReportedSince(id topology.NodeID, since time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.beats[id].report != nil && t.beats[id].at.After(since)
+}
+
+func (t *Tracker) probeMember(ctx context.Context, id topology.NodeID) error {
+	_, err := getIncarnationMethod.Call(ctx, t.env.Peers.GetPeer(id), &heartbeatpb.GetIncarnationRequest{})
+	return err
+}
+
+// HasDialableMajority reports whether a majority of all members has reported recently, and has not failed ProbeMembers.
+func (t *Tracker) HasDialableMajority() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.countLiveness()
+	return 2*(t.upCount-t.undialableCount) > t.memberCount
+}
+
+// ProbeMajority is HasDialableMajority for a voter that does not lead. It calls the members.
+func (t *Tracker) ProbeMajority(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, majorityProbeTimeout)
+	defer cancel()
+	members := t.state.GetMap().Nodes
+	var answerCount atomic.Int64
+	var calls sync.WaitGroup
+	for _, member := range members {
+		calls.Go(func() {
+			if t.hasReportedSince(member.Id, time.Now().Add(-silenceLimit)) && t.probeMember(ctx, member.Id) == nil && 2*int(answerCount.Add(1)) > len(members) {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return 2*int(answerCount.Load()) > len(members)
 }

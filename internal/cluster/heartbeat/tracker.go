@@ -91,6 +91,8 @@ type Tracker struct {
 	downNodes            []topology.NodeID
 	fullNodes            map[topology.NodeID]uint32
 	upCount, memberCount int
+	// undialableCount is included in upCount.
+	undialableCount int
 
 	// verdict is a copy of the leader's on a follower.
 	verdict atomic.Pointer[outlier.Verdict]
@@ -159,7 +161,7 @@ func (t *Tracker) countLiveness() {
 		maps.DeleteFunc(t.beats, func(_ topology.NodeID, beat lastBeat) bool { return now.Sub(beat.at) >= silenceLimit/2 })
 	}
 	t.countedAt, t.downNodes, t.upCount, t.memberCount = now, nil, 0, len(members)
-	t.fullNodes = map[topology.NodeID]uint32{}
+	t.fullNodes, t.undialableCount = map[topology.NodeID]uint32{}, 0
 	for _, member := range members {
 		if observation := t.observeMember(member.Id, now); observation.IsUp() {
 			t.upCount++
@@ -172,6 +174,7 @@ func (t *Tracker) countLiveness() {
 			// It is on this side of any partition.
 			if observation.IsUndialable {
 				t.upCount++
+				t.undialableCount++
 			}
 		}
 	}

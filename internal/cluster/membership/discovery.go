@@ -152,7 +152,9 @@ func (d *Discovery) probeAddress(ctx context.Context, address string) {
 	// The map of a node with other forced recoveries counts only once the Fence has reconciled them.
 	// A member that has lost its disk cannot say whether it had become a voter.
 	isMember := findMemberAt(d.env.View.GetState().Map.ClusterMap, d.member.resolveSeed(address)) != nil
-	if err == nil && (response.ClusterId != own.Map.ClusterId && !isMember || areComparable(own, response.Lineage)) {
+	// A name of several nodes may lead to another one than the member that it stands for, even to this node.
+	isExpectedNode := !isMember || response.GetNode().GetAddress() == d.member.resolveSeed(address)
+	if err == nil && isExpectedNode && (response.ClusterId != own.Map.ClusterId && !isMember || areComparable(own, response.Lineage)) {
 		probe.answeredAt = startTime
 	}
 	d.probes[address] = probe

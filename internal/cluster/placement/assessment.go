@@ -105,9 +105,11 @@ func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 	assignments := make(map[topology.NodeID]*Assignment, len(p.members))
 	for _, m := range p.members {
 		assignment := &counts[m.index]
-		// A replica keeps a range until a successor has its journal too. One with a stalled disk releases nothing.
-		hasJournal := m.IsUp && len(m.HeldRanges) > 0 &&
-			(!m.Report.IsDiskStalled || slices.ContainsFunc(p.shards, func(set *replicaSet) bool { return set.hasOnlyJournal(m) }))
+		// A replica keeps a range until a successor has its journal too. One that is down or stalled releases nothing.
+		hasJournal := len(m.HeldRanges) > 0
+		if !m.IsUp || m.Report.IsDiskStalled {
+			hasJournal = slices.ContainsFunc(p.shards, func(set *replicaSet) bool { return set.hasOnlyJournal(m) })
+		}
 		assignment.IsEmpty = *assignment == Assignment{} && !m.IsVoter && !hasJournal && !m.hasUncountedData()
 		assignments[m.Id] = assignment
 	}
@@ -157,6 +159,9 @@ func (p *planner) assessNodes(a *Assessment) {
 		if seeds := m.Report.GetUnknownSeeds(); m.IsUp && len(seeds) > 0 {
 			notices = append(notices, fmt.Sprintf("%s has %v in --join, which never were members and do not answer, so it would wait for them after a restart of all voters; "+
 				"start those nodes, or remove them from that flag", name, seeds))
+		}
+		if m.isFull && len(p.members) > 1 && p.isSeedlessSoleVoter(m) {
+			notices = append(notices, name+" is the only voter, and hands over its vote only once it has restarted with another member in --join")
 		}
 		if m.IsUp && m.isFull {
 			notices = append(notices, fmt.Sprintf("%s has only %d bytes of free disk space, and receives no further shards or blob groups", name, m.Report.DiskFreeBytes))

@@ -77,11 +77,13 @@ func (set *replicaSet) mayHaveOnlyCopy(m *member) bool {
 		slices.Contains(set.joining, m) && set.getMargin(set.members) < 0
 }
 
-// hasOnlyJournal reports whether m is up and has journal entries of the shard of set that every other replica is still copying.
+// hasOnlyJournal reports whether m has not failed, and may have journal entries of the shard of set that every other replica is still copying.
 func (set *replicaSet) hasOnlyJournal(m *member) bool {
 	hasJournal := func(holder *member) bool {
 		shardRanges := keyspace.RangeSet{set.keyRange}
-		return holder.IsUp && len(holder.HeldRanges.Intersect(shardRanges)) > 0 && len(topology.DecodeRangeSet(holder.Report.JournalGapRanges).Intersect(shardRanges)) == 0
+		return !holder.isFailed && len(holder.HeldRanges.Intersect(shardRanges)) > 0 && len(topology.DecodeRangeSet(holder.Report.JournalGapRanges).Intersect(shardRanges)) == 0
 	}
-	return hasJournal(m) && !slices.ContainsFunc(subtractItems(set.members, m), hasJournal)
+	// A new leader has no report of a node that is down.
+	mayHaveJournal := hasJournal(m) || m.Report == nil && m.IsDraining && !m.isFailed
+	return mayHaveJournal && !slices.ContainsFunc(set.members, func(other *member) bool { return other != m && other.IsUp && hasJournal(other) })
 }

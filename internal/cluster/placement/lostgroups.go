@@ -39,6 +39,29 @@ func (p *planner) acceptLostItems(id topology.NodeID) (isChanged bool) {
 	return isChanged
 }
 
+// adoptSurplusHolders adds the nodes that have the data of a set to its members, if none of those responds. A history
+// that a forced recovery dropped may have moved the data there, and retired the members. The write quorum stays true.
+func (p *planner) adoptSurplusHolders() {
+	if topology.GetLastRetainedVersion(p.next) == 0 {
+		return
+	}
+	adoptHolders := func(set *replicaSet, hasData func(*member) bool) {
+		if slices.ContainsFunc(set.members, (*member).isResponsive) {
+			return
+		}
+		if holders := filterItems(p.members, hasData); len(holders) > 0 {
+			set.endMove(slices.Concat(set.members, holders, subtractItems(set.joining, holders...)), int(set.group.GetWriteQuorum()))
+		}
+	}
+	for _, shard := range p.next.Shards {
+		set := p.newShardSet(shard)
+		adoptHolders(set, set.isServedBy)
+	}
+	for _, group := range p.next.BlobGroups {
+		adoptHolders(p.newGroupSet(group), func(m *member) bool { return m.IsUp && slices.Contains(m.Report.SurplusGroups, group.Id) })
+	}
+}
+
 // describeUnavailability names set, of which no running node can supply some data, and says what an operator can do.
 func (set *replicaSet) describeUnavailability() string {
 	name, nextStep := fmt.Sprintf("group %d", set.id), "start those nodes on their current disks"

@@ -93,6 +93,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	p.createPools()
 	p.finishMoves()
 	p.finishHandoffs()
+	p.adoptSurplusHolders()
 	limits := p.resizeShards()
 	p.collectSets(limits)
 	p.addWritableGroups()

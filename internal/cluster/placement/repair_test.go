@@ -2,7 +2,9 @@ package placement
 
 import (
 	"testing"
+	"time"
 
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
@@ -18,14 +20,11 @@ func TestVersionGapIsNoLag(t *testing.T) {
 }
 
 func TestStalledNodeBlocksNoMove(t *testing.T) {
-	for _, stalledID := range []uint64{1, 4} {
-		m := newModel(t, 1, 4, 1, nil)
-		m.settle()
-		clusterMap := m.input.Map
-		group := clusterMap.BlobGroups[0]
-		// Only a confirmation by every member could end this move at the target quorum.
-		group.Members, group.Joining, group.WriteQuorum, group.MoveEpoch = []uint64{1, 2}, []uint64{4}, 2, clusterMap.Epoch
-		clusterMap.Nodes[0].Zone, clusterMap.Nodes[2].Zone = "x", "y"
+	for _, stalledID := range []uint64{1, 3} {
+		// The shared zone raises the target quorum to 3, which needs a confirmation by every member.
+		m := newLayoutModel(t, "a b c dv", "xxyz")
+		group := m.input.Map.BlobGroups[0]
+		group.Members, group.Joining, group.WriteQuorum, group.MoveEpoch = []uint64{1, 2}, []uint64{3}, 2, m.input.Map.Epoch
 		for id, health := range m.input.Health {
 			if health.Report.IsDiskStalled = id == stalledID; id == stalledID {
 				health.Report.IncompleteGroups = []uint64{group.Id}
@@ -35,6 +34,32 @@ func TestStalledNodeBlocksNoMove(t *testing.T) {
 		}
 		if next := PlanNextMap(m.input).BlobGroups[0]; next.MoveEpoch == group.MoveEpoch {
 			t.Errorf("the move of group %v waits for the stalled node %d", next, stalledID)
+		}
+	}
+}
+
+func TestFullSoleVoterHandsOverOnlyWithASeed(t *testing.T) {
+	m := newModel(t, 1, 2, 1, nil)
+	m.settle()
+	m.input.Health[1].Report.DiskTotalBytes = 1 << 30
+	for expected, seeds := range map[uint64][]string{1: nil, 2: {m.input.Map.Nodes[1].Address}} {
+		m.input.LeaderSeeds = seeds
+		if voters := GetDesiredVoters(PlanNextMap(m.input)); len(voters) != 1 || voters[0] != expected {
+			t.Errorf("the voters are %v with the seeds %v, expected node %d", voters, seeds, expected)
+		}
+	}
+}
+
+func TestSilentNodeKeepsTheOnlyJournal(t *testing.T) {
+	m := newModel(t, 1, 2, 1, nil)
+	m.setMap(SetDraining(m.input.Map, 1, true))
+	m.settle()
+	m.input.Health[2].Report.JournalGapRanges = topology.EncodeRangeSet(m.input.Health[2].HeldRanges)
+	for _, health := range []NodeHealth{{}, {Report: &topologypb.NodeReport{}, HeldRanges: m.input.Health[2].HeldRanges}} {
+		health.Silence = 5 * time.Second
+		m.input.Health[1] = health
+		if _, err := RemoveNode(m.input, 1, false); err == nil || AssessRedundancy(m.input).Assignments[1].IsEmpty {
+			t.Errorf("node 1 counts as drained, or its removal returned %v, expected a refusal", err)
 		}
 	}
 }

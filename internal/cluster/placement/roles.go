@@ -93,6 +93,9 @@ func (p *planner) assignVoters() {
 			voters = append(voters, m)
 		}
 	}
+	if len(voters) == 1 && p.isSeedlessSoleVoter(voters[0]) {
+		return
+	}
 	kept := p.chooseVoters(voters, p.targetTolerance)
 	if len(kept) <= 2*int(p.targetTolerance) && p.next.FaultTolerance < p.targetTolerance {
 		// A part of the further voters could give some hosts half of the votes.
@@ -101,6 +104,11 @@ func (p *planner) assignVoters() {
 	for _, m := range p.members {
 		setDesiredVoter(m.Node, slices.Contains(kept, m))
 	}
+}
+
+// isSeedlessSoleVoter reports whether m keeps the only vote until it leaves or has a seed, for the reason of validateSeeds.
+func (p *planner) isSeedlessSoleVoter(m *member) bool {
+	return p.targetTolerance == 0 && m.Id == p.LeaderID && len(p.RaftVoters) == 1 && !m.IsDraining && !hasMemberSeed(p.Input, p.next)
 }
 
 // chooseVoters returns the voters for fault tolerance f that follow the current voters, or fewer if there are too few nodes.

@@ -40,15 +40,19 @@ func ValidateChange(input Input, next *topologypb.ClusterMap, forcedID topology.
 // validateSeeds lets a sole voter get further voters only if one of its seeds is another member. On an image
 // of its present disk it would otherwise wait for nobody, and lead a second cluster.
 func validateSeeds(input Input, next *topologypb.ClusterMap) error {
-	isSeed := func(node *topologypb.Node) bool {
-		return node.Id != input.LeaderID && !node.IsDraining && slices.Contains(input.LeaderSeeds, node.Address)
-	}
-	if len(input.RaftVoters) > 1 || GetTargetTolerance(input.Map) > 0 || GetTargetTolerance(next) == 0 || slices.ContainsFunc(next.Nodes, isSeed) {
+	if len(input.RaftVoters) > 1 || GetTargetTolerance(input.Map) > 0 || GetTargetTolerance(next) == 0 || hasMemberSeed(input, next) {
 		return nil
 	}
 	other := next.Nodes[slices.IndexFunc(next.Nodes, func(node *topologypb.Node) bool { return node.Id != input.LeaderID && !node.IsDraining })]
 	return errcode.New(errcode.InvalidArgument, "the cluster cannot get further voters, because node %d, its only one, has no other member in --join that is not draining, and would "+
 		"lead a second cluster if it ever started on a copy of its present disk; restart it with --join %s, and keep that flag", input.LeaderID, other.Address)
+}
+
+// hasMemberSeed reports whether a seed of the leader is another member of clusterMap that is not draining.
+func hasMemberSeed(input Input, clusterMap *topologypb.ClusterMap) bool {
+	return slices.ContainsFunc(clusterMap.Nodes, func(node *topologypb.Node) bool {
+		return node.Id != input.LeaderID && !node.IsDraining && slices.Contains(input.LeaderSeeds, node.Address)
+	})
 }
 
 // ListRetiredNodes returns the members of current that next lacks.

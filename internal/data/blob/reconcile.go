@@ -65,7 +65,7 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 	defer h.mutex.Unlock()
 	report.CopiedGroups, report.EmptyGroups, report.IncompleteGroups, report.UnverifiedGroups, report.HandedOffGroups = nil, nil, nil, nil, nil
 	report.UnreadableItemCount, report.UnindexedSegmentCount = 0, uint64(h.countUnindexedSegments())
-	report.UnindexedQuorum = h.unindexedQuorum.Load()
+	report.UnindexedQuorum, report.SurplusGroups = h.unindexedQuorum.Load(), nil
 	for _, state := range h.groups {
 		report.UnreadableItemCount += uint64(state.unreadableItemCount)
 	}
@@ -77,6 +77,9 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 		}
 		if isComplete && group.IsSealed && state.emptyEpoch == group.Epoch {
 			report.EmptyGroups = append(report.EmptyGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
+		}
+		if state != nil && !h.isAssigned(group) {
+			report.SurplusGroups = append(report.SurplusGroups, group.Id)
 		}
 		if !isComplete && slices.Contains(group.Members, h.env.NodeID) {
 			report.IncompleteGroups = append(report.IncompleteGroups, group.Id)

@@ -1,8 +1,12 @@
 package consensus_test
 
 import (
+	"encoding/json"
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 // Each of these kinds of damage leaves the last entry readable.
@@ -62,4 +66,23 @@ func TestPowerCutDuringTheRepairOfTwoVoters(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCompactionKeepsADamagedLog(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.commitValues(10, 10<<10)
+		c.waitForCatchUp(1)
+		state := c.getMember(1).machine.copyState()
+		c.commitValues(40, 10<<10)
+		c.waitForCatchUp(1)
+		c.cutPower(1, 2, 3)
+		// The node had written this checkpoint, and had not yet compacted its log.
+		encoded, err := json.Marshal(state)
+		c.requireNoError(errors.Join(err, durable.WriteFile(c.disks[1], checkpointPath, 1, encoded)))
+		damageKinds["segment bit"](t, c.disks[1])
+		c.restartNodes(1)
+		if time.Sleep(3 * time.Second); c.getMember(1).GetRetainedDamage() == nil {
+			t.Error("the node has discarded its damaged log without a leader")
+		}
+	})
 }

@@ -1,11 +1,16 @@
 package consensus
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 )
 
 // A recovery without a leader waits for every voter that may hold a commit. So the leader records in the
@@ -16,6 +21,9 @@ import (
 
 // dormancyTicks is the silence after which a voter becomes dormant.
 const dormancyTicks = int(time.Minute / tickInterval)
+
+// dormantQueryTimeout bounds the time for which a dead voter delays a handover. It exceeds the transport's dial backoff.
+const dormantQueryTimeout = 350 * time.Millisecond
 
 // isDormant reports whether the node must not count the voter id toward a quorum.
 func (n *Node) isDormant(id uint64) bool {
@@ -63,4 +71,29 @@ func (n *Node) describeDormancy() string {
 
 func (n *Node) listDormantVoters() []uint64 {
 	return slices.DeleteFunc(slices.Clone(n.configuration.Voters), func(id uint64) bool { return !n.isDormant(id) })
+}
+
+// waitForDormancyEnds returns once a leader has ended the dormancy of each voter that answers, and has had the time
+// to tell the others of that commit. Without this node they could not end it.
+func (n *Node) waitForDormancyEnds(ctx context.Context) {
+	var dormantIDs []uint64
+	if n.IsLeader() {
+		n.runLocked(func() { dormantIDs = n.listDormantVoters() })
+	}
+	queryContext, cancel := context.WithTimeout(ctx, dormantQueryTimeout)
+	defer cancel()
+	answers := answerSet{}
+	for len(answers) < len(dormantIDs) && lifetime.Sleep(queryContext, minQueryInterval) {
+		maps.Copy(answers, n.queryPeers(queryContext, dormantIDs, &consensuspb.QueryRequest{}, func(answerSet) bool { return false }))
+	}
+	for {
+		isPending := false
+		n.runLocked(func() {
+			isPending = n.leadership != nil && (n.leadership.elapsedTicks < n.leadership.announcedTicks ||
+				slices.ContainsFunc(dormantIDs, func(id uint64) bool { return answers[id] != nil && n.isDormant(id) }))
+		})
+		if !isPending || !lifetime.Sleep(ctx, transferPollInterval) {
+			return
+		}
+	}
 }

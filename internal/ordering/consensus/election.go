@@ -28,6 +28,8 @@ type leadership struct {
 	deferral            deferral
 	// elapsedTicks is the age of the leadership.
 	elapsedTicks int
+	// announcedTicks is the age by which heartbeats have carried the commit of the latest end of a dormancy.
+	announcedTicks int
 	// slowTransferDelayTicks counts down to the next attempt of transferIfSlow.
 	slowTransferDelayTicks int
 	// ctx ends with the leadership.
@@ -207,6 +209,7 @@ func (n *Node) leaveIfStalled() {
 // TransferLeadership returns once another voter leads, or at once if the node is not the leader or is
 // the only voter. It fails with errcode.Unavailable if no other voter is live, or when ctx ends.
 func (n *Node) TransferLeadership(ctx context.Context) error {
+	n.waitForDormancyEnds(ctx)
 	for hasStarted := false; ; hasStarted = true {
 		isDone, hasTarget := true, true
 		n.runLocked(func() {

@@ -123,3 +123,9 @@ func (m *listMachine) RestoreSnapshot(index uint64, reader io.Reader) error {
 	}
 	return nil
 }
+
+func (m *listMachine) copyState() machineState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return machineState{m.state.Index, slices.Clone(m.state.Values)}
+}

@@ -164,7 +164,7 @@ func (n *Node) proposeMembershipChange(changeType raftpb.ConfChangeType, id uint
 	isUpdate := changeType == raftpb.ConfChangeUpdateNode
 	result := &consensuspb.Configuration{
 		Voters:        updateIDs(n.configuration.Voters, changeType == raftpb.ConfChangeAddNode || isUpdate),
-		DormantVoters: updateIDs(n.configuration.DormantVoters, isUpdate && !slices.Contains(n.configuration.DormantVoters, id)),
+		DormantVoters: updateIDs(n.listDormantVoters(), isUpdate && !slices.Contains(n.configuration.DormantVoters, id)),
 		Learners:      updateIDs(n.configuration.Learners, changeType == raftpb.ConfChangeAddLearnerNode),
 	}
 	change, err := logstore.NewConfigurationChange(changeType, id, result)

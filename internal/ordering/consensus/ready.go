@@ -101,6 +101,9 @@ func (n *Node) applyConfigurations(message *raftpb.Message) error {
 			return err
 		}
 		n.raft.ApplyConfChange(change)
+		if l := n.leadership; l != nil && slices.Contains(n.configuration.DormantVoters, change.GetNodeId()) {
+			l.announcedTicks = l.elapsedTicks + 2*heartbeatTicks
+		}
 		n.configuration = n.log.GetConfiguration(entry.GetIndex())
 		n.excludedVoters = slices.DeleteFunc(n.excludedVoters, func(id uint64) bool { return !n.isVoter(id) })
 		// The stored commit index tells a later recovery that a removed voter need not answer.

@@ -150,6 +150,10 @@ func (n *Node) compactLog(context.Context) {
 			r.repairPeers, updateFiles = nil, n.files.MarkRepaired
 			return
 		}
+		// A compaction would discard a damaged log, or entries that a damaged peer needs for its patches.
+		if !n.recovery.isAdmitted || n.files.GetRetainedDamage() != nil {
+			return
+		}
 		index := n.limitCompaction(min(checkpointIndex, n.appliedIndex.Load(), n.log.State.Commit, n.log.GetSyncedIndex()))
 		if index > n.log.GetBaseIndex() {
 			base, position := n.log.Compact(index)

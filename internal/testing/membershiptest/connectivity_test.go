@@ -107,3 +107,27 @@ func TestLeadershipPassesThroughAVoterWithoutAMajority(t *testing.T) {
 		f.requireCommit(f.Connect(voters[0]))
 	})
 }
+
+func TestLeaderThatCannotDialMostNodesHandsOver(t *testing.T) {
+	var blockedIndex atomic.Int64
+	blockedIndex.Store(-1)
+	options := newSeparatedOptions(7)
+	assignRole := options.ConfigureNode
+	options.ConfigureNode = func(index int, config *node.Config) {
+		assignRole(index, config)
+		dial := config.Dial
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if isStorageNode := address >= "127.0.0.1:7403"; isStorageNode && int64(index) == blockedIndex.Load() {
+				return nil, syscall.ECONNREFUSED
+			}
+			return dial(ctx, address)
+		}
+	}
+	runCluster(t, options, func(_ *testing.T, f *fixture) {
+		leader := f.FindLeader()
+		blockedIndex.Store(int64(leader))
+		f.Network.ResetConnections(f.GetAddress(leader))
+		time.Sleep(20 * time.Second)
+		f.waitUntilSettled(7)
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -139,5 +140,49 @@ func TestTwoOfFiveVotersRestartBesideADeadVoter(t *testing.T) {
 		f.restartNodes(indexes[1:3]...)
 		f.requireCommit(client)
 		f.requireObjects()
+	})
+}
+
+func TestForcedRecoveryCountsTwoDormantVoters(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 5}, func(_ *testing.T, f *fixture) {
+		running, dead := f.killMinority()
+		f.CutPower(running[1:]...)
+		f.restartNodes(dead...)
+		f.forceRecovery(running[0])
+		time.Sleep(5 * time.Second)
+		f.requireCommit(f.Connect())
+		f.requireObjects()
+	})
+}
+
+func TestStoppingLeaderFirstEndsADormancy(t *testing.T) {
+	t.Parallel()
+	for _, delayMs := range []int{20, 50, 80, 110} {
+		t.Run(fmt.Sprint("delay_ms=", delayMs), func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+				client := f.Connect()
+				running, dead := f.killMinority()
+				f.Restart(dead[0])
+				time.Sleep(time.Duration(delayMs) * time.Millisecond)
+				f.Stop(running[0])
+				f.requireCommit(client)
+			})
+		})
+	}
+}
+
+func TestKnownIssueDormantVoterDoesNotReplaceAStalledOne(t *testing.T) {
+	knownissue.ExpectFailure(t, "a put fails during the stall")
+	runClusterWithDiskFaults(t, 0, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		client := f.Connect()
+		running, dead := f.killMinority()
+		f.faults.GetDisk(running[1]).Stall(time.Minute)
+		f.Restart(dead[0])
+		time.Sleep(20 * time.Second)
+		err := f.putObject(client)
+		time.Sleep(time.Minute)
+		if f.requireCommit(client); err != nil {
+			t.Fatalf("a put fails during the stall: %v", err)
+		}
 	})
 }

@@ -259,3 +259,28 @@ func TestKnownIssueRetainedEntryWithoutABundleStopsItsShards(t *testing.T) {
 		f.requireObjects()
 	})
 }
+
+func TestDroppedRemovalOfAllStorageNodesStrandsNoData(t *testing.T) {
+	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		f.CutPower(laggingIndex)
+		image, admin := f.CopyDisk(revertedIndex), f.Connect(holderIndex)
+		for range 3 {
+			f.getNodeStatus(f.AddNode())
+		}
+		for index := 3; index < 6; index++ {
+			id := f.drainNode(index)
+			f.retryUntilSuccess(func() error { return admin.RemoveNode(t.Context(), id, quire.RemoveOptions{}) })
+		}
+		f.recoverFromImage(image)
+		f.restartNodes(holderIndex, 6, 7, 8)
+		time.Sleep(30 * time.Second)
+		f.requireObjects()
+		admin = f.Connect(laggingIndex)
+		for id := uint64(4); id <= 6; id++ {
+			f.requireNoError(admin.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true}))
+		}
+		f.waitUntilSettled(6)
+		f.requireObjects()
+	})
+}

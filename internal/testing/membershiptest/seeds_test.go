@@ -2,6 +2,7 @@ package membershiptest
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -44,5 +45,46 @@ func TestStatusNamesASeedThatIsNoMember(t *testing.T) {
 		f.WaitForStatus(recoveryTimeout, func(status *quire.ClusterStatus) bool {
 			return strings.Count(strings.Join(status.Notices, "\n"), "["+unusedSeed+"] in --join") == 3
 		})
+	})
+}
+
+// The seed leads to node 1 while that runs, and otherwise to the caller itself.
+func TestOwnAnswerAtASeedAdmitsNoOldImage(t *testing.T) {
+	configureNode := func(index int, config *node.Config) {
+		if index != 0 {
+			return
+		}
+		dial := config.Dial
+		config.Seeds = []string{"localhost:7399"}
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if address != "localhost:7399" {
+				return dial(ctx, address)
+			}
+			if connection, err := dial(ctx, "127.0.0.1:7401"); err == nil {
+				return connection, nil
+			}
+			return dial(ctx, "127.0.0.1:7400")
+		}
+	}
+	hasSeed := false
+	options := testcluster.Options{NodeCount: 2, ConfigureNode: func(index int, config *node.Config) {
+		if hasSeed {
+			configureNode(index, config)
+		}
+	}}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		hasSeed = true
+		f.Restart(0)
+		time.Sleep(5 * time.Second)
+		image := f.CopyDisk(0)
+		f.AddNode()
+		f.waitUntilSettled(3)
+		f.CutPower(0, 1, 2)
+		f.ReplaceDisk(0, image)
+		f.Restart(0)
+		time.Sleep(20 * time.Second)
+		if _, err := f.Connect(0).Stat(t.Context(), "absent"); !errors.Is(err, quire.ErrUnavailable) {
+			t.Errorf("a read returned %v, expected unavailable", err)
+		}
 	})
 }

@@ -1754,8 +1754,10 @@ type NodeReport struct {
 	IsStopping bool `protobuf:"varint,94,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// The shard replica has failed to fetch the next commits or their bundles for several seconds.
 	IsReplicaStuck bool `protobuf:"varint,95,opt,name=is_replica_stuck,json=isReplicaStuck,proto3" json:"is_replica_stuck,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Groups of which the node has items, although it is neither a member nor joining.
+	SurplusGroups []uint64 `protobuf:"varint,96,rep,packed,name=surplus_groups,json=surplusGroups,proto3" json:"surplus_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1996,6 +1998,13 @@ func (x *NodeReport) GetIsReplicaStuck() bool {
 		return x.IsReplicaStuck
 	}
 	return false
+}
+
+func (x *NodeReport) GetSurplusGroups() []uint64 {
+	if x != nil {
+		return x.SurplusGroups
+	}
+	return nil
 }
 
 // NodeSignals describes a node's speed in about the last second.
@@ -2562,7 +2571,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xbf\v\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xe6\v\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2598,7 +2607,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\runknown_seeds\x18] \x03(\tR\funknownSeeds\x12\x1f\n" +
 	"\vis_stopping\x18^ \x01(\bR\n" +
 	"isStopping\x12(\n" +
-	"\x10is_replica_stuck\x18_ \x01(\bR\x0eisReplicaStuck\"\xfa\x01\n" +
+	"\x10is_replica_stuck\x18_ \x01(\bR\x0eisReplicaStuck\x12%\n" +
+	"\x0esurplus_groups\x18` \x03(\x04R\rsurplusGroups\"\xfa\x01\n" +
 	"\vNodeSignals\x12C\n" +
 	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
 	"roundTrips\x12&\n" +
