@@ -65,6 +65,7 @@ func (c *Controller) assessRedundancy(ctx context.Context, input placement.Input
 		assessment = placement.AssessRedundancy(input)
 	}
 	assessment.AddUnreadyVoters(unreadyIDs)
+	assessment.AddDormantVoters(input, c.config.Log.GetRecoveryReport().DormantVoters)
 	assessment.AddOutdatedReports(slices.DeleteFunc(outdatedIDs, func(id topology.NodeID) bool {
 		return assessment.Assignments[id].IsEmpty || slices.Contains(unreadyIDs, id)
 	}))

@@ -33,3 +33,15 @@ func TestDeadNodeWithPossiblyOnlyCopiesNeedsForcedRemoval(t *testing.T) {
 		t.Error("validateRetirement returned nil, although the unreadable data had a write quorum of 1")
 	}
 }
+
+func TestNewLeaderKnowsOfTheUnreadableDataOfAStoppedNode(t *testing.T) {
+	m := newModel(t, 1, 7, 1, new(uint32(1)))
+	m.settle()
+	m.input.Health[7].Report.UnreadableItemCount, m.input.Health[7].Report.UnindexedQuorum = 1, 1
+	m.setMap(PlanNextMap(m.input), nil)
+	m.nodes[7].isRunning, m.nodes[7].health = false, NodeHealth{}
+	m.settle()
+	if err, problems := validateRetirement(m.input, 7), AssessRedundancy(m.input).Problems; err == nil || len(problems) == 0 {
+		t.Errorf("validateRetirement returned %v, and the status has the problems %q; expected both", err, problems)
+	}
+}

@@ -20,13 +20,31 @@ func (set *replicaSet) isVerifiedOn(m *member) bool {
 
 // hasUnreadableData reports whether the last report of m has blob data that no move can copy, and that has no known replacement.
 func (m *member) hasUnreadableData() bool {
-	return m.Report.GetUnreadableItemCount()+m.Report.GetUnindexedSegmentCount() > 0
+	if m.Report == nil {
+		return m.HasUnreadableData
+	}
+	return m.Report.UnreadableItemCount+m.Report.UnindexedSegmentCount > 0
+}
+
+// getUnindexedQuorum returns NodeReport.UnindexedQuorum of the last report of m.
+func (m *member) getUnindexedQuorum() uint32 {
+	if m.Report == nil {
+		return m.UnindexedQuorum
+	}
+	return m.Report.UnindexedQuorum
+}
+
+// recordUnreadableData copies the reports of unreadable data to the map, so that they outlast the voters' processes.
+func (p *planner) recordUnreadableData() {
+	for _, m := range p.members {
+		m.HasUnreadableData, m.UnindexedQuorum = m.hasUnreadableData(), m.getUnindexedQuorum()*uint32(convertBool(m.hasUnreadableData()))
+	}
 }
 
 // hasUncountedData is hasUnreadableData, except for a node that is down and whose data was written with a second
 // copy. It cannot withdraw its last report, so mayHaveUnreadableOnlyCopy counts the copies for it.
 func (m *member) hasUncountedData() bool {
-	return m.hasUnreadableData() && (m.IsUp || m.isStalled || m.Report.UnindexedQuorum == 1)
+	return m.hasUnreadableData() && (m.IsUp || m.isStalled || m.getUnindexedQuorum() == 1)
 }
 
 // mayHaveUnreadableOnlyCopy reports whether the unreadable data of m may include an item of set that no other holder can supply.
@@ -37,7 +55,7 @@ func (set *replicaSet) mayHaveUnreadableOnlyCopy(m *member) bool {
 	doubtfulCount := countIf(slices.Concat(set.members, subtractItems(set.pendingHandoffs, set.members...)), func(holder *member) bool {
 		return !set.isVerifiedOn(holder) || holder.hasUnreadableData()
 	})
-	return m.hasUncountedData() || doubtfulCount >= int(min(set.group.WriteQuorum, cmp.Or(m.Report.UnindexedQuorum, set.group.WriteQuorum)))
+	return m.hasUncountedData() || doubtfulCount >= int(min(set.group.WriteQuorum, cmp.Or(m.getUnindexedQuorum(), set.group.WriteQuorum)))
 }
 
 // addPendingHandoffs precedes the successful end of the move of a group.

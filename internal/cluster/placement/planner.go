@@ -89,6 +89,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	p := newPlanner(input, input.Map.CloneVT())
 	p.next.Epoch++
 	p.next.FaultTolerance = min(p.next.FaultTolerance, p.targetTolerance)
+	p.recordUnreadableData()
 	p.assignRoles()
 	p.createPools()
 	p.finishMoves()

@@ -93,8 +93,8 @@ func validateRetirement(input Input, id topology.NodeID) error {
 			"start the nodes that are down and drain this one, or pass --force if its disk is gone", shardCount, groupCount)
 	}
 	if retired.hasUncountedData() {
-		return errcode.New(errcode.InvalidArgument, "data would be lost, because node %d has %d chunks or bundles and %d blob files that are unreadable and have no known "+
-			"other copy; make its disk readable and drain it, or pass --force to give that data up", id, retired.Report.UnreadableItemCount, retired.Report.UnindexedSegmentCount)
+		return errcode.New(errcode.InvalidArgument, "data would be lost, because node %d has chunks, bundles or blob files that are unreadable and have no known "+
+			"other copy; make its disk readable and drain it, or pass --force to give that data up", id)
 	}
 	if shardCount := countIf(p.shards, func(set *replicaSet) bool { return set.hasOnlyJournal(retired) }); shardCount > 0 {
 		return errcode.New(errcode.Unavailable, "other nodes are still copying its change journal of %d shards; run `quire cluster drain %d --wait` first", shardCount, id)

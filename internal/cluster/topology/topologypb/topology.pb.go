@@ -914,8 +914,11 @@ type Node struct {
 	DeclaredRole string `protobuf:"bytes,10,opt,name=declared_role,json=declaredRole,proto3" json:"declared_role,omitempty"`
 	// The leader removes this voter from the Raft configuration, and then clears both flags.
 	IsLeavingVoter bool `protobuf:"varint,11,opt,name=is_leaving_voter,json=isLeavingVoter,proto3" json:"is_leaving_voter,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node's last report had unreadable blob data, and this unindexed_quorum. A new leader may have no report.
+	HasUnreadableData bool   `protobuf:"varint,20,opt,name=has_unreadable_data,json=hasUnreadableData,proto3" json:"has_unreadable_data,omitempty"`
+	UnindexedQuorum   uint32 `protobuf:"varint,21,opt,name=unindexed_quorum,json=unindexedQuorum,proto3" json:"unindexed_quorum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1023,6 +1026,20 @@ func (x *Node) GetIsLeavingVoter() bool {
 		return x.IsLeavingVoter
 	}
 	return false
+}
+
+func (x *Node) GetHasUnreadableData() bool {
+	if x != nil {
+		return x.HasUnreadableData
+	}
+	return false
+}
+
+func (x *Node) GetUnindexedQuorum() uint32 {
+	if x != nil {
+		return x.UnindexedQuorum
+	}
+	return 0
 }
 
 type Shard struct {
@@ -2486,7 +2503,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0fupload_lease_ms\x18\x06 \x01(\x04R\ruploadLeaseMs\x12&\n" +
 	"\x0frepair_delay_ms\x18\a \x01(\x04R\rrepairDelayMs\x12&\n" +
 	"\x0fmax_shard_bytes\x18\b \x01(\x04R\rmaxShardBytes\x12=\n" +
-	"\x1bmax_index_partition_objects\x18\t \x01(\x04R\x18maxIndexPartitionObjects\"\xc7\x02\n" +
+	"\x1bmax_index_partition_objects\x18\t \x01(\x04R\x18maxIndexPartitionObjects\"\xa2\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2501,7 +2518,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"isDraining\x12#\n" +
 	"\rdeclared_role\x18\n" +
 	" \x01(\tR\fdeclaredRole\x12(\n" +
-	"\x10is_leaving_voter\x18\v \x01(\bR\x0eisLeavingVoter\"\xd6\x02\n" +
+	"\x10is_leaving_voter\x18\v \x01(\bR\x0eisLeavingVoter\x12.\n" +
+	"\x13has_unreadable_data\x18\x14 \x01(\bR\x11hasUnreadableData\x12)\n" +
+	"\x10unindexed_quorum\x18\x15 \x01(\rR\x0funindexedQuorum\"\xd6\x02\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1a\n" +
