@@ -63,3 +63,14 @@ func TestSilentNodeKeepsTheOnlyJournal(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledNodeTakesNoIndexPartition(t *testing.T) {
+	m := newModel(t, 1, 5, 1, new(uint32(1)))
+	m.settle()
+	partition := m.input.Map.IndexPartitions[0]
+	m.setMap(SetDraining(m.input.Map, partition.Builder, true))
+	m.input.Health[partition.Standby].Report.IsDiskStalled = true
+	if builder := PlanNextMap(m.input).IndexPartitions[0].Builder; builder == partition.Builder || builder == partition.Standby {
+		t.Errorf("partition %v gets builder %d, expected a third node", partition, builder)
+	}
+}
