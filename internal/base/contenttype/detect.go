@@ -35,11 +35,7 @@ const Opaque = "application/x-binary"
 // The text index never reads a body that this function once took for binary: see object.Descriptor.IsBinary.
 func DetectType(body []byte) string {
 	head := body[:min(len(body), HeadBytes)]
-	detected, text := http.DetectContentType(head), head
-	if HasUTF16Mark(head) {
-		text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), head) // The decoder substitutes U+FFFD for invalid input.
-	}
-	switch text = TrimLeadingSpace(text); {
+	switch detected, text := http.DetectContentType(head), decodeHead(head); {
 	case bytes.HasPrefix(text, []byte("%PDF-")):
 		return PDF
 	case bytes.HasPrefix(text, []byte(`{\rtf`)):
@@ -56,6 +52,14 @@ func DetectType(body []byte) string {
 		return detected
 	}
 	return PlainText
+}
+
+// decodeHead converts UTF-16 to UTF-8, and applies TrimLeadingSpace.
+func decodeHead(head []byte) []byte {
+	if HasUTF16Mark(head) {
+		head, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), head) // The decoder substitutes U+FFFD for invalid input.
+	}
+	return TrimLeadingSpace(head)
 }
 
 // HasUTF16Mark reports whether body starts with a byte order mark of UTF-16.

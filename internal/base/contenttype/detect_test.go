@@ -1,6 +1,9 @@
 package contenttype
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestDetectType(t *testing.T) {
 	for body, expected := range map[string]string{
@@ -26,4 +29,13 @@ func TestDetectType(t *testing.T) {
 			t.Errorf("DetectType(%q) = %q, expected %q", body, actual, expected)
 		}
 	}
+}
+
+func FuzzHasLongMailHeader(f *testing.F) {
+	f.Add("Custom: a\r\n b\r\nFrom: c\r\nTo: d\r\n\r\n", "body")
+	f.Fuzz(func(t *testing.T, header, body string) {
+		if HasLongMailHeader([]byte(header)) && !strings.HasSuffix(header, "\r\r") && !HasUTF16Mark([]byte(header)) && !HasLongMailHeader([]byte(header+body)) {
+			t.Errorf("header %q is mail only without the body %q", header, body)
+		}
+	})
 }

@@ -9,21 +9,6 @@ var mailFieldNames = []string{
 	"from", "received", "return-path", "delivered-to", "mime-version", "message-id", "dkim-signature", "arc-seal", "x-mozilla-status", "content-transfer-encoding",
 }
 
-// commonFieldPrefixes start the other fields that may fill the head of a message. They are case-sensitive,
-// since YAML has keys such as "references" and "x-defaults".
-var commonFieldPrefixes = []string{"X-", "References:", "Subject:", "Date:", "Sender:", "Bcc:", "BCC:", "CC:", "TO:", "Comments:", "Keywords:", "Face:", "List-", "Content-"}
-
-// specificFieldPrefixes are like commonFieldPrefixes, but match in any case.
-var specificFieldPrefixes = []string{
-	"references: <", "in-reply-to:", "reply-to:", "resent-", "received-spf:", "authentication-results", "arc-message-", "arc-authentication-", "thread-index:", "thread-topic:",
-	"autocrypt", "domainkey-", "dkim-", "ironport-", "feedback-id:", "list-unsubscribe", "msip_labels:", "x-ms-", "x-microsoft-", "x-forefront-", "x-gm-", "x-spam-",
-}
-
-func startsWithCommonField(text []byte) bool {
-	return slices.ContainsFunc(commonFieldPrefixes, func(prefix string) bool { return bytes.HasPrefix(text, []byte(prefix)) }) ||
-		slices.ContainsFunc(specificFieldPrefixes, func(prefix string) bool { return bytes.EqualFold(text[:min(len(text), len(prefix))], []byte(prefix)) })
-}
-
 // CutLine splits text at its first line end: LF, CR, CRLF, or the CRCRLF that a second conversion to CRLF leaves.
 func CutLine(text []byte) (line, rest []byte) {
 	end := bytes.IndexAny(text, "\r\n")
@@ -49,7 +34,7 @@ func HasMailboxSeparator(text []byte) bool {
 }
 
 // hasMailHeader reports whether head starts with at least two header fields, one of them specific to mail.
-// If isTruncated and the header continues beyond head, a recipient field is sufficient, as are common fields in half of head.
+// If isTruncated and the header continues beyond head, a recipient field is sufficient.
 // After an mbox separator, a malformed line may follow the fields.
 func hasMailHeader(head []byte, isTruncated bool) bool {
 	isMailbox := HasMailboxSeparator(head)
@@ -57,19 +42,11 @@ func hasMailHeader(head []byte, isTruncated bool) bool {
 		_, head = CutLine(head)
 	}
 	fieldCount, hasMailField, hasRecipientField := 0, false, false
-	headBytes, commonFieldBytes, isCommonField := len(head), 0, false
-	skipLine := func() {
-		_, rest := CutLine(head)
-		if isCommonField {
-			commonFieldBytes += len(head) - len(rest)
-		}
-		head = rest
-	}
-	for ; len(head) > 0; skipLine() {
+	for ; len(head) > 0; _, head = CutLine(head) {
 		if isContinuation := fieldCount > 0 && hasLeadingBlank(head); isContinuation {
 			continue
 		}
-		nameBytes := slices.IndexFunc(head, func(value byte) bool { return value <= ' ' || value > '~' || value == ':' })
+		nameBytes := findFieldNameEnd(head)
 		if nameBytes < 0 {
 			break
 		}
@@ -77,9 +54,45 @@ func hasMailHeader(head []byte, isTruncated bool) bool {
 			return hasMailField && fieldCount > 1 && (isMailbox || head[0] == '\r' || head[0] == '\n')
 		}
 		fieldCount++
-		isCommonField = startsWithCommonField(head)
 		hasRecipientField = hasRecipientField || bytes.HasPrefix(head, []byte("To:")) || bytes.HasPrefix(head, []byte("Cc:"))
-		hasMailField = hasMailField || slices.ContainsFunc(mailFieldNames, func(name string) bool { return bytes.EqualFold(head[:nameBytes], []byte(name)) })
+		hasMailField = hasMailField || containsFieldName(mailFieldNames, head[:nameBytes])
 	}
-	return hasMailField && fieldCount > 1 || isTruncated && (hasMailField || hasRecipientField || commonFieldBytes > headBytes/2)
+	return hasMailField && fieldCount > 1 || isTruncated && (hasMailField || hasRecipientField)
+}
+
+func findFieldNameEnd(text []byte) int {
+	return slices.IndexFunc(text, func(value byte) bool { return value <= ' ' || value > '~' || value == ':' })
+}
+
+func containsFieldName(names []string, name []byte) bool {
+	return slices.ContainsFunc(names, func(candidate string) bool { return bytes.EqualFold(name, []byte(candidate)) })
+}
+
+// MaxMailHeadBytes is the length of the start of a body that HasLongMailHeader reads.
+const MaxMailHeadBytes = 64 << 10
+
+// HasLongMailHeader recognizes the mail that DetectType misses, since its first HeadBytes have only other fields. Logs
+// and YAML also consist of fields, so it requires an empty line after a field specific to mail and one further
+// indicator: a different such field, a recipient, a subject or an mbox separator.
+func HasLongMailHeader(body []byte) bool {
+	head := decodeHead(body[:min(len(body), MaxMailHeadBytes)])
+	hasIndicator := HasMailboxSeparator(head)
+	if hasIndicator {
+		_, head = CutLine(head)
+	}
+	var name, mailFieldName []byte
+	for ; len(head) > 0; _, head = CutLine(head) {
+		if name != nil && hasLeadingBlank(head) {
+			continue
+		}
+		nameBytes := findFieldNameEnd(head)
+		if nameBytes <= 0 || head[nameBytes] != ':' {
+			return mailFieldName != nil && hasIndicator && (head[0] == '\r' || head[0] == '\n')
+		}
+		if name = head[:nameBytes]; containsFieldName(mailFieldNames, name) {
+			hasIndicator, mailFieldName = hasIndicator || mailFieldName != nil && !bytes.EqualFold(name, mailFieldName), name
+		}
+		hasIndicator = hasIndicator || string(name) == "To" || string(name) == "Subject"
+	}
+	return false
 }

@@ -116,6 +116,7 @@ func (l *lineage) deferJobLocked(job tokenizerJob) bool {
 	l.deferred.queuedBytes += job.getQueueBytes()
 	// The descriptor is part of a whole page of the journal, which the job must not keep in memory.
 	job.tenant, job.descriptor = tenant, append([]byte(nil), job.descriptor...)
+	job.allowsContainer, job.needsDeferral = true, false
 	if queue.workerCount < l.host.deferredSlots.getTenantLimit() && l.tasks.Start(func(ctx context.Context) { l.drainDeferredQueue(ctx, tenant, queue) }) {
 		queue.workerCount++
 	}

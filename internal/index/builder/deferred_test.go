@@ -2,6 +2,7 @@ package builder_test
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -84,5 +85,26 @@ func TestDocumentsInOverflowQueuesAreIndexed(t *testing.T) {
 				tx.Put(fmt.Sprint("acme", index, "/mail"), fmt.Appendf(nil, "From: %d\nTo: budget\n\n", index))
 			}
 		}), tenantCount)
+	})
+}
+
+func TestMailWithUnknownLeadingFieldsUsesTheQueueOfItsTenant(t *testing.T) {
+	runClusterTest(t, slowSpillOptions, func(f *fixture) {
+		const mailCount = 10 // More than the shared workers of any machine.
+		header := "Custom: " + strings.Repeat("a", 600) + "\nFrom: a\nContent-Transfer-Encoding: base64\n\n"
+		for index := range mailCount {
+			f.commit(func(tx *quire.Tx) {
+				tx.Put(fmt.Sprint("acme/", index), base64.StdEncoding.AppendEncode([]byte(header), buildSlowDocument(index)))
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		version := f.commit(func(tx *quire.Tx) {
+			tx.Put("acme/streamed", base64.StdEncoding.AppendEncode([]byte(header), longText))
+			tx.Put("acorn/note", []byte("budget"))
+		})
+		_, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope("acorn/"), quire.WithMinVersion(version), quire.WithMaxWait(longTextDuration/2))
+		f.requireNoError(err)
+		time.Sleep((mailCount + 1) * longTextDuration)
+		f.expectBudgetCount("acme/", version, mailCount+1)
 	})
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
+var errUnexpectedContainer = errors.New("the body is a container, which its descriptor does not declare")
+
 // addBody adds the text of body to writer, or the reason why it has none. An error is transient.
 func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, job tokenizerJob, body *documentBody, limiter *throttle.Limiter) error {
 	if body.err != nil {
@@ -33,18 +35,20 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, job token
 			writer.AddBytes(document, text, textType)
 		case extraction.IsBinary(body.content, variant):
 			writer.AddSkipped(document, string(extraction.NotText))
+		case !job.allowsContainer && extraction.IsContainer(body.content, variant):
+			return errUnexpectedContainer
 		default:
 			return extractText(bytes.NewReader(body.content))
 		}
 		return nil
 	}
 	openBody := func() io.Reader { return l.openChunks(ctx, descriptor, limiter) }
-	reader := bufio.NewReader(openBody())
-	switch head, err := reader.Peek(contenttype.HeadBytes); {
+	reader := bufio.NewReaderSize(openBody(), contenttype.MaxMailHeadBytes)
+	switch head, err := reader.Peek(contenttype.MaxMailHeadBytes); {
 	case err != nil:
 		return err
 	case extraction.IsPlainText(head, variant):
-		text, textType, err := extraction.OpenPlainText(reader, head, descriptor.ContentType, openBody)
+		text, textType, err := extraction.OpenPlainText(reader, head[:contenttype.HeadBytes], descriptor.ContentType, openBody)
 		if err != nil {
 			return err
 		}

@@ -126,7 +126,7 @@ func (r *generationRestorer) bindEntry(entry object.Entry) (bindings.Binding, er
 	r.queuedBytes += descriptor.Size
 	binding.Document, r.added[content] = r.lastDocument, r.lastDocument
 	if r.lastDocument == math.MaxUint32 || r.queuedBytes > maxRestoredBodyBytes ||
-		!r.queue.pushJob(tokenizerJob{document: binding.Document, size: descriptor.Size, descriptor: entry.Descriptor}) {
+		!r.queue.pushJob(tokenizerJob{document: binding.Document, allowsContainer: true, size: descriptor.Size, descriptor: entry.Descriptor}) {
 		return binding, errcode.New(errcode.SnapshotTooOld, "over %d bytes of the text at version %d are no longer indexed", maxRestoredBodyBytes, r.result.Through)
 	}
 	return binding, nil

@@ -31,7 +31,9 @@ type tokenizerJob struct {
 	document uint32
 	// isBackfill subjects the body to the throttle, and counts it as progress of a recovery.
 	isBackfill bool
-	size       uint64
+	// allowsContainer is false on a shared worker. buildSegment sets needsDeferral if the body is a container nevertheless.
+	allowsContainer, needsDeferral bool
+	size                           uint64
 	// tenant is a result of getTenant.
 	tenant string
 	// descriptor is an encoded object.Descriptor.
@@ -128,15 +130,18 @@ func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, maxDur
 		copy(jobs[attemptedCount:], unfinished)
 	}
 	var failed []uint32
+	var containers []tokenizerJob
 	var indexedBytes, backfilledCount uint64
 	for _, job := range jobs[:attemptedCount] {
-		if !isIndexed(job) {
+		if job.needsDeferral {
+			containers = append(containers, job)
+		} else if !isIndexed(job) {
 			failed = append(failed, job.document)
 		} else if indexedBytes += job.size; job.isBackfill {
 			backfilledCount++
 		}
 	}
-	indexedCount := attemptedCount - len(failed)
+	indexedCount := attemptedCount - len(failed) - len(containers)
 	l.partition.tokenizedCount.Add(uint64(indexedCount))
 	l.host.metrics.tokenizedDocuments.Add(float64(indexedCount))
 	l.host.metrics.tokenizedBytes.Add(float64(indexedBytes))
@@ -145,6 +150,12 @@ func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, maxDur
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.progress.backfilledCount += backfilledCount
+	for _, job := range containers {
+		if !l.deferJobLocked(job) {
+			l.tracker.MarkMissing(job.document)
+			l.backfillSignal.Send()
+		}
+	}
 	if len(failed) > 0 {
 		l.host.metrics.unreadableBodies.Add(float64(len(failed)))
 		l.tracker.MarkMissing(failed...)
@@ -181,6 +192,8 @@ func (l *lineage) buildSegment(
 	for startTime := time.Now(); attemptedCount < len(jobs) && (attemptedCount == 0 || time.Since(startTime) < maxDuration); attemptedCount++ {
 		if err := l.addBody(ctx, writer, jobs[attemptedCount], &bodies[attemptedCount], limiter); err == nil {
 			addedCount++
+		} else if errors.Is(err, errUnexpectedContainer) {
+			jobs[attemptedCount].needsDeferral = true
 		} else if failure == nil {
 			failure = err
 		}

@@ -36,6 +36,8 @@ func TestDisplayedPhrasesAreExtracted(t *testing.T) {
 		"rtf WordArt":        {[]byte(`{\rtf1 one{\shp{\*\shpinst{\sp{\sn a}{\sv 1}}{\sp{\sn gtextUNICODE}{\sv draft}}}}two}`), "one two draft"},
 		"rtf drawing":        {[]byte(`{\rtf1 one{\shprslt{\*\do\dptxbx{\dptxbxtext copy}}}{\*\do\dptxbx{\dptxbxtext box}}}`), "one box"},
 		"html superscript":   {[]byte(`<html>21<sup>st</sup> 10<sup>3</sup> note<sup>a</sup>`), "21st 10 3 note a"},
+		"html footnote":      {[]byte(`<html>48213<sup>a</sup> 7<sup>ab</sup> 1<sup>ER </sup>mai`), "48213 a 7 ab 1er mai"},
+		"html open CDATA":    {[]byte(`<html><![CDATA[ x ]> <p><b>wal</b>rus</p>`), "walrus"},
 		"odt comment":        {buildODT("annual bud<annotation><creator>Ann</creator><p>check</p></annotation>get"), "annual budget next ann check"},
 		"odt final comment":  {buildODT("budget<annotation><p>check</p></annotation>"), "budget next check"},
 		"odt form value":     {buildZip(openDocumentManifest, "", "content.xml", `<form:text form:current-value="Ann"/>`), "ann"},

@@ -50,9 +50,14 @@ func IsBinary(head []byte, variant Variant) bool {
 }
 
 // IsPlainText reports whether a body is its own text, and needs no WriteText. head is the body or at
-// least its first contenttype.HeadBytes.
+// least its first contenttype.MaxMailHeadBytes.
 func IsPlainText(head []byte, variant Variant) bool {
 	return detectFormat(head, variant) == contenttype.PlainText
+}
+
+// IsContainer reports whether body has a format for which contenttype.IsDocumentType holds.
+func IsContainer(body []byte, variant Variant) bool {
+	return contenttype.IsDocumentType(detectFormat(body, variant))
 }
 
 // detectFormat returns a constant of package contenttype other than XML.
@@ -64,7 +69,7 @@ func detectFormat(body []byte, variant Variant) string {
 		return contenttype.Binary
 	case variant.IsHTML, detected == contenttype.HTML, hasHTMLRoot(body, detected):
 		return contenttype.HTML
-	case variant.IsMail && detected != contenttype.XML:
+	case variant.IsMail && detected != contenttype.XML, contenttype.HasLongMailHeader(body):
 		return contenttype.Mail
 	}
 	return contenttype.PlainText

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"mime"
+	"regexp"
 	"slices"
 	"unicode"
-	"unicode/utf8"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -16,6 +16,9 @@ import (
 
 // maxMetaOffset bounds the search for a charset declaration. Word writes long markup before it.
 const maxMetaOffset = 8 << 10
+
+// ordinalSuffix omits those of one letter, which are also footnote marks.
+var ordinalSuffix = regexp.MustCompile(`^(?i:st|nd|rd|th|er|[eè]?re|[eè]me|n?de|s?te)(\PL|$)`)
 
 // extractHTML writes the visible text. It adds the source if that text may lack what the author wrote: after an
 // unclosed script, and in Markdown, XML or code that only starts like HTML. The content type of an object cannot
@@ -40,7 +43,10 @@ func (e *extractor) writeHTMLReading(body []byte, variant Variant, charset strin
 		return html.NewTokenizer(analysis.NewDecodingReader(bytes.NewReader(body), charset))
 	}
 	isMailPart := e.nestingDepth > 0 && variant.IsHTML
-	if isHidden := e.writeVisibleText(newTokenizer()); isHidden || !isMailPart && startsWithFragment(newTokenizer()) {
+	tokenizer := newTokenizer()
+	// XHTML and inline SVG display these sections. An unclosed one is a comment of HTML, which ends at the next ">".
+	tokenizer.AllowCDATA(bytes.Count(body, []byte("<![CDATA[")) <= bytes.Count(body, []byte("]]>")))
+	if isHidden := e.writeVisibleText(tokenizer); isHidden || !isMailPart && startsWithFragment(newTokenizer()) {
 		e.writeAlternativeReading(func() { e.writeDecodedText(body, charset) })
 	}
 }
@@ -66,14 +72,13 @@ func startsWithFragment(tokenizer *html.Tokenizer) bool {
 // writeVisibleText builds no tree, so that its memory is independent of the nesting. isHidden is set if
 // the input ends within a script or a style.
 func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer) (isHidden bool) {
-	tokenizer.AllowCDATA(true) // XHTML and inline SVG display these sections.
 	hasFinalDigit, isAfterSuperscriptTag := false, false
 	for kind := tokenizer.Next(); kind != html.ErrorToken && e.err == nil; kind = tokenizer.Next() {
 		switch kind {
 		case html.TextToken:
 			if text := tokenizer.Text(); !isHidden && len(text) > 0 {
-				// Superscript letters continue a number, as in "21st". Digits are an exponent or a footnote.
-				if first, _ := utf8.DecodeRune(text); isAfterSuperscriptTag && (!hasFinalDigit || !unicode.IsLetter(first)) {
+				// An ordinal suffix continues a number, as in "21st". Another superscript is an exponent or a footnote.
+				if isAfterSuperscriptTag && (!hasFinalDigit || !ordinalSuffix.Match(text)) {
 					e.writeBreak()
 				}
 				e.writeBytes(text)

@@ -9,7 +9,7 @@ import (
 )
 
 func TestMailWithLongLeadingFieldsIsDecoded(t *testing.T) {
-	for _, start := range []string{"References:", "references:", "X-Custom:", "x-microsoft-antispam-message-info:", "Organization: a\nSubject:", "Authentication-Results:"} {
+	for _, start := range []string{"References:", "references:", "X-Custom:", "x-microsoft-antispam-message-info:", "Organization: a\nSubject:", "Authentication-Results:", "Custom:", "From a Mon\nCustom:"} {
 		for length := 400; length < 600; length++ {
 			field := start + " <" + strings.Repeat("a", length) + ">\n <b>\n"
 			expectPhrase(t, field+"From: a\n"+encodePart("text/plain", []byte("invoice")), PlainVariant, "invoice")
@@ -24,9 +24,17 @@ func TestDeclaredMailIsDecodedWithAnyLeadingField(t *testing.T) {
 }
 
 func TestLongKeyValueTextIsPlainText(t *testing.T) {
-	for _, lines := range []string{"x-defaults:\n  image: a\n", "references:\n  - a\n", "INFO: started\n", "Manifest-Version: 1.0\nX-Jdk: 8\n"} {
+	for _, lines := range []string{"x-defaults:\n  image: a\n", "references:\n  - a\n", "INFO: started\n", "Manifest-Version: 1.0\nX-Jdk: 8\n", "Date: 2024-03-15 user=ann\n"} {
 		if !IsPlainText([]byte(strings.Repeat(lines, 100)), PlainVariant) {
 			t.Errorf("IsPlainText is false for repetitions of %q", lines)
+		}
+	}
+}
+
+func TestLongHeaderWithoutMailFieldsIsPlainText(t *testing.T) {
+	for _, lastField := range []string{"Content-Type: application/json", "Received: 5 bytes", "from: a"} {
+		if !IsPlainText([]byte(strings.Repeat("X-Request-Id: walrus\n", 50)+lastField+"\n\n{}"), PlainVariant) {
+			t.Errorf("IsPlainText is false for a header that ends with %q", lastField)
 		}
 	}
 }

@@ -28,11 +28,40 @@ type numberFormat struct {
 	elapsedUnit string
 	// scaleExponent is 2 for a percentage, and -3 for each comma after the last digit.
 	scaleExponent int
+	// condition is nil unless the section has one.
+	condition *formatCondition
+}
+
+// formatCondition is a comparison such as "[>=1000]". alternative formats the numbers that fail it.
+type formatCondition struct {
+	acceptsLess, acceptsEqual, acceptsGreater bool
+	operand                                   float64
+	alternative                               numberFormat
+}
+
+// parseFormatCondition returns nil unless text, the content of brackets, is a comparison.
+func parseFormatCondition(text string) *formatCondition {
+	operator := text[:len(text)-len(strings.TrimLeft(text, "<=>"))]
+	if operator == "" {
+		return nil
+	}
+	operand, err := strconv.ParseFloat(strings.TrimSpace(text[len(operator):]), 64)
+	if err != nil {
+		return nil
+	}
+	return &formatCondition{acceptsLess: strings.Contains(operator, "<"), acceptsEqual: strings.Contains(operator, "="), acceptsGreater: strings.Contains(operator, ">"), operand: operand}
+}
+
+func (c *formatCondition) acceptsNumber(number decimal) bool {
+	// ParseFloat is slow for extreme exponents.
+	number.pointIndex = min(max(number.pointIndex, -maxFormatDigitCount), maxFormatDigitCount)
+	value, _ := strconv.ParseFloat(number.formatGeneralNotation(), 64)
+	return value < c.operand && c.acceptsLess || value == c.operand && c.acceptsEqual || value > c.operand && c.acceptsGreater
 }
 
 // removeFormatLiterals returns the first section of code without its literals, colors and locales, in linear time.
-// elapsedUnit is the key of secondsByElapsedUnit that the section has in brackets, if any.
-func removeFormatLiterals(code string) (section, elapsedUnit string) {
+// elapsedUnit is the key of secondsByElapsedUnit that the section has in brackets, if any. rest holds the other sections.
+func removeFormatLiterals(code string) (section, elapsedUnit string, condition *formatCondition, rest string) {
 	var symbols strings.Builder
 	for code != "" && code[0] != ';' {
 		symbol := code[0]
@@ -43,6 +72,8 @@ func removeFormatLiterals(code string) (section, elapsedUnit string) {
 			var content string
 			if content, code, _ = strings.Cut(code, "]"); secondsByElapsedUnit[content] > 0 {
 				elapsedUnit = strings.Clone(content) // A substring would retain all of code.
+			} else if condition == nil {
+				condition = parseFormatCondition(content)
 			}
 		case '\\', '_', '*':
 			_, byteCount := utf8.DecodeRuneInString(code)
@@ -51,7 +82,7 @@ func removeFormatLiterals(code string) (section, elapsedUnit string) {
 			symbols.WriteByte(symbol)
 		}
 	}
-	return strings.ReplaceAll(symbols.String(), "general", ""), elapsedUnit
+	return strings.ReplaceAll(symbols.String(), "general", ""), elapsedUnit, condition, strings.TrimPrefix(code, ";")
 }
 
 func getBuiltInFormatCode(id int) string {
@@ -77,7 +108,20 @@ func getBuiltInFormatCode(id int) string {
 }
 
 func parseNumberFormat(code string) numberFormat {
-	code, elapsedUnit := removeFormatLiterals(strings.ToLower(code))
+	const maxConditionCount = 2
+	return parseFormatSections(strings.ToLower(code), maxConditionCount)
+}
+
+func parseFormatSections(code string, maxConditionCount int) numberFormat {
+	section, elapsedUnit, condition, rest := removeFormatLiterals(code)
+	format := parseFormatSymbols(section, elapsedUnit)
+	if condition != nil && maxConditionCount > 0 {
+		format.condition, condition.alternative = condition, parseFormatSections(rest, maxConditionCount-1)
+	}
+	return format
+}
+
+func parseFormatSymbols(code, elapsedUnit string) numberFormat {
 	switch hasDate, hasTime := strings.ContainsAny(code, "yd"), strings.ContainsAny(code, "hs"); {
 	case elapsedUnit != "":
 		return numberFormat{elapsedUnit: elapsedUnit}
@@ -107,7 +151,11 @@ func (f numberFormat) formatNumber(stored string, hasEpoch1904 bool) string {
 	if !isValid {
 		return stored
 	}
-	number = number.roundDigits(displayedDigitCount).shiftPoint(f.scaleExponent)
+	number = number.roundDigits(displayedDigitCount)
+	for f.condition != nil && !f.condition.acceptsNumber(number) {
+		f = f.condition.alternative
+	}
+	number = number.shiftPoint(f.scaleExponent)
 	if (f.timeLayout != "" || f.elapsedUnit != "") && number.pointIndex < displayedDigitCount {
 		switch days, _ := strconv.ParseFloat(number.formatFixedPoint(1, displayedDigitCount), 64); {
 		case f.elapsedUnit != "" && math.Abs(days) <= lastDay:

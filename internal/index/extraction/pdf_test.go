@@ -69,6 +69,8 @@ func TestPDFWithoutDataLossIsComplete(t *testing.T) {
 		"table numbered from 1":     strings.Replace(intact, "xref\n0 ", "xref\n1 ", 1),
 		"no checksum":               buildTwoPagePDF(encodePDFStream("/Filter/FlateDecode", compressed[:len(compressed)-4])),
 		"ASCII85":                   buildTwoPagePDF(encodePDFStream("/Filter [ /ASCII85Decode /FlateDecode ]", string(printable)+"~>")),
+		"black inline image":        buildTwoPagePDF(encodePDFStream("", secondPageOperators+" BI /W 32/H 32/BPC 8/CS/G ID "+strings.Repeat("\x00", 1024)+"\nEI")),
+		"keyword in a stream":       buildTwoPagePDF(encodePDFStream("/Filter/FlateDecode", encodeZlib("% endstream\n"+secondPageOperators))),
 		"CRLF without compression":  strings.ReplaceAll(buildTwoPagePDF(encodePDFStream("", secondPageOperators)), "\n", "\r\n"),
 	} {
 		t.Run(name, func(t *testing.T) { expectTerms(t, []byte(body), Variant{}, "first second") })

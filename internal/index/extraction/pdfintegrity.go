@@ -19,6 +19,9 @@ import (
 var (
 	imageSubtype = regexp.MustCompile(`/Subtype\s*/Image\b`)
 	flateFilter  = regexp.MustCompile(`/Filter[\s\[]*(/ASCII85Decode\s*)?/FlateDecode`)
+	streamLength = regexp.MustCompile(`/Length\s+(\d+)\s*[/>]`)
+	// inlineImage matches the operators around the data of an image within a page.
+	inlineImage = regexp.MustCompile(`(?s)\bBI\s*/.*?(\sEI(\s|$)|$)`)
 	// zeroedRange is half of a disk sector, since a sector may span the boundary of a stream.
 	zeroedRange = make([]byte, 256)
 )
@@ -42,7 +45,7 @@ func (e *extractor) hasPDFDataLoss(body []byte, isEncrypted bool) bool {
 	for len(body) > 0 && e.err == nil {
 		syntax, rest, hasStream := cutAtStreamKeyword(body)
 		dictionary, isIntact := v.scanObjects(syntax)
-		data, rest, hasEnd := bytes.Cut(rest, []byte("endstream"))
+		data, rest, hasEnd := cutStreamData(dictionary, rest)
 		if !isIntact || hasStream && (!hasEnd || !v.isStreamIntact(dictionary, bytes.TrimLeft(data, " \r\n"))) {
 			return true
 		}
@@ -62,6 +65,24 @@ func cutAtStreamKeyword(body []byte) (before, after []byte, isFound bool) {
 			return body[:len(body)-len(after)-len(keyword)], after, true
 		}
 	}
+}
+
+// cutStreamData splits rest around the "endstream" at the length in dictionary, or else around the first one.
+func cutStreamData(dictionary, rest []byte) (data, after []byte, hasEnd bool) {
+	const keyword, maxLineEndBytes = "endstream", len("\r\n\r\n")
+	if match := streamLength.FindSubmatch(dictionary); match != nil {
+		if length, err := strconv.Atoi(string(match[1])); err == nil && length <= len(rest) {
+			if index := bytes.Index(rest[length:min(len(rest), length+maxLineEndBytes+len(keyword))], []byte(keyword)); index >= 0 {
+				return rest[:length+index], rest[length+index+len(keyword):], true
+			}
+		}
+	}
+	return bytes.Cut(rest, []byte(keyword))
+}
+
+// hasZeroedOperators reports whether the content of a page has a zeroedRange outside its inline images.
+func hasZeroedOperators(content []byte) bool {
+	return bytes.Contains(inlineImage.ReplaceAllLiteral(content, nil), zeroedRange)
 }
 
 // scanObjects records the object headers and cross-reference entries in syntax, which has no stream data.
@@ -118,7 +139,7 @@ func (v *pdfVerifier) isStreamIntact(dictionary, data []byte) bool {
 	case filter == nil:
 		// Without a checksum, only NULs within the operators of a page are evidence. Binary data has an earlier NUL.
 		prefix, _, isZeroed := bytes.Cut(data, zeroedRange)
-		return !isZeroed || bytes.IndexByte(prefix, 0) >= 0 || !bytes.Contains(data, []byte(" Tf"))
+		return !isZeroed || bytes.IndexByte(prefix, 0) >= 0 || !bytes.Contains(data, []byte(" Tf")) || !hasZeroedOperators(data)
 	case len(filter[1]) > 0:
 		data, _, _ = bytes.Cut(bytes.TrimPrefix(data, []byte("<~")), []byte("~"))
 		return v.isZlibStreamIntact(ascii85.NewDecoder(bytes.NewReader(data)))

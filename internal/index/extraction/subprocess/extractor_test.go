@@ -8,8 +8,10 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/index/extraction"
@@ -110,4 +112,35 @@ func TestLargeBodiesEnterTheChildOneAtATime(t *testing.T) {
 	if err := <-secondResult; err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestLargeBodyIsAdmittedBeforeLaterSmallerOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		extractor := NewExtractor([]string{os.Args[0], childArgument})
+		extractor.bodies.Capacity = 32 << 20
+		var admittedCount atomic.Int64
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		simulateExtraction := func(key string, size uint64) (precedingCount int64) {
+			ticket, err := extractor.admitBody(t.Context(), Document{Size: size, Flow: admission.NewFlow("", key)})
+			if err != nil {
+				t.Error(err)
+			}
+			defer extractor.bodies.Release(ticket)
+			defer time.Sleep(time.Second)
+			return admittedCount.Add(1) - 1
+		}
+		const workerCount = 5
+		for range workerCount {
+			workers.Go(func() {
+				for range 10 {
+					simulateExtraction("bulk/", 11<<20)
+				}
+			})
+		}
+		synctest.Wait()
+		if precedingCount := simulateExtraction("acme/", 20<<20); precedingCount != workerCount {
+			t.Errorf("%d bodies were admitted before the large one, expected the %d earlier ones", precedingCount, workerCount)
+		}
+	})
 }
