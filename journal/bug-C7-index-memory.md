@@ -25,9 +25,12 @@ The same load then peaked at 651 MiB, and the partition answered again after the
 Pausing the follower was rejected: it frees nothing, and never reaches the deletes that would help.
 Loading streams the bindings file and keeps only its own range. A scan's spool and a backfill's descriptors are bounded in bytes.
 
+A model-made test of search then showed that `index rebuild` evicted a serving index that fitted, and searches failed for 24 s. The rebuild is now suspended instead, until it fits.
+Rebuilding at once with one lineage was tried and rejected: the outage would last until every document is extracted again.
+
 **Cost.** An evicted partition refuses the searches of all its tenants. A node whose `--memory-mib` is far below its real memory may need a higher value.
 
-**Tests.** `TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted`, `TestRebuildFinishesWithoutMemoryForTwoLineages` and `TestRebuildSplitsABatchOfLargeDescriptors`.
+**Tests.** `TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted`, `TestRebuildWithoutMemoryForTwoLineagesKeepsAnswering` and `TestRebuildSplitsABatchOfLargeDescriptors`.
 
 ## Text queries
 

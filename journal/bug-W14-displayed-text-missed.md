@@ -35,7 +35,7 @@ A later model-made test of the clients, and its leads, found more files with the
 | Arabic in PDF | PDFium reverses the letters within a ligature, and leaves some words and phrases in visual order | Letters and adjacent words are ordered by position |
 | Arabic with vowel marks in PDF | PDFium splits, joins and reorders the words | The status is `partial`. The text is not repaired |
 | 2.675 as `0.00`, `[h]:mm:ss` and `_x000D_` in xlsx | Binary rounding; the unit was dropped; no decoding | Decimal rounding; durations; decoding |
-| Mail that starts with 512 bytes of `References` or `X-` fields | No listed field in the head | Common fields that fill half of the head suffice, as does the type `message/rfc822` |
+| Mail that starts with 512 bytes of `References` or `X-` fields | No listed field in the head | The [whole header](bug-search-extraction-regressions.md) decides, or the type `message/rfc822` |
 | `delsp=yes`; unquoted or repeated MIME parameters | Ignored | Applied |
 | XHTML CDATA, `21<sup>st</sup>`, RTF WordArt, drawing text and ruby bases | Dropped or split | Read |
 | An OLE object in xlsx | Not noticed | `partial` |

@@ -176,10 +176,19 @@ func (l *lineage) getObjectCount() uint64 {
 	return 0
 }
 
-func (l *lineage) needsReplacement() bool {
+func (l *lineage) hasLowIDCount() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.rebuildCount < l.host.config.View.GetState().Map.IndexRebuildCount || l.tracker.GetRemainingIDCount() < lowIDCount
+	return l.tracker.GetRemainingIDCount() < lowIDCount
+}
+
+func (l *lineage) needsReplacement() bool {
+	if l.hasLowIDCount() {
+		return true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.rebuildCount < l.host.config.View.GetState().Map.IndexRebuildCount
 }
 
 func (l *lineage) hasTextThrough(version uint64) bool {

@@ -132,16 +132,38 @@ func TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted(t *testing.T) {
 	})
 }
 
-func TestRebuildFinishesWithoutMemoryForTwoLineages(t *testing.T) {
-	runClusterTest(t, testcluster.Options{ConfigureNode: configureSmallMemory}, func(f *fixture) {
-		f.putLongKeys(6)
-		f.populate()
-		f.checkIndexes()
-		f.requireNoError(f.client.RebuildIndexes(f.t.Context()))
-		f.waitUntil("the partition is evicted", func() bool { return f.getStatus()[0].State == "out_of_memory" })
-		f.waitForPartitions("every partition follows", func(status quire.IndexPartitionStatus) bool { return status.State == "following" })
-		f.checkIndexes()
-	})
+func TestRebuildWithoutMemoryForTwoLineagesKeepsAnswering(t *testing.T) {
+	for name, releaseMemory := range map[string]func(*fixture){
+		"drop": func(f *fixture) { f.requireNoError(f.client.DropIndexes(f.t.Context())) },
+		"deletes": func(f *fixture) {
+			for commitIndex := range 6 {
+				f.commit(func(tx *quire.Tx) { tx.DeletePrefix(fmt.Sprintf("acme/long/%d/", commitIndex)) })
+				time.Sleep(5 * time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, testcluster.Options{ConfigureNode: configureSmallMemory}, func(f *fixture) {
+				f.putLongKeys(6)
+				f.populate()
+				f.commit(func(tx *quire.Tx) { tx.Put("acorn/note", []byte("budget")) })
+				f.checkIndexes()
+				f.requireNoError(f.client.RebuildIndexes(f.t.Context()))
+				for range 100 {
+					time.Sleep(300 * time.Millisecond)
+					_, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope("acorn/"), quire.WithMaxWait(time.Second))
+					f.requireNoError(err)
+				}
+				for range 2 {
+					f.waitUntil("the rebuild is suspended", func() bool { return f.getStatus()[0].State == "waiting_for_memory" })
+					f.Restart(0)
+				}
+				releaseMemory(f)
+				f.waitForPartitions("every partition follows", func(status quire.IndexPartitionStatus) bool { return status.State == "following" })
+				f.checkIndexes()
+			})
+		})
+	}
 }
 
 func TestRebuildSplitsABatchOfLargeDescriptors(t *testing.T) {

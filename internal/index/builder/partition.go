@@ -33,9 +33,12 @@ type partition struct {
 	// publishedCounts numbers the generations of each kind.
 	publishedCounts [2]atomic.Uint64
 
-	// The host's evictionMutex guards cancelLineages and the changes of isEvicted.
+	// The host's evictionMutex guards cancelLineages, cancelRebuild and the changes of isEvicted.
 	cancelLineages context.CancelCauseFunc
 	isEvicted      atomic.Bool
+	// cancelRebuild is nil unless the partition has a replacement that may be suspended.
+	cancelRebuild      context.CancelFunc
+	isRebuildSuspended atomic.Bool
 	// wasEvicted stays set after an eviction.
 	wasEvicted atomic.Bool
 	// timedOutNodes are the sources that the current recovery skips. It belongs to the goroutine of runLineages.
@@ -92,7 +95,7 @@ func (p *partition) runLineages(ctx context.Context, handedOver []generationstor
 	current.start()
 	for ctx.Err() == nil {
 		if p.getCurrent().needsReplacement() {
-			p.replaceLineage(ctx)
+			p.attemptRebuild(ctx)
 		} else {
 			p.rebuildSignal.Wait(ctx)
 		}

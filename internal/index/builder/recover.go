@@ -212,7 +212,7 @@ func (l *lineage) loadBindings(ctx context.Context, manifest *builderpb.Manifest
 	defer file.Close()
 	charge := loadingCharge{partition: l.partition}
 	defer charge.release()
-	set, err := bindings.Decode(file, l.keyRange, charge.setBytes)
+	set, err := bindings.Decode(file, l.keyRange, func(byteCount int64) error { return cmp.Or(charge.setBytes(byteCount), ctx.Err()) })
 	if err != nil {
 		return nil, err
 	}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 // Bindings and content tables are in memory, and grow with the keys that clients store. While those of a node exceed
-// their limit, its largest partition is evicted: it frees its memory and answers nothing. Later it compares its files
+// their limit without a rebuild, its largest partition is evicted: it frees its memory and answers nothing. Later it compares its files
 // with a snapshot, and not with the journal, so that it returns once enough keys are deleted.
 
 const (
@@ -33,27 +35,69 @@ func (l *lineage) getStateBytes() int64 {
 	return l.getStateBytesLocked(l.tracker.GetNewestCheckpoint().Bindings)
 }
 
-// enforceStateLimit evicts the largest partition if the limit is exceeded.
-func (h *Host) enforceStateLimit() {
+// enforceStateLimit suspends the largest rebuild, or else evicts the largest partition, if the limit is exceeded.
+// It returns the limit minus the bytes in use.
+func (h *Host) enforceStateLimit() (freeBytes int64) {
 	h.evictionMutex.Lock()
 	defer h.evictionMutex.Unlock()
-	var largest *partition
-	var totalBytes, largestBytes int64
+	var largest, largestRebuilding *partition
+	var totalBytes, largestBytes, largestRebuildBytes int64
 	for _, running := range h.listPartitions() {
 		if running.isEvicted.Load() {
 			continue
 		}
 		current, replacement := running.getLineages()
-		byteCount := current.getStateBytes() + replacement.getStateBytes() + running.loadingBytes.Load()
+		addedBytes := replacement.getStateBytes() + running.loadingBytes.Load()
+		if running.cancelRebuild != nil && running.isRebuildSuspended.Load() {
+			addedBytes = 0 // The replacement is being closed.
+		} else if running.cancelRebuild != nil && addedBytes > largestRebuildBytes {
+			largestRebuilding, largestRebuildBytes = running, addedBytes
+		}
+		byteCount := current.getStateBytes() + addedBytes
 		if totalBytes += byteCount; byteCount > largestBytes {
 			largest, largestBytes = running, byteCount
 		}
 	}
-	if limitBytes := h.getStateLimitBytes(); totalBytes > limitBytes {
+	limitBytes := h.getStateLimitBytes()
+	if totalBytes > limitBytes && largestRebuilding != nil {
+		largestRebuilding.logger.Warn("the rebuild waits, since the node has no memory for a second index; add memory or nodes, or use `quire index drop`",
+			"total_bytes", totalBytes, "limit_bytes", limitBytes)
+		largestRebuilding.isRebuildSuspended.Store(true)
+		largestRebuilding.cancelRebuild()
+	} else if totalBytes > limitBytes {
 		largest.logger.Warn("the node's indexes exceed half of its memory, so this partition stops answering; add memory or nodes, or delete objects",
 			"partition_bytes", largestBytes, "total_bytes", totalBytes, "limit_bytes", limitBytes)
 		largest.isEvicted.Store(true)
 		largest.cancelLineages(errEvicted)
+	}
+	return limitBytes - totalBytes
+}
+
+func (p *partition) setRebuildCancellation(cancel context.CancelFunc) {
+	p.host.evictionMutex.Lock()
+	defer p.host.evictionMutex.Unlock()
+	p.cancelRebuild = cancel
+}
+
+// attemptRebuild is replaceLineage within the limit. After a suspension, it returns once a second lineage may fit.
+func (p *partition) attemptRebuild(ctx context.Context) {
+	rebuildContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A lineage that runs out of document ids cannot wait. An eviction replaces it.
+	if !p.getCurrent().hasLowIDCount() {
+		p.setRebuildCancellation(cancel)
+	}
+	defer p.isRebuildSuspended.Store(false)
+	p.replaceLineage(rebuildContext)
+	current, replacement := p.getLineages()
+	isSuspended := replacement != nil && ctx.Err() == nil
+	if isSuspended {
+		replacement.close(false)
+		p.setLineages(current, nil)
+	}
+	p.setRebuildCancellation(nil)
+	for isSuspended && lifetime.Sleep(ctx, evictionDuration) {
+		isSuspended = p.host.enforceStateLimit() < current.getStateBytes() && !current.hasLowIDCount()
 	}
 }
 

@@ -14,12 +14,13 @@ import (
 
 // The values of a partition's state.
 const (
-	stateFollowing   = "following"
-	stateLoading     = "loading"
-	stateComparing   = "comparing"
-	stateRebuilding  = "rebuilding"
-	stateOutOfMemory = "out_of_memory"
-	stateUnreachable = "unreachable"
+	stateFollowing        = "following"
+	stateLoading          = "loading"
+	stateComparing        = "comparing"
+	stateRebuilding       = "rebuilding"
+	stateOutOfMemory      = "out_of_memory"
+	stateWaitingForMemory = "waiting_for_memory"
+	stateUnreachable      = "unreachable"
 )
 
 const (
@@ -82,6 +83,10 @@ func (p *partition) getStatus() *quirev1.IndexPartitionStatus {
 	}
 	status = current.getStatus()
 	status.Id, status.StandbyVersion, status.TokenizedCount = p.id, p.standbyVersion.Load(), p.tokenizedCount.Load()
+	if p.isRebuildSuspended.Load() {
+		status.State = stateWaitingForMemory
+		return status
+	}
 	if replacement != nil || current.needsReplacement() {
 		status.State, status.Progress = stateRebuilding, &quirev1.RebuildProgress{TotalCount: status.ObjectCount}
 	}
