@@ -5,7 +5,7 @@ A model-made test of the connectors found five defects in the fixes of [late wri
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| Behind a proxy, an abandoned put or completion replaced a newer put | No time inside a read of the body counted as a stall, also if the source was the cluster | `latewrite.Reader` counts every read. A stall freezes the known version, and ends only after 3 s of short waits for the caller | `TestPutWithADelayedBodyUndoesNoNewerWrite` (HTTP and S3), `TestOnlyACallerThatStillSendsEndsAStall` |
+| Behind a proxy, an abandoned put or completion replaced a newer put | No time inside a read of the body counted as a stall, also if the source was the cluster | `latewrite.Reader` counts every read. A stall freezes the known version, and ends only after 3 s of short waits for the caller | `TestPutWithADelayedBodyUndoesNoNewerWrite` (HTTP and S3), and the predecessor of `TestOnlyTheJournalAdvancesTheKnownVersionAfterAStall` |
 | On a slow link, a put of a new key got 503 | Its known version had left the conflict window | The change journal then shows whether its keys were written | `TestStalledPutOutlastsTheConflictWindow`, `TestStalledWriteOutlastsTheConflictWindow` |
 | Concurrent puts of one key got 503 | A queued write gave way to those ahead of it, and nodes took no turns | It may replace what reached its gateway first. S3 has the same queue. An HTTP write takes a turn after a conflict | `TestQueueOfOneKeyIsNoStall`, `TestNoNodeLosesEveryConflictOnOneKey`, `TestQueuedWriteReplacesOnlyEarlierArrivals` |
 | An empty bucket with 100,000 receipts could not be deleted | One transaction deleted them all | If that is too large, they are deleted in batches first | `TestBucketWithMoreReceiptsThanATransactionHoldsIsDeleted` |

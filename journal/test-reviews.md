@@ -255,3 +255,26 @@ a recovery keeps only the versions that a reachable node knew as committed. The 
 no member had applied the commit in 28. The version was refused in all 12 with restarted members, but valid in all 16 without a restart, where the old assertion therefore holds.
 
 96bfd0f and 678e153 only add or tighten assertions. Their tests pass, and the planted defect `trust_cached_segment_header` is detected.
+
+## The fixes after 7ff486d
+
+This review is model-made, by a model that wrote none of the changes. It read every changed or new test, fixture, checker, load generator,
+planted defect and CI step. Each known-issue test of 7ff486d remains or has a successor. Those that the table omits are as strict as before.
+
+| Change | Verdict |
+|---|---|
+| `TestRewindPreservesAReplicaThatMayHaveRetainedCommits` was deleted, but the code that it tested remains | **Restored**, in the scenario that still preserves a replica |
+| The shared-zone test measures a put after a graceful stop | **Open bug.** After a crash the put takes 2.5 s. `TestKnownIssueCrashInASharedZoneDelaysWrites` shows it, and the README lists it |
+| The voter model stores 64-bit fingerprints with a random seed | **Restored**: exact keys, except with `-consensus.fullmodel`. CI runs both forms |
+| The journal read error test always commits during the error | **Restored** as `TestJournalReadErrorWithoutLaterCommitsKeepsItsHistory` |
+| On disks full of metadata, a recursive delete after 90 s replaced a single delete within 75 s | **Restored**: a single delete comes first, after 20 s and without a retry |
+| The peer frame test used another method, the turn waiter test a listing, the revocation test one connection | **Restored**: `Commit`, `Get`, and 45 connections on all lanes |
+| `TestExhaustedDisksRefuseEveryCommit` removes the ballast itself; `TestBallastFollowsFreeSpace` checks sizes | Right: the ballast now shrinks in steps. The assertions of the first are unchanged. The second runs only on Linux |
+| A gRPC `ReadBody` without a length returns 2 MiB of a 5 MiB body, not 4 MiB | Deliberate. A stated length of 4 MiB and the checksum are now checked too |
+| `TestRecordLimits` allows for tombstones; a date test sleeps longer; one more file may use the wall clock | They follow deliberate changes. The gateway's limit of 100,000 writes keeps its tests |
+| The CLI's late-write test does not delay an import's first commit | Right: every commit that names the contested key is still delayed |
+| The checker verifies page token expiry and unindexed counts; a quarter of the load's text bodies are HTML | Stricter. The generator draws the same random numbers |
+| The planted defect `collect_leased_chunk` follows its line | The same defect |
+| The new `TestChildIsKilledBeforeTheHardMemoryLimit` could reuse the killed child's connection | Found by reading; it now waits for that connection's error |
+
+The new tests measure durations only in simulated time.

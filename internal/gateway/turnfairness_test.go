@@ -35,6 +35,9 @@ func runWithTurnWaiters(t *testing.T, callCount, folderCount int, test func(ctx 
 			f.Fatal(err)
 		}
 		defer neighbor.Close()
+		if _, err := f.client.Put(f.Context(), "beta/object", []byte{1}); err != nil {
+			f.Fatal(err)
+		}
 		const callsPerConnection = 1000
 		header := http.Header{"Authorization": {"Bearer " + f.createTenantSecret("acme/")}}
 		var calls sync.WaitGroup
@@ -85,6 +88,9 @@ func TestTurnWaitersLeaveReadHandlersToAnotherTenant(t *testing.T) {
 		t.Skip("the race detector needs too much memory for 68,000 goroutines")
 	}
 	runWithTurnWaiters(t, 34_000, 90, func(ctx context.Context, f *fixture, neighbor *quire.Client) {
+		if _, err := neighbor.Get(ctx, "beta/object"); err != nil {
+			f.Errorf("the Get of another tenant failed: %v", err)
+		}
 		if _, err := neighbor.List(ctx, "beta/"); err != nil {
 			f.Errorf("the read of another tenant failed: %v", err)
 		}

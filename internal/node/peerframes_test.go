@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -23,12 +24,18 @@ func measureHeapBytes() int64 {
 	return int64(statistics.HeapAlloc)
 }
 
-// No payload is sent, so the allocated pages do not become resident.
 func TestPeerFramesStayWithinTheMemoryOfANode(t *testing.T) {
+	for _, methodName := range []string{"blob.PutBulk", api.Commit.GetName()} {
+		t.Run(methodName, func(t *testing.T) { checkPeerFrameMemory(t, methodName) })
+	}
+}
+
+// No payload is sent, so the allocated pages do not become resident.
+func checkPeerFrameMemory(t *testing.T, methodName string) {
 	const memoryBytes, frameCount, callID, kindRequest = 512 << 20, 8, 1, 1
 	header := binary.LittleEndian.AppendUint64(nil, transport.MaxMessageBytes)
 	header = binary.LittleEndian.AppendUint64(header, callID<<8|kindRequest)
-	header = binary.LittleEndian.AppendUint32(header, codec.ComputeChecksum([]byte("blob.PutBulk")))
+	header = binary.LittleEndian.AppendUint32(header, codec.ComputeChecksum([]byte(methodName)))
 	header = binary.LittleEndian.AppendUint32(header, codec.ComputeChecksum(header))
 	synctest.Test(t, func(t *testing.T) {
 		initialBytes := measureHeapBytes()

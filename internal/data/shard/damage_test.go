@@ -207,3 +207,12 @@ func TestJournalReadErrorAfterACrashKeepsItsHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestJournalReadErrorWithoutLaterCommitsKeepsItsHistory(t *testing.T) {
+	runReadErrorCluster(t, func(c *readErrorCluster) {
+		c.commitRandomly(5)
+		c.waitUntilConverged()
+		c.failReads("/journal", func() { c.restartNodes(false) })
+		c.restartNodes(true)
+	})
+}

@@ -48,18 +48,24 @@ func (f *fixture) requireResponseStatus(connection net.Conn, expected int) {
 func TestRevocationClosesFramedConnections(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		revoked := f.createToken(quire.TokenOptions{Prefix: "acme/"})
-		connection := f.sendRequestHead(revoked, "GET "+transport.ClientPath, "Connection: Upgrade\r\nUpgrade: quire/1\r\nQuire-Lane: 0\r\nQuire-Node-Id: 0")
-		f.requireResponseStatus(connection, http.StatusSwitchingProtocols)
+		connections := make([]net.Conn, 45)
+		for index := range connections {
+			lane := min(transport.Lane(index), transport.LaneBulk)
+			connections[index] = f.sendRequestHead(revoked, "GET "+transport.ClientPath, fmt.Sprintf("Connection: Upgrade\r\nUpgrade: quire/1\r\nQuire-Lane: %d\r\nQuire-Node-Id: 0", lane))
+			f.requireResponseStatus(connections[index], http.StatusSwitchingProtocols)
+		}
 		revokedClient := f.connectWithToken(revoked)
 		replacement := f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: "acme/", Replaces: revoked.AccessKeyID}))
 		f.revokeToken(revoked)
-		f.requireNoError(connection.SetReadDeadline(time.Now().Add(time.Second)))
-		if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
-			f.Error("the connection of the revoked token is still open")
+		for index, connection := range connections {
+			f.requireNoError(connection.SetReadDeadline(time.Now().Add(time.Second)))
+			if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
+				f.Errorf("connection %d of the revoked token is still open", index)
+			}
 		}
 		_, err := revokedClient.Put(f.Context(), "acme/key", nil)
 		f.expectError("Put with the revoked token", err, quire.ErrUnauthenticated)
-		_, err = replacement.Put(f.Context(), "acme/key", nil)
+		_, err = replacement.Put(f.Context(), "acme/key", []byte(generateBody(8<<10)))
 		f.requireNoError(err)
 	})
 }

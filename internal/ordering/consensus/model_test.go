@@ -385,16 +385,24 @@ func exploreStates[State any, Key comparable](
 		state State
 		link  *traceLink
 	}
-	// Among 100 million states, two share a fingerprint with a probability of 0.03%, and one is then skipped.
-	visited, seed := map[uint64]struct{}{}, maphash.MakeSeed()
+	// With -consensus.fullmodel, fingerprints replace the keys to save memory. Among 100 million states, two share
+	// a fingerprint with a probability of 0.03%, and one is then skipped.
+	visited, fingerprints, seed := map[Key]struct{}{}, map[uint64]struct{}{}, maphash.MakeSeed()
 	var parent *traceLink
 	nextLevel := []queuedState{{state: initial}}
 	visit := func(next *State, step modelStep) {
-		key := maphash.Comparable(seed, getKey(next))
-		if _, isVisited := visited[key]; isVisited || trace != nil {
+		if trace != nil {
 			return
 		}
-		visited[key] = struct{}{}
+		if key := getKey(next); *isModelFull {
+			fingerprints[maphash.Comparable(seed, key)] = struct{}{}
+		} else {
+			visited[key] = struct{}{}
+		}
+		if len(visited)+len(fingerprints) == stateCount {
+			return
+		}
+		stateCount++
 		link := &traceLink{step, parent}
 		nextLevel = append(nextLevel, queuedState{*next, link})
 		if violation := findViolation(next); violation != "" {
@@ -415,5 +423,5 @@ func exploreStates[State any, Key comparable](
 			expandState(&level[i].state, visit)
 		}
 	}
-	return len(visited), trace
+	return stateCount, trace
 }

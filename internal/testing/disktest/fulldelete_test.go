@@ -81,8 +81,10 @@ func TestDeletesFreeADiskThatMetadataHasFilled(t *testing.T) {
 					})
 				}
 				writers.Wait()
+				_, err := c.client.Delete(t.Context(), "objects/0/0/0")
+				c.requireNoError(err)
 				time.Sleep(70 * time.Second)
-				_, err := c.client.DeletePrefix(t.Context(), "objects/")
+				_, err = c.client.DeletePrefix(t.Context(), "objects/")
 				c.requireNoError(err)
 				c.requireSuccessWithin(15*time.Minute, func() error { return c.putMetadataObjects("later/", descriptions[:10]) })
 			})

@@ -220,8 +220,7 @@ func TestFencedNodeDoesNotCallAnUploadInvalid(t *testing.T) {
 }
 
 // The image is that of a cut-off leader, whose last entry the next leader replaced. Its bundle is then reclaimed.
-func TestKnownIssueRetainedEntryWithoutABundleStopsItsShards(t *testing.T) {
-	knownissue.ExpectFailure(t, "has a wrong body, or error")
+func runRecoveryWithAnUncommittedEntry(t *testing.T, checkCluster func(*testing.T, *fixture, *quire.Client)) {
 	options := newSeparatedOptions(6)
 	options.Init.ConflictWindow = 10 * time.Second
 	runCluster(t, options, func(t *testing.T, f *fixture) {
@@ -252,6 +251,24 @@ func TestKnownIssueRetainedEntryWithoutABundleStopsItsShards(t *testing.T) {
 		f.forceRecovery(lagging)
 		f.restartNodes(abandoned, 3, 4, 5)
 		time.Sleep(30 * time.Second)
+		checkCluster(t, f, client)
+	})
+}
+
+func TestRewindPreservesAReplicaThatMayHaveRetainedCommits(t *testing.T) {
+	runRecoveryWithAnUncommittedEntry(t, func(t *testing.T, f *fixture, _ *quire.Client) {
+		for _, index := range []int{3, 4, 5} {
+			names, err := f.GetFS(index).List(testcluster.DataDirectory)
+			if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "shard.before-rewind-") }) {
+				t.Errorf("node %d has the files %q (error %v), expected its previous replica too", index, names, err)
+			}
+		}
+	})
+}
+
+func TestKnownIssueRetainedEntryWithoutABundleStopsItsShards(t *testing.T) {
+	knownissue.ExpectFailure(t, "has a wrong body, or error")
+	runRecoveryWithAnUncommittedEntry(t, func(t *testing.T, f *fixture, client *quire.Client) {
 		if status := f.getStatus(); status.Healthy {
 			_, err := client.Stat(t.Context(), "a/0")
 			f.requireNoError(err)

@@ -6,11 +6,21 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
-// Two of the three storage nodes share a zone, so each write needs all three.
 func TestStopInASharedZoneDelaysNoWrite(t *testing.T) {
+	checkWriteLatencyInASharedZone(t, func(f *fixture) { f.Stop(0) })
+}
+
+func TestKnownIssueCrashInASharedZoneDelaysWrites(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected at most 1s")
+	checkWriteLatencyInASharedZone(t, func(f *fixture) { f.Kill(0) })
+}
+
+// Two of the three storage nodes share a zone, so each write needs all three.
+func checkWriteLatencyInASharedZone(t *testing.T, stopNode func(*fixture)) {
 	configureNode := func(index int, config *node.Config) {
 		config.Host, config.Zone, config.Role = fmt.Sprint("host", index), "xxyz"[index:index+1], []string{"storage", "", "", "voter"}[index]
 	}
@@ -19,7 +29,7 @@ func TestStopInASharedZoneDelaysNoWrite(t *testing.T) {
 		f.waitUntilSettled(4)
 		client := f.Connect(1)
 		for range 2 {
-			f.Stop(0)
+			stopNode(f)
 			// The time is simulated.
 			startTime := time.Now()
 			if f.requireNoError(f.putObject(client)); time.Since(startTime) > time.Second {

@@ -65,6 +65,8 @@ func TestChildIsKilledBeforeTheHardMemoryLimit(t *testing.T) {
 	if err := extractor.WriteText(t.Context(), waitForExit, newDocument("word", extraction.PlainVariant)); !strings.Contains(fmt.Sprint(err), "bytes of memory") {
 		t.Fatalf("error %v, expected one that names the memory limit", err)
 	}
+	// If the child was killed before its first output, the call can fail before the connection has an error.
+	_, _ = waitForExit(nil)
 	extractor.maxResidentBytes = math.MaxInt64
 	if err := extractor.WriteText(t.Context(), io.Discard, newDocument("word", extraction.PlainVariant)); err != nil {
 		t.Fatal(err)
