@@ -170,9 +170,9 @@ func TestPeerOfAnotherReleaseIsRefusedAndLoggedOnce(t *testing.T) {
 	var output bytes.Buffer
 	started, err := node.Start(node.Config{DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", Logger: slog.New(slog.NewTextHandler(&output, nil))})
 	requireNoError(t, err)
-	for range 3 {
-		// Release 0.1.0 connects to PeerPathPrefix.
-		statusCode, _ := sendRequest(t, http.DefaultClient, "http://"+started.GetAddress()+transport.PeerPathPrefix, "", nil)
+	// Release 0.1.0 connects to PeerPathPrefix.
+	for _, suffix := range []string{"", "/2", "/3", "/4"} {
+		statusCode, _ := sendRequest(t, http.DefaultClient, "http://"+started.GetAddress()+transport.PeerPathPrefix+suffix, "", nil)
 		if statusCode != http.StatusServiceUnavailable {
 			t.Errorf("got status %d, expected %d", statusCode, http.StatusServiceUnavailable)
 		}

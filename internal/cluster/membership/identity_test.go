@@ -15,6 +15,19 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
+// previousDirectoryFormatVersion is that of the builds that cannot decode a record with several lease epochs.
+const previousDirectoryFormatVersion = 2
+
+func TestDivergedFileOfAnEarlierFormatKeepsItsReason(t *testing.T) {
+	config := Config{FS: vfs.NewMem(), Directory: "/"}
+	if err := durable.WriteFile(config.FS, "/"+divergedFileName, oldestDirectoryFormatVersion, []byte("reason")); err != nil {
+		t.Fatal(err)
+	}
+	if err := checkNotDiverged(config); fmt.Sprint(err) != "reason" {
+		t.Errorf("checkNotDiverged returned %v, expected the stored reason", err)
+	}
+}
+
 func TestOpenMakesEarlierReleasesRefuseTheDirectory(t *testing.T) {
 	fs, logger := vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
 	payload, err := (&membershippb.Identity{NodeId: 7}).MarshalVT()
@@ -28,7 +41,7 @@ func TestOpenMakesEarlierReleasesRefuseTheDirectory(t *testing.T) {
 		t.Fatalf("Open returned error %v, expected node 7", err)
 	}
 	for _, name := range identityFileNames {
-		if _, err := durable.ReadFile(fs.CrashClone(vfs.CrashCloneCfg{}), "/data/"+name, oldestDirectoryFormatVersion); !errors.Is(err, durable.ErrNewerFormat) {
+		if _, err := durable.ReadFile(fs.CrashClone(vfs.CrashCloneCfg{}), "/data/"+name, previousDirectoryFormatVersion); !errors.Is(err, durable.ErrNewerFormat) {
 			t.Errorf("an earlier release reads %s with error %v, expected ErrNewerFormat", name, err)
 		}
 	}
