@@ -127,6 +127,9 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
 	if err := CheckNoRestore(ctx, w.snapshot); err != nil {
 		return err
 	}
+	if err := w.checkNoStartingRestore(ctx); err != nil {
+		return err
+	}
 	if err := w.retainDamagedManifest(); err != nil {
 		return err
 	}

@@ -16,7 +16,8 @@ import (
 
 const (
 	// markerPrefix and a hash form the marker key.
-	markerPrefix = keyspace.RestoreMarkerPrefix
+	markerPrefix   = keyspace.RestoreMarkerPrefix
+	holdNamePrefix = "restoring."
 	// deletePageCount is the number of keys that one transaction of deleteKeys deletes.
 	deletePageCount = 1000
 )
@@ -110,7 +111,9 @@ func (r *restorer) deleteKeys(ctx context.Context, prefix string, checkPrecondit
 }
 
 // formatHoldPrefix and the id of a cluster name the file that keeps Options.KeepCount from removing version.
-func formatHoldPrefix(version quire.Version) string { return fmt.Sprintf("restoring.%d.", version) }
+func formatHoldPrefix(version quire.Version) string {
+	return fmt.Sprintf("%s%d.", holdNamePrefix, version)
+}
 
 // findHoldName returns the one of names that holds version, or "".
 func findHoldName(names []string, version quire.Version) string {
@@ -119,6 +122,23 @@ func findHoldName(names []string, version quire.Version) string {
 		return names[index]
 	}
 	return ""
+}
+
+// checkNoStartingRestore returns ErrRestoreInProgress if the snapshot is empty and a restore into its cluster
+// holds a version. That restore has not put its marker yet, so its next run would select the empty version.
+func (w *writer) checkNoStartingRestore(ctx context.Context) error {
+	names, err := w.fs.List(w.directory)
+	index := slices.IndexFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, holdNamePrefix) && strings.HasSuffix(name, "."+w.clusterID)
+	})
+	if index < 0 {
+		return err
+	}
+	listing, err := w.snapshot.List(ctx, "", quire.Recursive(), quire.WithLimit(1))
+	if err != nil || len(listing.Entries) > 0 {
+		return err
+	}
+	return fmt.Errorf("%w, which has written no object yet; if it was abandoned, delete %s", ErrRestoreInProgress, w.getPath(names[index]))
 }
 
 func (r *restorer) getHoldPath() string {

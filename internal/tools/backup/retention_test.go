@@ -208,3 +208,28 @@ func TestResumedUpdateSavesTheLatestVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestBackupIsRefusedWhileARestoreInPlaceVerifies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, files, version := createSmallBackup(t)
+		_, err := client.DeletePrefix(t.Context(), "", quire.AllowWholeStore())
+		requireNoError(t, err)
+		updateOptions := newOptions(files.fs)
+		updateOptions.CanReplace = true
+		var hasUpdated atomic.Bool
+		var updateErr error
+		_, err = Restore(t.Context(), client, newOptions(observeOperations(files.fs, func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && strings.HasPrefix(op.Path, files.getPath(bodiesName)) && !hasUpdated.Swap(true) {
+				_, updateErr = Create(t.Context(), client, updateOptions)
+			}
+			return nil
+		})))
+		requireNoError(t, err)
+		requireError(t, updateErr, ErrRestoreInProgress)
+
+		// The hold file of an abandoned restore does not prevent the backup of a cluster with objects.
+		writeFile(t, files.fs, files.getPath(formatHoldPrefix(version)+client.GetClusterID()), nil)
+		_, err = Create(t.Context(), client, updateOptions)
+		requireNoError(t, err)
+	})
+}
