@@ -6,6 +6,8 @@
 |---|---|---|
 | "Healthy" for 16 s after the node froze | Only a failed call withdrew a status, and a call may take 15 s | Every polled response expires after 5 s, also in a hidden tab |
 | 0 objects in an unreachable partition | An absent field was formatted as 0 | A dash, also in the table of `quire index status` |
+| 0 objects in a partition that is `loading` or `out_of_memory` | The same | A dash |
+| The Indexes page kept its table after a quorum loss | `GetIndexStatus` answers without a leader, with the last known version | The page also polls the cluster status, and shows its error instead |
 | "No objects under this prefix" on page 16 | A full last page has a cursor, and the page after it is empty | A later page says "No further objects" |
 | Another version after Previous | The first page of a search has no token, so it was searched again | The page keeps its first answer |
 | A node that pauses for 1 s in every 3 looked fastest | The window of 1.3 s held one pause, and the longest does not count | A second window of 5 s for pauses from 200 ms marks the node at its third pause |

@@ -28,12 +28,26 @@ test("the console shows nothing stale or unknown as current", testOptions, async
     assert.equal(await page.locator(".health").textContent(), "Unknown");
   });
 
-  await suite.test("an unreachable partition", async (t) => {
-    const page = await openPage(t, "about:blank");
-    await page.route("**/GetIndexStatus", (route) => route.fulfill({ json: { version: "2", partitions: [{ id: "1", state: "unreachable", builder: "1" }] } }));
-    await page.goto(`${consoleUrl}#indexes`);
-    await page.getByText("unreachable").waitFor();
-    assert.deepEqual((await page.locator("td").allTextContents()).slice(4), Array(6).fill("–"));
+  for (const state of ["unreachable", "loading", "out_of_memory"]) {
+    await suite.test(`a partition in state ${state}`, async (t) => {
+      const page = await openPage(t, "about:blank");
+      await page.route("**/GetIndexStatus", (route) => route.fulfill({ json: { version: "2", partitions: [{ id: "1", state, builder: "1" }] } }));
+      await page.goto(`${consoleUrl}#indexes`);
+      await page.getByText(state, { exact: true }).waitFor();
+      assert.deepEqual((await page.locator("td").allTextContents()).slice(4), Array(6).fill("–"));
+    });
+  }
+
+  await suite.test("the index partitions without a quorum", async (t) => {
+    const page = await openPage(t, `${consoleUrl}#indexes`);
+    await page.locator("table").waitFor();
+    await page.route("**/GetClusterStatus", (route) => route.fulfill({ status: 503, json: { code: "unavailable", message: "no leader" } }));
+    await page.getByText("no leader").waitFor();
+    await page.waitForResponse("**/GetIndexStatus");
+    await page.waitForRequest("**/GetIndexStatus");
+    assert.equal(await page.locator("table").count(), 0);
+    await page.unroute("**/GetClusterStatus");
+    await page.locator("table").waitFor();
   });
 
   await suite.test("the end of a listing whose last page is full", async (t) => {

@@ -38,7 +38,7 @@ function createStateCell({ state, progress }) {
 /** Returns the figures that only the builder knows. @param {IndexPartition} partition */
 function createBuilderCells(partition) {
   const cells = [formatCount(partition.object_count), formatBytes(partition.disk_bytes), ...createGenerationCells(partition.path), ...createGenerationCells(partition.text)];
-  return partition.state === "unreachable" ? cells.map(() => "–") : cells;
+  return ["unreachable", "loading", "out_of_memory"].includes(partition.state) ? cells.map(() => "–") : cells;
 }
 
 /** @param {Responses["SearchService/GetIndexStatus"]} status */
@@ -62,12 +62,28 @@ function createPartitionCard({ version, partitions = [] }) {
 
 /** @param {AbortSignal} signal */
 export function createIndexesView(signal) {
-  const view = createBlock("stack", createCard("Index partitions", "", createPlaceholder("Loading…")));
+  /** @type {Node} */
+  let content = createCard("Index partitions", "", createPlaceholder("Loading…"));
+  /** @type {Node | undefined} */
+  let clusterError;
+  const view = createBlock("stack", content);
+  /** @param {Node} nextContent @param {Node | undefined} nextClusterError */
+  const updateView = (nextContent, nextClusterError) => {
+    [content, clusterError] = [nextContent, nextClusterError];
+    if (view.firstChild !== (clusterError ?? content)) view.replaceChildren(clusterError ?? content);
+  };
   void pollMethod(
     "SearchService/GetIndexStatus",
     signal,
-    (status) => view.replaceChildren(createPartitionCard(status)),
-    (error) => view.replaceChildren(createErrorMessage(error)),
+    (status) => updateView(createPartitionCard(status), clusterError),
+    (error) => updateView(createErrorMessage(error), clusterError),
+  );
+  // GetIndexStatus also answers without a quorum, with a version and lags that may be stale.
+  void pollMethod(
+    "ClusterService/GetClusterStatus",
+    signal,
+    () => updateView(content, undefined),
+    (error) => updateView(content, createErrorMessage(error)),
   );
   return view;
 }
