@@ -1,6 +1,6 @@
 # Shard repairs that were slow or did not start
 
-## Hot keys: partly fixed
+## Hot keys: fixed
 
 Found by a model-made test of storage: with two manifests of 30 KB and 100 updates a second each, replacing a node took over
 3 minutes. Each 1 MiB page of the transfer decoded the whole history of its key.
@@ -8,9 +8,11 @@ Found by a model-made test of storage: with two manifests of 30 KB and 100 updat
 An export now first tries to fill its page from the cursor's key alone. It skips the newer records with the
 [shortcuts](bug-H9-pinned-read-of-rewritten-folder.md), and stops once no older record can belong to the page. A cursor with a chain
 address would have changed the protocol. `TestExportOfAHotKeyDoesNotRereadItsHistory` allows 20,000 file reads, and took 104,914
-before. The reproduction script `hot-key-slows-repair` passes. The cost is a second pass over one chain for each other page. History
-that the source has itself imported is in the opposite order, and is still decoded in full. That part is **open**, and
-`TestKnownIssueExportOfAnImportedHotKeyRereadsItsHistory` shows it. The fix to try is to store the highest version of each run in its shortcut, and to read the runs in that order.
+before. The reproduction script `hot-key-slows-repair` passes. The cost is a second pass over one chain for each other page.
+
+History that the source had itself imported is in the opposite order, and was still decoded in full. A shortcut now also has the highest
+version of its run, and the export reads the runs in that order. `TestExportOfAnImportedHotKeyDoesNotRereadItsHistory` shows it, also with later commits and after a restart.
+It costs 8 bytes of memory for each page and shortcut.
 
 ## A range without a source: fixed
 

@@ -70,9 +70,9 @@ func (e *exporter) exportCursorKey(s *Store, floor keyspace.Version) ([]object.E
 	if position := (cursor{data: e.copy.data}); position.seek(key) {
 		e.addEntry(key, position.getEntry().getVersion(), position.getEntry().getDescriptor())
 	}
-	chain := chainCursor{current: e.copy.head, maxStart: min(e.through, e.after.Version-1)}
-	for uncheckedBytes := 0; chain.current.version > floor; {
-		err := e.chain.advanceChain(s, &chain, func(value oldValue) {
+	chain := descendingCursor{chainCursor: chainCursor{current: e.copy.head, maxStart: min(e.through, e.after.Version-1)}, floor: floor}
+	for uncheckedBytes := 0; chain.getMaxEnd() > floor; {
+		err := e.chain.advanceDescending(s, &chain, func(value oldValue) {
 			if value.key == key && value.start < value.end && value.start <= chain.maxStart && value.end > floor {
 				e.addValue(value)
 				uncheckedBytes += len(key) + len(value.descriptor)
@@ -85,7 +85,7 @@ func (e *exporter) exportCursorKey(s *Store, floor keyspace.Version) ([]object.E
 			continue
 		}
 		uncheckedBytes = 0
-		if isFull := e.truncatePending(); isFull && e.pending[len(e.pending)-1].Version > chain.current.version {
+		if isFull := e.truncatePending(); isFull && e.pending[len(e.pending)-1].Version > chain.getMaxEnd() {
 			return e.pending, nil
 		}
 	}

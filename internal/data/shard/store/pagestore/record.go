@@ -68,13 +68,13 @@ type recordBuilder struct {
 	buffer      []byte
 	version     keyspace.Version
 	previousKey string
-	// minStart is the lowest start of the values.
-	minStart keyspace.Version
+	// minStart and maxEnd bound the intervals of the values.
+	minStart, maxEnd keyspace.Version
 }
 
 // beginRecord starts the successor of the newest record of p.
 func (b *recordBuilder) beginRecord(p *page, version keyspace.Version) {
-	b.version, b.previousKey, b.minStart = max(version, p.head.version), "", math.MaxUint64
+	b.version, b.previousKey, b.minStart, b.maxEnd = max(version, p.head.version), "", math.MaxUint64, 0
 	b.buffer = appendLink(binary.AppendUvarint(append(b.buffer[:0], 0, 0, 0, 0), b.version), p.head)
 	b.buffer = append(binary.AppendUvarint(b.buffer, uint64(p.envelope.prefixLength)), p.envelope.low, p.envelope.high)
 }
@@ -84,7 +84,7 @@ func (b *recordBuilder) addValue(value oldValue) {
 	buffer := codec.AppendBytes(binary.AppendUvarint(b.buffer, uint64(sharedLength)), value.key[sharedLength:])
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, b.version-value.end), value.end-value.start)
 	b.buffer, b.previousKey = codec.AppendBytes(buffer, value.descriptor), value.key
-	b.minStart = min(b.minStart, value.start)
+	b.minStart, b.maxEnd = min(b.minStart, value.start), max(b.maxEnd, value.end)
 }
 
 // finishRecord returns the record, which is valid until the next beginRecord.

@@ -2,6 +2,8 @@ package pagestore
 
 import (
 	"math"
+	"slices"
+	"sort"
 	"sync"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -20,8 +22,8 @@ const (
 // shortcut describes the records of a chain from one address up to, and excluding, target.
 type shortcut struct {
 	target link
-	// minStart is the lowest start of their old values.
-	minStart keyspace.Version
+	// minStart and maxEnd bound the intervals of their old values.
+	minStart, maxEnd keyspace.Version
 }
 
 // shortcutTable holds the shortcuts of one segment by the address of their newest record.
@@ -57,16 +59,17 @@ func (h *history) findShortcut(address uint64) (found shortcut, exists bool) {
 type recordRun struct {
 	// origin is the link at which the run began: below it for the writer, and its newest record for a read.
 	origin                 link
-	minStart               keyspace.Version
+	minStart, maxEnd       keyspace.Version
 	recordCount, byteCount uint32
 }
 
 // addRecord reports whether the record ends the run. origin is used if the record begins one.
-func (r *recordRun) addRecord(origin link, minStart keyspace.Version, byteCount int) (isComplete bool) {
+func (r *recordRun) addRecord(origin link, minStart, maxEnd keyspace.Version, byteCount int) (isComplete bool) {
 	if r.recordCount == 0 {
 		*r = recordRun{origin: origin, minStart: minStart}
 	}
 	r.minStart, r.recordCount, r.byteCount = min(r.minStart, minStart), r.recordCount+1, r.byteCount+uint32(byteCount)
+	r.maxEnd = max(r.maxEnd, maxEnd)
 	if isComplete = r.recordCount >= maxRunRecordCount || r.byteCount >= maxRunBytes; isComplete {
 		r.recordCount = 0
 	}
@@ -94,13 +97,58 @@ func (r *chainReader) advanceChain(s *Store, c *chainCursor, visit func(oldValue
 			}
 		}
 	}
-	minStart, byteCount := keyspace.Version(math.MaxUint64), 0
+	minStart, maxEnd, byteCount := keyspace.Version(math.MaxUint64), keyspace.Version(0), 0
 	c.current, err = r.visitRecord(s, source, func(value oldValue) {
-		minStart, byteCount = min(minStart, value.start), byteCount+len(value.descriptor)
+		minStart, maxEnd, byteCount = min(minStart, value.start), max(maxEnd, value.end), byteCount+len(value.descriptor)
 		visit(value)
 	})
-	if err == nil && c.stepCount > shortChainLength && c.run.addRecord(source, minStart, byteCount) {
-		s.history.addShortcut(c.run.origin.address, shortcut{target: c.current, minStart: c.run.minStart})
+	if err == nil && c.stepCount > shortChainLength && c.run.addRecord(source, minStart, maxEnd, byteCount) {
+		s.history.addShortcut(c.run.origin.address, shortcut{target: c.current, minStart: c.run.minStart, maxEnd: c.run.maxEnd})
 	}
 	return err
+}
+
+// descendingCursor is a chainCursor that reads the runs with the highest versions first. An import
+// appends the versions of a key in descending order, so its part of a chain begins with the lowest.
+type descendingCursor struct {
+	chainCursor
+	floor keyspace.Version
+	// deferredRuns have been skipped and are still unread. They are in ascending order of maxEnd.
+	deferredRuns []deferredRun
+}
+
+type deferredRun struct {
+	shortcut
+	source link
+}
+
+// getMaxEnd returns an upper bound of the ends of the unread values.
+func (c *descendingCursor) getMaxEnd() keyspace.Version {
+	if count := len(c.deferredRuns); count > 0 {
+		return max(c.current.version, c.deferredRuns[count-1].maxEnd)
+	}
+	return c.current.version
+}
+
+// advanceDescending reads the deferred run with the highest versions, defers the next run, or calls advanceChain.
+func (r *chainReader) advanceDescending(s *Store, c *descendingCursor, visit func(oldValue)) (err error) {
+	if c.getMaxEnd() > c.current.version {
+		lastIndex := len(c.deferredRuns) - 1
+		run := c.deferredRuns[lastIndex]
+		c.deferredRuns = c.deferredRuns[:lastIndex]
+		for current := run.source; err == nil && current.address != run.target.address && current.version > c.floor; {
+			current, err = r.visitRecord(s, current, visit)
+		}
+		return err
+	}
+	found, exists := s.history.findShortcut(c.current.address)
+	if !exists || found.maxEnd >= found.target.version {
+		return r.advanceChain(s, &c.chainCursor, visit)
+	}
+	if found.minStart <= c.maxStart {
+		index := sort.Search(len(c.deferredRuns), func(index int) bool { return c.deferredRuns[index].maxEnd > found.maxEnd })
+		c.deferredRuns = slices.Insert(c.deferredRuns, index, deferredRun{found, c.current})
+	}
+	c.current, c.run.recordCount = found.target, 0
+	return nil
 }

@@ -72,12 +72,32 @@ func newReadCountingFS(readCount *atomic.Int64) vfs.FS {
 }
 
 func TestExportOfAHotKeyDoesNotRereadItsHistory(t *testing.T) {
+	checkHotKeyExport(t, keyspace.InitialVersion, false)
+}
+
+func TestExportOfAnImportedHotKeyDoesNotRereadItsHistory(t *testing.T) {
+	checkHotKeyExport(t, 20_000, false)
+	checkHotKeyExport(t, 12_345, false)
+	checkHotKeyExport(t, 12_345, true)
+}
+
+// checkHotKeyExport imports the versions through importedVersion, and applies the later ones.
+func checkHotKeyExport(t *testing.T, importedVersion keyspace.Version, isReopened bool) {
 	const lastVersion, maxReadCount = 20_000, 20_000
 	var readCount atomic.Int64
-	subject := openStore(t, Options{HistoryBytes: 1, SegmentBytes: 2 << 10}.Open, newReadCountingFS(&readCount), "store")
-	defer subject.Close()
-	for version := keyspace.Version(2); version <= lastVersion; version++ {
+	open, fs := Options{HistoryBytes: 1, SegmentBytes: 2 << 10}.Open, newReadCountingFS(&readCount)
+	subject := openStore(t, open, fs, "store")
+	defer func() { requireNoError(t, subject.Close()) }()
+	for version := importedVersion; version > keyspace.InitialVersion; version-- {
+		requireNoError(t, subject.Import(importedVersion, []object.Entry{{Key: "key", Version: version, Descriptor: make([]byte, 100)}}))
+	}
+	for version := importedVersion + 1; version <= lastVersion; version++ {
 		requireNoError(t, subject.Apply([]object.Commit{{Version: version, Mutations: []object.Mutation{{Key: "key", Descriptor: make([]byte, 100)}}}}))
+	}
+	if isReopened {
+		writeCheckpoint(t, subject, nil)
+		requireNoError(t, subject.Close())
+		subject = openStore(t, open, fs, "store")
 	}
 	expectedVersion := keyspace.Version(lastVersion)
 	for cursor, isDone := (store.Cursor{}), false; !isDone; {

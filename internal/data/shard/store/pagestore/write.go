@@ -168,8 +168,8 @@ func (w *worker) publishEdit(p *page, result editResult, hasHistory bool) error 
 		if image.head, isSealed = w.history.appendRecord(w.records.finishRecord(), w.records.version); isSealed {
 			w.flushSignal.Send()
 		}
-		if p.run.addRecord(p.head, w.records.minStart, len(w.records.buffer)) {
-			w.history.addShortcut(image.head.address, shortcut{target: p.run.origin, minStart: p.run.minStart})
+		if p.run.addRecord(p.head, w.records.minStart, w.records.maxEnd, len(w.records.buffer)) {
+			w.history.addShortcut(image.head.address, shortcut{target: p.run.origin, minStart: p.run.minStart, maxEnd: p.run.maxEnd})
 		}
 		if cap(w.records.buffer) > maxPooledBytes {
 			w.records = recordBuilder{}
