@@ -74,7 +74,7 @@ func (r *Replica) advanceCheckpoints(ctx context.Context) error {
 		return errCheckpointBlocked
 	}
 	deferring, canDefer := r.store.(store.DeferringStore)
-	isDue := r.findWritingCheckpoint() == nil && r.isCheckpointDue() && r.env.Disk.HasRoomForCopy(r.env.Disk.GetPendingBytes())
+	isDue := r.findWritingCheckpoint() == nil && r.isCheckpointDue() && r.hasSpaceForCheckpoint()
 	if isDue && !canDefer || r.store.GetCheckpointNeed() == store.CheckpointUrgent || r.hasNewJournalDamage() {
 		return r.replaceCheckpoints(ctx)
 	}
@@ -98,6 +98,11 @@ func (r *Replica) advanceCheckpoints(ctx context.Context) error {
 		writing.isWriting = !isDone
 	}
 	return r.finishReadyCheckpoint(ctx)
+}
+
+// hasSpaceForCheckpoint reports whether the dirty pages fit on the disk. A checkpoint releases no file before it has written them all.
+func (r *Replica) hasSpaceForCheckpoint() bool {
+	return r.env.Disk.HasRoomForCopy(r.env.Disk.GetPendingBytes())
 }
 
 // findWritingCheckpoint returns nil if every open checkpoint has written its state. The caller holds checkpointLock.

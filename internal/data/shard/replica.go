@@ -197,10 +197,10 @@ func (r *Replica) startTask(run func(ctx context.Context) error) {
 }
 
 // Close stops the replica. It writes a checkpoint, so that the next start replays nothing, unless
-// that would have to write many old versions, which a replay rebuilds faster.
+// that would have to write many old versions, which a replay rebuilds faster, or would take the space that the next start needs.
 func (r *Replica) Close() error {
 	r.tasks.Stop()
-	if r.shouldDeferCheckpoint() && !r.hasNewJournalDamage() || r.getSkippedBytes() > 0 {
+	if (r.shouldDeferCheckpoint() || !r.hasSpaceForCheckpoint()) && !r.hasNewJournalDamage() || r.getSkippedBytes() > 0 {
 		return r.closeFiles()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)

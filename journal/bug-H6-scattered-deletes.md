@@ -1,0 +1,21 @@
+# Scattered deletes on a nearly full disk stopped a node for good
+
+Found by a model-made test of disks. On a disk of 400 MiB with 101 MiB free, every second one of 120,000 inline objects was deleted.
+Puts then got `no_space`. After a clean stop the node did not start again.
+
+The deletes dirty every page of the shard store. A checkpoint writes all dirty pages before it releases a file, and they did not fit.
+
+## The restart: fixed
+
+A periodic checkpoint does not begin without that space, but the one in `Replica.Close` did. It took the last byte and the ballast,
+and timed out. `Close` now makes the same check, and the next start replays the journal, as after a crash. That replay is the cost.
+`TestNodeRestartsWithoutSpaceForItsDirtyPages` shows it, and that further deletes then free the disk.
+
+## The space: open
+
+Puts stay refused until the dirty pages fit, through more deletes in the same key ranges or more space.
+`TestKnownIssueScatteredDeletesFreeNoSpace` shows it, and the reproduction script `scattered-deletes-fill-disk` still fails on its puts.
+
+No fix was implemented. A checkpoint that releases files in steps stores pages of different versions, while the replay assumes one
+applied version for the store. It needs a version for each directory group, which changes the format. Refusing such deletes
+would remove the only way to free the disk.
