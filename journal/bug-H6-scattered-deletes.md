@@ -11,7 +11,13 @@ A periodic checkpoint does not begin without that space, but the one in `Replica
 and timed out. `Close` now makes the same check, and the next start replays the journal, as after a crash. That replay is the cost.
 `TestNodeRestartsWithoutSpaceForItsDirtyPages` shows it, and that further deletes then free the disk.
 
-## The space: open
+## Spare files: fixed
+
+If a checkpoint began partway through the deletes and did fit, the store kept the released files as spares. They counted as used space, so the
+next checkpoint did not begin, and only that one would have removed them. A full disk now keeps no spares, and a start removes the files
+that its checkpoint omits. `TestFullDiskKeepsNoSpareFiles` shows both. The cost is the creation of new files instead of their reuse.
+
+## Dirty pages that do not fit: open
 
 Puts stay refused until the dirty pages fit, through more deletes in the same key ranges or more space.
 `TestKnownIssueScatteredDeletesFreeNoSpace` shows it, and the reproduction script `scattered-deletes-fill-disk` still fails on its puts.

@@ -34,7 +34,7 @@ func TestNodeRestartsWithoutSpaceForItsDirtyPages(t *testing.T) {
 	runIdleCluster(t, 64<<20, newCollectionOptions(1), func(t *testing.T, c *idleCluster) {
 		c.dirtyAllPages()
 		c.Stop(0)
-		c.Restart(0)
+		c.requireNoError(c.Restart(0))
 		c.requireSuccessWithin(time.Minute, func() error {
 			_, err := c.client.DeletePrefix(t.Context(), "objects/")
 			return err

@@ -204,3 +204,42 @@ func TestRetainedHistoryIsWrittenAfterHistoryDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestFullDiskKeepsNoSpareFiles(t *testing.T) {
+	for _, isReopened := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			fs := &reportedUsageFS{FS: vfs.NewMem()}
+			fs.availableBytes.Store(4 << 30)
+			guard := disk.NewGuard(disk.Config{FS: fs, Logger: slog.New(slog.DiscardHandler)})
+			guard.StartMonitoring()
+			defer guard.Stop()
+			openGuardedStore := func(config store.Config) (store.Store, error) {
+				config.Disk = guard
+				return Options{FileBytes: 16 << 10}.Open(config)
+			}
+			subject := openStore(t, openGuardedStore, guard, "store").(*Store)
+			defer func() { requireNoError(t, subject.Close()) }()
+			workload := newFolderWorkload(t, 200, subject.Apply)
+			for range 2 {
+				requireNoError(t, subject.Apply(workload.drawMoves(2000)))
+				writeCheckpoint(t, subject, nil)
+			}
+			expectedEntries := scanRange(t, subject, workload.version-1000, keyspace.FullRange)
+			fileCount, spareCount := len(subject.files.files), subject.files.getSpareCount()
+			if isReopened {
+				requireNoError(t, subject.Close())
+				subject = openStore(t, openGuardedStore, guard, "store").(*Store)
+			}
+			fs.availableBytes.Store(1 << 20)
+			time.Sleep(time.Second)
+			reclaimAll(t, subject, 0)
+			names, err := fs.List("store")
+			if remainingCount := len(names) - 1; err != nil || spareCount == 0 || remainingCount != fileCount-spareCount {
+				t.Errorf("isReopened %v: %d of %d data files remain with error %v, expected the removal of %d spares", isReopened, remainingCount, fileCount, err, spareCount)
+			}
+			if !storetest.AreEntriesEqual(scanRange(t, subject, workload.version-1000, keyspace.FullRange), expectedEntries) {
+				t.Errorf("isReopened %v: the entries have changed", isReopened)
+			}
+		})
+	}
+}

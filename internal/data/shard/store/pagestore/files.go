@@ -272,7 +272,23 @@ func (f *fileSet) releaseFiles(numbers []uint32) (surplus []*dataFile) {
 		f.spares = append(f.spares, f.files[number])
 	}
 	keptCount := min(2*f.startedCount, len(f.spares))
-	surplus, f.spares, f.startedCount = slices.Clone(f.spares[keptCount:]), f.spares[:keptCount], 0
+	f.startedCount = 0
+	return f.detachSparesLocked(keptCount)
+}
+
+// removeSparesIfFull does not wait for the next checkpoint, which may lack the free space to begin.
+func (f *fileSet) removeSparesIfFull() error {
+	if disk.GetSpaceLevel(f.disk.GetUsage()) == disk.SpaceAvailable {
+		return nil
+	}
+	f.mutex.Lock()
+	spares := f.detachSparesLocked(0)
+	f.mutex.Unlock()
+	return f.removeFiles(spares)
+}
+
+func (f *fileSet) detachSparesLocked(keptCount int) (surplus []*dataFile) {
+	surplus, f.spares = slices.Clone(f.spares[keptCount:]), f.spares[:keptCount]
 	for _, file := range surplus {
 		delete(f.files, file.number)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -170,5 +171,10 @@ func (s *Store) loadCheckpoint() error {
 	}
 	s.checkpoint = checkpointState{metadata: m.metadata, groups: summary.groups}
 	s.storedPageBytes.Store(summary.pageBytes)
-	return nil
+	if len(m.groups) == 0 {
+		return nil // The manifest may be lost.
+	}
+	// Former spares and the files of an unfinished checkpoint may take the space that the next checkpoint needs.
+	garbage := slices.DeleteFunc(s.files.listFullFiles(), func(number uint32) bool { return summary.liveBytes[number] > 0 })
+	return s.files.removeFiles(s.files.releaseFiles(garbage))
 }

@@ -29,6 +29,9 @@ type reclaimer struct {
 
 // Reclaim implements store.Store. The space is freed by the following checkpoints.
 func (s *Store) Reclaim(keyspace.Version) (hasMore bool, err error) {
+	if err := s.files.removeSparesIfFull(); err != nil {
+		return false, err
+	}
 	if hasMore, err = s.reclaimHistory(); hasMore || err != nil {
 		return hasMore, err
 	}
