@@ -37,9 +37,9 @@ type Holder struct {
 	damagedItemCount atomic.Uint64
 
 	// unindexedQuorum is 0, or the lowest write quorum since the node has had unreadable data.
-	// unindexedQuorumMutex serializes its updates, and is locked before mutex.
-	unindexedQuorum      atomic.Uint32
-	unindexedQuorumMutex sync.Mutex
+	// unindexedQuorumLock is a semaphore that serializes its updates, and is acquired before mutex.
+	unindexedQuorum     atomic.Uint32
+	unindexedQuorumLock chan struct{}
 	// hadUnindexedSegments means that the previous process ended with such data. It is constant after OpenHolder.
 	hadUnindexedSegments bool
 
@@ -55,7 +55,7 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 	h := &Holder{
 		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(),
 		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), compactionRequested: lifetime.NewSignal(),
-		rereadRequested: lifetime.NewSignal(), groups: map[uint64]*groupState{},
+		rereadRequested: lifetime.NewSignal(), unindexedQuorumLock: make(chan struct{}, 1), groups: map[uint64]*groupState{},
 		chunkAdmission: newDiskQueues(env.GetMemoryBytes(), chunkWriteMemoryDivisor), batchAdmission: newDiskQueues(env.GetMemoryBytes(), batchWriteMemoryDivisor),
 	}
 	var err error

@@ -115,7 +115,8 @@ func (h *Holder) followView(ctx context.Context) {
 		state := h.env.View.GetState()
 		if state.Map != lastMap {
 			h.startGroups(state.Map)
-			h.updateUnindexedQuorumOrStop(ctx)
+			// The write may wait for the space that reclaimBelow frees.
+			h.tasks.Start(h.updateUnindexedQuorumOrStop)
 		}
 		if floor := state.Watermarks.BundleFloor; floor != lastFloor || lastMap == nil {
 			if err := h.batches.reclaimBelow(floor); err != nil {

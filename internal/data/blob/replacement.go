@@ -9,7 +9,9 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -41,8 +43,12 @@ func (h *Holder) loadUnindexedQuorum() error {
 // which a crash can turn into those. While a segment may become readable again, the copies on removed holders are subtracted,
 // because the map forgets those holders after the repair.
 func (h *Holder) updateUnindexedQuorum(maxQuorum uint32) error {
-	h.unindexedQuorumMutex.Lock()
-	defer h.unindexedQuorumMutex.Unlock()
+	h.unindexedQuorumLock <- struct{}{}
+	defer func() { <-h.unindexedQuorumLock }()
+	return h.updateUnindexedQuorumLocked(maxQuorum)
+}
+
+func (h *Holder) updateUnindexedQuorumLocked(maxQuorum uint32) error {
 	h.mutex.Lock()
 	hasSegments, chunks := h.countUnindexedSegments() > 0, h.chunks
 	h.mutex.Unlock()
@@ -93,6 +99,38 @@ func (h *Holder) areRereadItemsSent() bool {
 func (h *Holder) updateUnindexedQuorumOrStop(ctx context.Context) {
 	if err := h.updateUnindexedQuorum(math.MaxUint32); err != nil && ctx.Err() == nil {
 		h.env.OnFatal(err)
+	}
+}
+
+// awaitUnindexedQuorumUpdate is updateUnindexedQuorum for an RPC. It returns NoSpace if the update waits for a full or
+// stalled disk, and the write then continues in the background.
+func (h *Holder) awaitUnindexedQuorumUpdate(ctx context.Context) error {
+	result := make(chan error, 1)
+	runUpdate := func(ctx context.Context) {
+		defer func() { <-h.unindexedQuorumLock }()
+		err := h.updateUnindexedQuorumLocked(math.MaxUint32)
+		if err != nil && ctx.Err() == nil {
+			h.env.OnFatal(err)
+		}
+		result <- err
+	}
+	for lock := h.unindexedQuorumLock; ; {
+		select {
+		case lock <- struct{}{}:
+			if !h.tasks.Start(runUpdate) {
+				<-lock
+				return errcode.New(errcode.Unavailable, "node %d is stopping", h.env.NodeID)
+			}
+			lock = nil
+		case err := <-result:
+			return err
+		case <-time.After(healthPollInterval):
+			if h.env.Disk.IsStalled() {
+				return errcode.New(errcode.NoSpace, "node %d cannot write %s to its full or stalled disk", h.env.NodeID, unindexedQuorumFileName)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 }
 

@@ -2,11 +2,14 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 // A node cannot tell an older image of its disk from the current one. Its inventory of a group is therefore
@@ -56,7 +59,9 @@ func (s *groupState) setVerified(isVerified bool) {
 
 func (h *Holder) handleGetVerification(ctx context.Context, request *blobpb.GetVerificationRequest) (*blobpb.GetVerificationResponse, error) {
 	// followView may skip a map. Each copy ends with this RPC, so no repair from this node ends before the update.
-	h.updateUnindexedQuorumOrStop(ctx)
+	if err := h.awaitUnindexedQuorumUpdate(ctx); err != nil {
+		return nil, err
+	}
 	response := &blobpb.GetVerificationResponse{HasUnreadableData: h.hasUnreadableData(request.GroupId), IsDiskStalled: h.env.Disk.IsStalled()}
 	response.UnindexedQuorum = h.unindexedQuorum.Load()
 	h.mutex.Lock()
@@ -71,6 +76,9 @@ func (h *Holder) handleGetVerification(ctx context.Context, request *blobpb.GetV
 // node may have been down while the write quorum rose.
 func (h *Holder) fetchVerification(ctx context.Context, holder topology.NodeID, groupID uint64) (*blobpb.GetVerificationResponse, error) {
 	response, err := callWithTimeout(ctx, getVerificationMethod.Call, h.env.Peers.GetPeer(holder), &blobpb.GetVerificationRequest{GroupId: groupID})
+	if errcode.Has(err, errcode.NoSpace) {
+		return nil, errors.Join(err, disk.ErrStalled)
+	}
 	if err == nil && response.HasUnreadableData && response.UnindexedQuorum != 0 {
 		err = h.updateUnindexedQuorum(response.UnindexedQuorum)
 	}
