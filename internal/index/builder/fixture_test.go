@@ -151,8 +151,13 @@ func (f *fixture) waitForStandbys(version quire.Version) {
 func (f *fixture) expectRecovery(partitionIndex int, expectedRecovery string, expectedTokenizedCount uint64) {
 	f.t.Helper()
 	f.checkIndexes()
-	f.waitUntil("the partition follows", func() bool { return f.getStatus()[partitionIndex].State == "following" })
-	if status := f.getStatus()[partitionIndex]; status.LastRecovery != expectedRecovery || status.TokenizedCount != expectedTokenizedCount {
+	// A second call may reach a node that has not redialed the restarted builder yet.
+	var status quire.IndexPartitionStatus
+	f.waitUntil("the partition follows", func() bool {
+		status = f.getStatus()[partitionIndex]
+		return status.State == "following"
+	})
+	if status.LastRecovery != expectedRecovery || status.TokenizedCount != expectedTokenizedCount {
 		f.t.Fatalf("partition %d recovered by %q and tokenized %d bodies, expected %q and %d",
 			status.ID, status.LastRecovery, status.TokenizedCount, expectedRecovery, expectedTokenizedCount)
 	}
