@@ -147,17 +147,22 @@ func (f *fixture) waitForStandbys(version quire.Version) {
 	f.waitForPartitions("the standbys have copies", func(status quire.IndexPartitionStatus) bool { return status.StandbyVersion >= version })
 }
 
-// expectRecovery checks the indexes, and then how a partition got its state and what it tokenized.
-func (f *fixture) expectRecovery(partitionIndex int, expectedRecovery string, expectedTokenizedCount uint64) {
+// waitUntilFollowing returns the status that ended the wait. Another call may reach a node that has not redialed a restarted builder yet.
+func (f *fixture) waitUntilFollowing(partitionIndex int) quire.IndexPartitionStatus {
 	f.t.Helper()
-	f.checkIndexes()
-	// A second call may reach a node that has not redialed the restarted builder yet.
 	var status quire.IndexPartitionStatus
 	f.waitUntil("the partition follows", func() bool {
 		status = f.getStatus()[partitionIndex]
 		return status.State == "following"
 	})
-	if status.LastRecovery != expectedRecovery || status.TokenizedCount != expectedTokenizedCount {
+	return status
+}
+
+// expectRecovery checks the indexes, and then how a partition got its state and what it tokenized.
+func (f *fixture) expectRecovery(partitionIndex int, expectedRecovery string, expectedTokenizedCount uint64) {
+	f.t.Helper()
+	f.checkIndexes()
+	if status := f.waitUntilFollowing(partitionIndex); status.LastRecovery != expectedRecovery || status.TokenizedCount != expectedTokenizedCount {
 		f.t.Fatalf("partition %d recovered by %q and tokenized %d bodies, expected %q and %d",
 			status.ID, status.LastRecovery, status.TokenizedCount, expectedRecovery, expectedTokenizedCount)
 	}

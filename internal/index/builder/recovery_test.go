@@ -80,7 +80,7 @@ func TestPersistedGenerationOmitsShortLivedBodies(t *testing.T) {
 		f.CutPower(0)
 		f.Restart(0)
 		f.checkIndexes()
-		if status := f.getStatus()[0]; status.LastRecovery != "journal" || status.TokenizedCount > uint64(laterCount*noteCount) {
+		if status := f.waitUntilFollowing(0); status.LastRecovery != "journal" || status.TokenizedCount > uint64(laterCount*noteCount) {
 			f.t.Errorf("the partition recovered by %q and tokenized %d bodies, expected the journal and at most %d", status.LastRecovery, status.TokenizedCount, laterCount*noteCount)
 		}
 	})
