@@ -120,7 +120,8 @@ func (f *fixture) prepareExpandingLoads(t *tenant) []load {
 	}
 }
 
-// The test asserts no latency and no rate of refusals, so that it does not depend on the machine's load.
+// Each combination runs until the other tenants have been served, so the test fails if that needs the end of the loads.
+// It asserts no latency and no rate of refusals, so that it does not depend on the machine's load.
 func TestRandomlyCombinedLoadsEndNoProcess(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the loads take half a minute and several GB of memory")
@@ -131,12 +132,14 @@ func TestRandomlyCombinedLoadsEndNoProcess(t *testing.T) {
 	for _, pid := range f.listPIDs() {
 		f.requireNoError(unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: hardLimitBytes, Max: hardLimitBytes}, nil))
 	}
-	neighbor, heavy := f.newTenant("neighbor"), f.newTenant("heavy")
+	// The buckets of searcher and heavy are in one index partition.
+	neighbor, searcher, heavy := f.newTenant("neighbor"), f.newTenant("documents"), f.newTenant("heavy")
 	f.retryUntilSuccess(func(ctx context.Context) error {
 		return discardResult(neighbor.client.Put(ctx, "neighbor/medium", generateBytes(1100<<10)))
 	})
-	groups, random := [][]load{f.prepareLoads(heavy), f.prepareExpandingLoads(heavy)}, rand.New(rand.NewPCG(*combinationSeed, 0))
-	for range *combinationCount {
+	groups, random := [][]load{f.prepareLoads(heavy), f.prepareExpandingLoads(heavy), newDocumentLoads(heavy)}, rand.New(rand.NewPCG(*combinationSeed, 0))
+	var documentsVersion quire.Version
+	for combinationIndex := range *combinationCount {
 		ctx, cancel := context.WithCancel(t.Context())
 		var runners sync.WaitGroup
 		var names []string
@@ -148,13 +151,15 @@ func TestRandomlyCombinedLoadsEndNoProcess(t *testing.T) {
 			}
 		}
 		t.Logf("loads: %q", names)
-		// The loads also end while the neighbor retries, which bounds the disk space that they take.
-		timer := time.AfterFunc(10**loadDuration, cancel)
 		time.Sleep(2 * *loadDuration)
+		startTime := time.Now()
 		f.retryUntilSuccess(neighbor.probeInterfaces)
-		wasUnderLoad := timer.Stop()
+		documentsVersion = f.putProbeDocument(searcher, combinationIndex)
+		probeDuration := time.Since(startTime)
 		cancel()
 		runners.Wait()
-		t.Logf("peak: %d MiB; neighbor served under load: %t", f.takeHighestPeakMiB(), wasUnderLoad)
+		t.Logf("peak: %d MiB; neighbor served under load in %v", f.takeHighestPeakMiB(), probeDuration)
 	}
+	// The extraction process has a low priority, so its progress during the loads depends on the machine.
+	f.expectProbeDocuments(searcher, documentsVersion, *combinationCount)
 }
