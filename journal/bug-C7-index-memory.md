@@ -10,7 +10,7 @@ The node held each whole body and its whole text: 347 MiB for one HTML file of 6
 The node kills it shortly before the kernel's limit, since a cgroup may kill its whole group. That was tested only with an injected limit.
 
 A limit for one document that follows `--memory-mib` was rejected: nodes would give it different statuses, and compiling PDFium alone took 364 MiB. So one document within its stated
-limits can still take more than a small node has, and then delays its own scopes.
+limits can still take more than a small node has, and then delays its own scopes. In `TestKnownIssueLargePDFExceedsTheSmallestNode`, a file of 120 MiB took 1,027 MiB.
 
 **Cost.** On a small node, a large document waits for another one, also of another tenant.
 

@@ -44,7 +44,7 @@ An invalid cross-reference table alone was rejected as evidence of damage, excep
 that PDFium splits at a vowel mark was tried, and missed a Chromium file in which it dropped a space. With 512 bytes of a ten-page file zeroed or randomized at 133 offsets each, no changed text was reported as complete.
 
 **Cost.** Text indexes are rebuilt. PDF streams other than images are decompressed twice; the time was not measured. One vowel mark makes a PDF file `partial`.
-Damage stays unnoticed if it is not zeros and lies within an encrypted stream or one without a checksum.
+Damage stays unnoticed if it is not zeros and lies within an encrypted stream or one without a checksum. See `TestKnownIssueDamagedPDFStreamWithoutChecksumIsComplete`.
 
 **Tests.** `TestPDFWithDataLossIsNotComplete`, `TestPDFWithoutDataLossIsComplete`, `TestRightToLeftPDFTextIsInLogicalOrder`, `TestNumbersAreFormattedAsDisplayed`, `TestCellEscapesAreDecoded`,
 `TestMailWithLongLeadingFieldsIsDecoded` and `TestContentParametersAreApplied`. The reproduction scripts `damaged-pdf-counts-as-indexed`, `xlsx-cell-values-are-wrong`, `mail-text-missed` and `arabic-pdf-words-missed` pass.

@@ -14,3 +14,4 @@
 
 **Tests.** New cases of `TestMailWithLongLeadingFieldsIsDecoded`, `TestNumbersAreFormattedAsDisplayed`, `TestDisplayedPhrasesAreExtracted` and `TestPDFWithoutDataLossIsComplete` failed without the fixes.
 See also `TestLongHeaderWithoutMailFieldsIsPlainText`, `TestMailWithUnknownLeadingFieldsUsesTheQueueOfItsTenant` and `TestLargeBodyIsAdmittedBeforeLaterSmallerOnes`.
+The five reproduction scripts pass. In `large-document-starves-behind-import`, the document was searchable after 2.9 s, and the import after 79 s.

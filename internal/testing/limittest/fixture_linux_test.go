@@ -3,12 +3,14 @@
 package limittest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -27,13 +29,18 @@ import (
 	"github.com/palisade-docs/quire/proto/quire/v1/quirev1connect"
 )
 
-const memoryLimitMiB = 1024
+const (
+	memoryLimitMiB = 1024
+	// An environment variable of memoryVariablePrefix and a node's --host replaces memoryLimitMiB for that node.
+	memoryVariablePrefix = "LIMITTEST_MEMORY_MIB_"
+)
 
 // TestMain lets the test binary serve as a node and as the S3 gateway.
 func TestMain(m *testing.M) {
 	switch {
 	case len(os.Args) > 1 && os.Args[1] == "server":
-		os.Exit(cli.Run(cli.NewSignalContext(), append(os.Args[1:], "--memory-mib", strconv.Itoa(memoryLimitMiB)), os.Stdin, os.Stdout, os.Stderr))
+		memoryMiB := cmp.Or(os.Getenv(memoryVariablePrefix+os.Args[slices.Index(os.Args, "--host")+1]), strconv.Itoa(memoryLimitMiB))
+		os.Exit(cli.Run(cli.NewSignalContext(), append(os.Args[1:], "--memory-mib", memoryMiB), os.Stdin, os.Stdout, os.Stderr))
 	case len(os.Args) > 1 && os.Args[1] == "s3":
 		heapsize.SetMemoryLimit(memoryLimitMiB << 20)
 		os.Exit(command.Run(cli.NewSignalContext(), os.Args[2:], os.Stdout, os.Stderr))

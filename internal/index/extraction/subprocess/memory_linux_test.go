@@ -36,12 +36,16 @@ func TestNestedMailFitsTheSmallestNode(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the test needs 1 GiB of memory")
 	}
-	const minNodeKiB = 512 << 10
 	part := "\n" + strings.Repeat("some words\n", 5<<20)
 	for range 7 { // Each level with a transfer encoding needs a decoded copy.
 		part = "Content-Type: message/rfc822\nContent-Transfer-Encoding: quoted-printable\n\n" + part
 	}
-	status := readChildFile(t, "From: a\n"+part, "status")
+	expectPeakWithinSmallestNode(t, "From: a\n"+part)
+}
+
+func expectPeakWithinSmallestNode(t *testing.T, body string) {
+	const minNodeKiB = 512 << 10
+	status := readChildFile(t, body, "status")
 	_, peakField, _ := strings.Cut(status, "VmHWM:")
 	var peakKiB int
 	if _, err := fmt.Sscan(peakField, &peakKiB); err != nil || peakKiB > minNodeKiB {
