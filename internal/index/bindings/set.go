@@ -132,6 +132,14 @@ func (s *Set) GetMemoryBytes() int64 {
 	return s.treeBytes + min(s.intervalBytes, int64(cap(s.log))+s.treeBytes)
 }
 
+// GetTreeBytes is GetMemoryBytes for the last version alone. It returns 0 if s is nil.
+func (s *Set) GetTreeBytes() int64 {
+	if s == nil {
+		return 0
+	}
+	return s.treeBytes
+}
+
 // GetUnsharedBytes returns an estimate of the memory that s keeps reachable and newer does not.
 func (s *Set) GetUnsharedBytes(newer *Set) int64 {
 	if newer.lineageID != s.lineageID || newer.lineageBytes < s.lineageBytes {

@@ -182,3 +182,18 @@ func TestRebuildSplitsABatchOfLargeDescriptors(t *testing.T) {
 		f.expectBudgetCount("acme/", version, objectCount)
 	})
 }
+
+func TestFolderMovesEvictNoPartitionWhoseKeysFit(t *testing.T) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: configureSmallMemory}, func(f *fixture) {
+		f.putLongKeys(5)
+		f.commit(func(tx *quire.Tx) { tx.Put("acorn/note", []byte("budget")) })
+		for _, folders := range [][2]string{{"acme/long/", "acme/moved/"}, {"acme/moved/", "acme/long/"}} {
+			version := f.commit(func(tx *quire.Tx) { tx.MovePrefix(folders[0], folders[1]) })
+			time.Sleep(5 * time.Second)
+			if state := f.getStatus()[0].State; state != "following" {
+				f.t.Fatalf("the partition is %s after the move to %s, expected following", state, folders[1])
+			}
+			f.expectBudgetCount("acorn/", version, 1)
+		}
+	})
+}

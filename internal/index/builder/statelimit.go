@@ -32,7 +32,8 @@ func (l *lineage) getStateBytes() int64 {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.getStateBytesLocked(l.tracker.GetNewestCheckpoint().Bindings)
+	// The earlier versions of a round have only a loose upper bound, and the next round releases them.
+	return l.tracker.GetMemoryBytes() + l.tracker.GetNewestCheckpoint().Bindings.GetTreeBytes()
 }
 
 // enforceStateLimit suspends the largest rebuild, or else evicts the largest partition, if the limit is exceeded.
