@@ -27,7 +27,7 @@ Loading streams the bindings file and keeps only its own range. A scan's spool a
 
 A model-made test of search then showed that `index rebuild` evicted a serving index that fitted, and searches failed for 24 s. The rebuild is now suspended instead, until it fits.
 Rebuilding at once with one lineage was tried and rejected: the outage would last until every document is extracted again.
-Folder moves also evicted a partition at half of the limit, which counted the pages that a round had already discarded. Only the newest tree counts now; `TestFolderMovesEvictNoPartitionWhoseKeysFit` failed before.
+Folder moves also evicted a partition at half of the limit, which counted the pages that a round had already discarded. Only the newest tree counts now; `TestFolderMovesEvictNoPartitionWhoseKeysFit` failed before. The reproduction scripts `rebuild-evicts-serving-index` and `folder-moves-evict-index` pass.
 
 **Cost.** An evicted partition refuses the searches of all its tenants. A node whose `--memory-mib` is far below its real memory may need a higher value.
 

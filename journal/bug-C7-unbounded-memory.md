@@ -32,7 +32,7 @@ The writer produces the filter block by block, from the ids that it has written.
 
 Two real nodes had 8 GiB, and one 512 MiB. One commit of 64 MB took the small one to 393 MiB, and six such commits in a row to 664 MiB. No process had a hard limit. **This is unchanged:** a gateway admits by its own
 memory, and the leader's memory bounds every voter's conflict history. The fix to try is to report each member's memory in its heartbeats, and to use the smallest.
-`TestKnownIssueSmallMemberExceedsItsMemory` shows it.
+`TestKnownIssueSmallMemberExceedsItsMemory` showed it in three of four runs, with 537 to 564 MiB.
 
 ## Registrations
 

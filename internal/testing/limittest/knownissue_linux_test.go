@@ -15,8 +15,8 @@ import (
 
 func TestKnownIssueSmallMemberExceedsItsMemory(t *testing.T) {
 	knownissue.ExpectFailure(t, "the member with 512 MiB used")
-	t.Setenv(memoryVariablePrefix+"node-1", "8192")
-	t.Setenv(memoryVariablePrefix+"node-2", "8192")
+	t.Setenv(memoryVariablePrefix+"node-1", "65536")
+	t.Setenv(memoryVariablePrefix+"node-2", "65536")
 	t.Setenv(memoryVariablePrefix+"node-3", "512")
 	f := startFixture(t, 3)
 	heavy := f.newTenant("heavy")
