@@ -259,7 +259,7 @@ stale reads again on b623ca9.
 13. **A stale refusal; fixed in a2aeca7.** If the function of `Transact` listed a folder, called `Commit` itself and returned its error,
     the caller got `not_found` for a key that was acknowledged before the call, or a conflict with that earlier commit. The client took
     the absence of an error from its own commit, which it had skipped, for a failure that says nothing about stored objects. Nothing wrong
-    was committed. Two new cases of the test of stale snapshots, which cb28826 replaced, failed before the fix.
+    was committed. Two new cases of the predecessor of `TestNoAttemptOfTransactReadsAStaleSnapshot` failed before the fix.
 14. **No scenario under the checker had separate roles.** The new one passed at once, as did
     `TestReadOnlyTransactSeesEveryKindOfUnappliedCommit` and `TestSealedMovesKeepEveryKindOfBody`.
 

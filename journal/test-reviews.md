@@ -275,6 +275,7 @@ planted defect and CI step. Each known-issue test of 7ff486d remains or has a su
 | The CLI's late-write test does not delay an import's first commit | Right: every commit that names the contested key is still delayed |
 | The checker verifies page token expiry and unindexed counts; a quarter of the load's text bodies are HTML | Stricter. The generator draws the same random numbers |
 | The planted defect `collect_leased_chunk` follows its line | The same defect |
+| `expectRecovery` asserts on the status that ended its wait; test binaries run every subcommand of `quire` | As strict. The assertions are unchanged, and child nodes now start a real extractor |
 | The new `TestChildIsKilledBeforeTheHardMemoryLimit` could reuse the killed child's connection | Found by reading; it now waits for that connection's error |
 
 The new tests measure durations only in simulated time.
