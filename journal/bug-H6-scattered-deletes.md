@@ -11,6 +11,10 @@ A periodic checkpoint does not begin without that space, but the one in `Replica
 and timed out. `Close` now makes the same check, and the next start replays the journal, as after a crash. That replay is the cost.
 `TestNodeRestartsWithoutSpaceForItsDirtyPages` shows it, and that further deletes then free the disk.
 
+The next run of the script showed that this replay filled the disk too: it wrote the old versions between two polls of the free space.
+Each such optional write now measures the space first. `TestHistoryIsNotWrittenToADiskThatFilledSinceTheLastPoll` shows it, and
+the script has 62 MiB free after the restart instead of none.
+
 ## Spare files: fixed
 
 If a checkpoint began partway through the deletes and did fit, the store kept the released files as spares. They counted as used space, so the
@@ -20,7 +24,8 @@ that its checkpoint omits. `TestFullDiskKeepsNoSpareFiles` shows both. The cost 
 ## Dirty pages that do not fit: open
 
 Puts stay refused until the dirty pages fit, through more deletes in the same key ranges or more space.
-`TestKnownIssueScatteredDeletesFreeNoSpace` shows it, and the reproduction script `scattered-deletes-fill-disk` still fails on its puts.
+`TestKnownIssueScatteredDeletesFreeNoSpace` shows it, and the reproduction script `scattered-deletes-fill-disk` still fails on its puts with one node.
+With three nodes and the default windows it passed its one run.
 
 No fix was implemented. A checkpoint that releases files in steps stores pages of different versions, while the replay assumes one
 applied version for the store. It needs a version for each directory group, which changes the format. Refusing such deletes

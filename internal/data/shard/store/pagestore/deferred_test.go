@@ -243,3 +243,24 @@ func TestFullDiskKeepsNoSpareFiles(t *testing.T) {
 		})
 	}
 }
+
+func TestHistoryIsNotWrittenToADiskThatFilledSinceTheLastPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := &reportedUsageFS{FS: vfs.NewMem()}
+		fs.availableBytes.Store(4 << 30)
+		guard := disk.NewGuard(disk.Config{FS: fs, Logger: slog.New(slog.DiscardHandler)})
+		guard.StartMonitoring()
+		guard.Stop()
+		fs.availableBytes.Store(1 << 20)
+		subject := openStore(t, func(config store.Config) (store.Store, error) {
+			config.Disk, config.MinDeferredBytes = guard, 1<<30
+			return Options{SegmentBytes: 16 << 10}.Open(config)
+		}, guard, "store")
+		defer subject.Close()
+		requireNoError(t, subject.Apply(newFolderWorkload(t, 200, subject.Apply).drawMoves(2000)))
+		synctest.Wait()
+		if names, err := fs.List("store"); err != nil || len(names) > 0 {
+			t.Errorf("the store has the files %v with error %v, expected none", names, err)
+		}
+	})
+}

@@ -94,7 +94,9 @@ func (s *Store) isWriteDue(sealed *segment) bool {
 	// A checkpoint may need all unwritten history at any time, and must not take that space from the
 	// disk's reserve: the drop of a range, which frees a full disk, waits for a checkpoint.
 	isSpaceShort := usage.TotalBytes > 0 && usage.AvailBytes < disk.GetReservedBytes(usage)+uint64(memoryBytes)
-	return isSpaceShort || memoryBytes < s.config.MinDeferredBytes || time.Since(sealed.sealTime) >= s.options.HistoryDelay
+	isDue := isSpaceShort || memoryBytes < s.config.MinDeferredBytes || time.Since(sealed.sealTime) >= s.options.HistoryDelay
+	// A replay can fill the disk between two polls of usage, so the space is measured again.
+	return isDue && s.config.Disk.HasRoomForCopy(s.config.Disk.GetPendingBytes()+int64(disk.GetReservedBytes(usage)*3/4))
 }
 
 // writeNextSegment writes next, the result of findUnwritten. The caller holds ioLock.
