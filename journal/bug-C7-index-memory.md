@@ -30,6 +30,7 @@ Rebuilding at once with one lineage was tried and rejected: the outage would las
 Folder moves also evicted a partition at half of the limit, which counted the pages that a round had already discarded. Only the newest tree counts now; `TestFolderMovesEvictNoPartitionWhoseKeysFit` failed before. The reproduction scripts `rebuild-evicts-serving-index` and `folder-moves-evict-index` pass.
 
 **Cost.** An evicted partition refuses the searches of all its tenants. A node whose `--memory-mib` is far below its real memory may need a higher value.
+**Open:** a split without memory for both copies evicts the serving partition, which failed searches for under 1 s in one run. See `TestKnownIssueSplitEvictsTheServingPartition`.
 
 **Tests.** `TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted`, `TestRebuildWithoutMemoryForTwoLineagesKeepsAnswering` and `TestRebuildSplitsABatchOfLargeDescriptors`.
 

@@ -3,6 +3,7 @@ package builder_test
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/palisade-docs/quire"
@@ -35,6 +36,22 @@ func TestKnownIssueTenantBeyondTheCheckpointLimitDoesNotAdvance(t *testing.T) {
 		}
 		if _, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope("acorn/"), quire.WithMinVersion(versions[0]), quire.WithMaxWait(time.Second)); err != nil {
 			f.t.Errorf("acorn/ did not reach the version of its first document: %v", err)
+		}
+	})
+}
+
+func TestKnownIssueSplitEvictsTheServingPartition(t *testing.T) {
+	knownissue.ExpectFailure(t, "a search during the split failed")
+	synctest.Test(t, func(t *testing.T) {
+		options := testcluster.Options{NodeCount: 1, Init: quire.InitOptions{MaxIndexPartitionObjects: 2800}, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = 8 << 20 }}
+		f := &fixture{Cluster: testcluster.Start(t, options), t: t}
+		f.client = f.Connect()
+		f.putLongKeys(6)
+		for range 300 {
+			time.Sleep(100 * time.Millisecond)
+			if _, _, err := f.searchAll(quire.MatchPrefix("acorn/"), quire.WithMaxWait(10*time.Millisecond)); err != nil {
+				t.Fatalf("a search during the split failed: %v", err)
+			}
 		}
 	})
 }
