@@ -62,7 +62,7 @@ func printIndexStatus(writer io.Writer, status *quire.IndexStatus) error {
 			firstKey = "hidden"
 		}
 		figures := fmt.Sprintf("%d\t%d\t%s\t%s", partition.ObjectCount, partition.TokenizedCount, formatBytes(int64(partition.MemoryBytes)), formatBytes(int64(partition.DiskBytes)))
-		if partition.State == "unreachable" {
+		if partition.State == "unreachable" || partition.State == "loading" {
 			figures = "-\t-\t-\t-"
 		}
 		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%s\t%s\t%s\n", partition.ID, firstKey, partition.Builder, partition.Standby, figures, partition.LastRecovery, state)
