@@ -276,6 +276,7 @@ planted defect and CI step. Each known-issue test of 7ff486d remains or has a su
 | The checker verifies page token expiry and unindexed counts; a quarter of the load's text bodies are HTML | Stricter. The generator draws the same random numbers |
 | The planted defect `collect_leased_chunk` follows its line | The same defect |
 | `expectRecovery` asserts on the status that ended its wait; test binaries run every subcommand of `quire` | As strict. The assertions are unchanged, and child nodes now start a real extractor |
+| `TestRandomlyCombinedLoadsEndNoProcess` adds document loads, and no longer ends the loads after 5 s | Stricter, but the added draws changed the combinations of its seed. **Restored** with a separate generator. It runs on real processes, so its bounded retries depend on the machine |
 | The new `TestChildIsKilledBeforeTheHardMemoryLimit` could reuse the killed child's connection | Found by reading; it now waits for that connection's error |
 
 The new tests measure durations only in simulated time.

@@ -138,13 +138,15 @@ func TestRandomlyCombinedLoadsEndNoProcess(t *testing.T) {
 		return discardResult(neighbor.client.Put(ctx, "neighbor/medium", generateBytes(1100<<10)))
 	})
 	groups, random := [][]load{f.prepareLoads(heavy), f.prepareExpandingLoads(heavy), newDocumentLoads(heavy)}, rand.New(rand.NewPCG(*combinationSeed, 0))
+	// The document loads have their own generator, so that they do not change which other loads a seed selects.
+	randomByGroup := []*rand.Rand{random, random, rand.New(rand.NewPCG(*combinationSeed, 1))}
 	var documentsVersion quire.Version
 	for combinationIndex := range *combinationCount {
 		ctx, cancel := context.WithCancel(t.Context())
 		var runners sync.WaitGroup
 		var names []string
-		for _, loads := range groups {
-			for _, index := range random.Perm(len(loads))[:2] {
+		for groupIndex, loads := range groups {
+			for _, index := range randomByGroup[groupIndex].Perm(len(loads))[:2] {
 				chosen := loads[index]
 				chosen.callerCount, names = min(chosen.callerCount, maxCombinedCallerCount), append(names, chosen.name)
 				runners.Go(func() { runLoad(ctx, chosen) })
