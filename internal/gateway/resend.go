@@ -32,12 +32,26 @@ func identifyRecord(ctx context.Context, record *certifier.Record, id string, wr
 	if sharedPart, isIdempotencyID := keyspace.TrimAttemptNumber(id); isIdempotencyID {
 		// A second run of the function may have another attempt number, and derive other bodies from its reads.
 		keyHash := sha256.New()
-		for index := range writes {
-			keyHash.Write(codec.AppendBytes(nil, writes[index].key))
+		for _, key := range listWrittenKeys(writes) {
+			keyHash.Write(codec.AppendBytes(nil, key))
 		}
 		id, digest = sharedPart, [8]byte(keyHash.Sum(nil))
 	}
 	record.RequestHash = certifier.NewRequestHash(id, digest)
+}
+
+// listWrittenKeys returns the sorted, distinct keys and prefixes that writes change. The source of a copy is only read.
+func listWrittenKeys(writes []write) (keys []string) {
+	for index := range writes {
+		w := &writes[index]
+		if w.kind != writeCopy {
+			keys = append(keys, w.key)
+		}
+		if w.kind >= writeMove {
+			keys = append(keys, w.destination)
+		}
+	}
+	return sortDistinct(keys)
 }
 
 // replaceRefusal gives attempt the decision of id, which an earlier send may have obtained. Without one it returns refusal.

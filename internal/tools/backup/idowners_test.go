@@ -132,3 +132,29 @@ func TestIdempotencyKeyOfAnotherTokenIsRefusedAtEveryAttempt(t *testing.T) {
 		requireNoError(t, putWithKey(second, "acme/other", "1"))
 	})
 }
+
+func TestIdempotencyKeyOfAnotherTokenIsComparedByTheSetOfWrittenKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		first, _ := connectWithToken(t, cluster, "")
+		second, _ := connectWithToken(t, cluster, "")
+		putKeys := func(client *quire.Client, keys ...string) error {
+			_, err := client.Transact(t.Context(), func(tx *quire.Tx) error {
+				for _, key := range keys {
+					tx.Put(key, nil)
+				}
+				return nil
+			}, quire.WithIdempotencyKey("puts"))
+			return err
+		}
+		requireNoError(t, putKeys(first, "acme/a", "acme/b"))
+		requireError(t, putKeys(second, "acme/b", "acme/a", "acme/b"), quire.ErrPermissionDenied)
+		for destination, client := range map[string]*quire.Client{"acme/c": first, "acme/d": second} {
+			_, err := client.Transact(t.Context(), func(tx *quire.Tx) error {
+				tx.Copy("acme/a", destination)
+				return nil
+			}, quire.WithIdempotencyKey("copy"))
+			requireNoError(t, err)
+		}
+	})
+}
