@@ -3,6 +3,7 @@ package publicapi
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
@@ -14,7 +15,34 @@ const (
 	maxGuardedKeyCount = 16
 	// rpcWaitTimeout bounds its wait for earlier writes, and that for a snapshot.
 	rpcWaitTimeout = 2 * time.Second
+	// freshVersionDelay is the age at which a commit whose body is incomplete reads a fresh version.
+	freshVersionDelay = 100 * time.Millisecond
 )
+
+// commitGuard is the guard of a gRPC or JSON commit, from its header on.
+type commitGuard struct {
+	*latewrite.Guard
+	versionTimer *time.Timer
+	// freshVersion, unless it is 0, was committed before the request could count as stalled.
+	freshVersion atomic.Uint64
+}
+
+// startCommitGuard reads a fresh version in the background if the body is slow, since the node's known
+// version may lack a write that another node acknowledged before the request. The caller stops versionTimer.
+func (s *Server) startCommitGuard(ctx context.Context) *commitGuard {
+	guard := &commitGuard{Guard: s.objects.newGuard(ctx)}
+	deadline := guard.GetStallDeadline()
+	guard.versionTimer = time.AfterFunc(freshVersionDelay, func() {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		if backend, err := s.getBackend(); err == nil {
+			if version, err := backend.ChooseSnapshot(ctx, 0); err == nil && time.Until(deadline) > 0 {
+				guard.freshVersion.Store(version)
+			}
+		}
+	})
+	return guard
+}
 
 // serveCommit guards a request without an id, a snapshot or reads like an HTTP write, because a caller that
 // times out cannot resolve it.
@@ -35,7 +63,9 @@ func (s *Server) serveCommit(ctx context.Context, request *quirev1.CommitRequest
 // getCommitGuard returns the guard that began with the header of a gRPC or JSON call, or a new one for a framed call.
 func (s *Server) getCommitGuard(ctx context.Context) *latewrite.Guard {
 	if call, isRPC := ctx.Value(rpcCallKey{}).(*rpcCall); isRPC {
-		return call.body.guard
+		guard := call.body.guard
+		guard.ConfirmVersion(guard.freshVersion.Load())
+		return guard.Guard
 	}
 	return s.objects.newGuard(ctx)
 }

@@ -123,3 +123,28 @@ func TestKnownIssueStalledRetryOfACommitUndoesANewerWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestCommitWithAStalledBodyReplacesAnEarlierWriteThroughAnotherNode(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.root = f.cluster.Connect(1, 2)
+		// Node 0 returns as a follower, whose known version lags.
+		f.cluster.Kill(0)
+		time.Sleep(5 * time.Second)
+		f.cluster.Restart(0)
+		f.cluster.WaitUntilHealthy(time.Minute)
+		for index := range 8 {
+			f.putText("acme/a", "old")
+			body, sender := io.Pipe()
+			go func() {
+				defer sender.Close()
+				_, _ = io.WriteString(sender, `{"writes": [{"put": {"key": "acme/a", "body": "bmV3"}}`)
+				time.Sleep(1230 * time.Millisecond)
+				_, _ = io.WriteString(sender, "]}")
+			}()
+			if status := f.sendRequest(f.newRequest(http.MethodPost, "/quire.v1.StoreService/Commit", body, "Content-Type: application/json")).status; status != http.StatusOK {
+				f.Fatalf("the status of commit %d is %d, expected 200", index, status)
+			}
+			f.expectStored("acme/a", "new")
+		}
+	})
+}

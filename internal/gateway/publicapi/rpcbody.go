@@ -42,7 +42,7 @@ type rpcBody struct {
 	source     io.Reader
 	controller *http.ResponseController
 	// guard is nil unless the call is a Commit.
-	guard *latewrite.Guard
+	guard *commitGuard
 	// Connect has checked the content type and the name of the compression before the handler runs.
 	isJSON, hasEnvelope bool
 	receivedBytes       int
@@ -58,8 +58,8 @@ func newRPCBody(writer http.ResponseWriter, request *http.Request) *rpcBody {
 }
 
 // trackProgress reports each read to guard. The change journal cannot be checked until the keys are decoded.
-func (b *rpcBody) trackProgress(guard *latewrite.Guard, getVersion func() uint64) {
-	b.guard, b.source = guard, &latewrite.Reader{Guard: guard, Source: b.source, GetVersion: getVersion, CheckJournal: func() {}}
+func (b *rpcBody) trackProgress(guard *commitGuard, getVersion func() uint64) {
+	b.guard, b.source = guard, &latewrite.Reader{Guard: guard.Guard, Source: b.source, GetVersion: getVersion, CheckJournal: func() {}}
 }
 
 // getEmptyMessage returns the body that Connect reads.
@@ -85,6 +85,9 @@ func (b *rpcBody) Read(destination []byte) (int, error) {
 // decodeMessage reserves memory before each step that allocates it.
 func (c *rpcCall) decodeMessage(message proto.Message) error {
 	data, isCompressed, err := c.body.readMessage(c.admitted)
+	if c.body.guard != nil {
+		defer c.body.guard.versionTimer.Stop()
+	}
 	if err == nil {
 		err = c.decodeData(data, isCompressed, message)
 	}

@@ -84,9 +84,10 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 	}, getHandlerOptions()...)
 
 	return func(writer http.ResponseWriter, request *http.Request) {
-		var guard *latewrite.Guard
+		var guard *commitGuard
 		if method.name == api.Commit.GetName() {
-			guard = s.objects.newGuard(request.Context())
+			guard = s.startCommitGuard(request.Context())
+			defer guard.versionTimer.Stop()
 		}
 		admitted, err := method.admitCall(request.Context(), s.memory, 0)
 		if err != nil {

@@ -41,6 +41,9 @@ func (g *Guard) endStep() {
 	}
 }
 
+// GetStallDeadline returns the time after which the current step counts as stalled.
+func (g *Guard) GetStallDeadline() time.Time { return g.stepStartTime.Add(g.stallThreshold) }
+
 // GetKnownVersion returns the version through which the request may replace every write of its keys.
 func (g *Guard) GetKnownVersion() uint64 { return g.knownVersion }
 
