@@ -29,6 +29,9 @@ const (
 	maxTurnDelay          = 1600 * time.Millisecond
 	// turnSlotExpiry keeps the rate that expiry alone admits below what a processor can commit.
 	turnSlotExpiry = 200 * time.Millisecond
+	// The calls of TakeTurn at a home take turnCallBytes each, and together the memory divided by turnCallMemoryDivisor.
+	turnCallBytes         = 16 << 10
+	turnCallMemoryDivisor = 8
 
 	// A commit costs an operation for each read and write, and for each bytesPerOperation.
 	commitOperationCount = 1 << 17
@@ -67,6 +70,8 @@ type queues struct {
 	remoteReads *admission.Queue
 	// turnSlots bounds the transactions that have a turn at this node, so that their commits are not kept waiting by new ones.
 	turnSlots *admission.Queue
+	// turnCalls bounds the calls of TakeTurn at this home, which would otherwise hold the sum of all nodes' budgets.
+	turnCalls *admission.Queue
 	// largePages keeps the listings that exceed smallPageBytes to half of the processors.
 	largePages *admission.Queue
 	commits    *admission.Queue
@@ -74,16 +79,17 @@ type queues struct {
 	leaseSlots *admission.Queue
 }
 
-func newQueues(registerer prometheus.Registerer) queues {
+func newQueues(registerer prometheus.Registerer, memoryBytes int64) queues {
 	created := queues{
 		requests:    &admission.Queue{Name: "request slots", Capacity: requestSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
 		remoteReads: &admission.Queue{Name: "remote read slots", Capacity: remoteReadSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
 		turnSlots:   &admission.Queue{Name: "turn slots", Capacity: int64(turnSlotsPerProcessor * runtime.GOMAXPROCS(0)), MaxDelay: maxTurnDelay, HasExpiry: true, MinExpiry: turnSlotExpiry},
+		turnCalls:   &admission.Queue{Name: "turn call bytes", Capacity: memoryBytes / turnCallMemoryDivisor},
 		largePages:  &admission.Queue{Name: "large page slots", Capacity: admission.ComputeSlotCapacity(int64(max(2, runtime.GOMAXPROCS(0)/2))), MaxDelay: maxLargePageDelay, HasExpiry: true},
 		commits:     &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},
 		leaseSlots:  &admission.Queue{Name: "lease slots", Capacity: leaseSlotCount, MaxDelay: maxLeaseDelay},
 	}
-	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.turnSlots, created.largePages, created.commits, created.leaseSlots)
+	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.turnSlots, created.turnCalls, created.largePages, created.commits, created.leaseSlots)
 	return created
 }
 

@@ -52,7 +52,7 @@ func New(config Config) *Gateway {
 	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites, view: config.View, cache: newReadCache()}
 	g := &Gateway{
 		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config, metrics),
-		queues: newQueues(config.Metrics),
+		queues: newQueues(config.Metrics, config.GetMemoryBytes()),
 		sealer: newDescriptorSealer(config.TokenSecret),
 	}
 	readAtHomeMethod.WithResponseAdmission().Handle(config.Server, func(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {

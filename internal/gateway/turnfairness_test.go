@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,6 +94,33 @@ func TestTurnWaitersLeaveReadHandlersToAnotherTenant(t *testing.T) {
 		}
 		if _, err := neighbor.List(ctx, "beta/"); err != nil {
 			f.Errorf("the read of another tenant failed: %v", err)
+		}
+	})
+}
+
+func TestForwardedTurnWaitersFitTheMemoryOfTheHome(t *testing.T) {
+	const nodeCount, memoryBytes, callCount, maxWaiterCount = 3, 128 << 20, 1500, 1024
+	options := testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = memoryBytes }}
+	runWithOptions(t, options, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		header := http.Header{"Authorization": {"Bearer " + f.createTenantSecret("acme/")}}
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		pool := transport.NewPool(transport.PoolConfig{Dial: f.cluster.GetClientConfig().Dial, Path: transport.ClientPath, Header: header})
+		defer pool.Close()
+		var responseCount atomic.Int64
+		for index := range callCount {
+			peer := pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(index % nodeCount)})
+			calls.Go(func() {
+				response, _ := api.TakeTurn.Call(f.Context(), peer, &quirev1.TakeTurnRequest{Name: "acme/key", HoldMs: 2000})
+				if response.GetTicket() != 0 && response.GetSnapshot() != 0 {
+					responseCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(3 * time.Second)
+		if waiterCount := callCount - responseCount.Load(); waiterCount > maxWaiterCount || waiterCount < maxWaiterCount/2 {
+			f.Errorf("%d calls have no ticket and snapshot, expected %d to %d", waiterCount, maxWaiterCount/2, maxWaiterCount)
 		}
 	})
 }

@@ -175,28 +175,42 @@ func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest
 			return nil, err
 		}
 	}
-	if request.Name == "" && len(request.Prefixes) > 0 {
-		response = &quirev1.TakeTurnResponse{Ticket: uint64(turn.NewLockTicket(g.config.NodeID))}
-	} else {
+	response = &quirev1.TakeTurnResponse{}
+	if request.Name != "" || len(request.Prefixes) == 0 {
 		home := g.findHome(g.config.View.GetState(), keyspace.GetFolder(request.Name))
 		response, err = takeTurnMethod.Call(ctx, g.config.Peers.GetPeer(home), &quirev1.TakeTurnRequest{Name: request.Name, HoldMs: request.HoldMs})
+		if err != nil {
+			return nil, err
+		}
 	}
-	if err == nil && len(request.Prefixes) > 0 {
+	hasTurn := response.Ticket != 0
+	if !hasTurn {
+		response.Ticket = uint64(turn.NewLockTicket(g.config.NodeID))
+	}
+	if len(request.Prefixes) > 0 {
 		response.Snapshot, err = g.lockPrefixes(ctx, turn.Ticket(response.Ticket), request.Prefixes, time.Duration(request.HoldMs)*time.Millisecond, turn.MaxLockHold)
+	} else if !hasTurn {
+		response.Snapshot, err = g.ChooseSnapshot(ctx, 0)
 	}
 	return response, err
 }
 
+// takeTurnAtHome returns ticket 0 at once if g.turnCalls or the table is full. The transaction then runs without a turn.
 func (g *Gateway) takeTurnAtHome(ctx context.Context, request *quirev1.TakeTurnRequest) (*quirev1.TakeTurnResponse, error) {
+	reservation, err := g.turnCalls.TryAdmit(admission.NewFlow("", request.Name), turnCallBytes)
+	if errcode.Has(err, errcode.Overloaded) {
+		return &quirev1.TakeTurnResponse{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer g.turnCalls.Release(reservation)
 	ticket, _, err := g.config.Turns.RequestTurn(turn.Request{Name: request.Name, Hold: time.Duration(request.HoldMs) * time.Millisecond, IsExclusive: true})
 	if err != nil {
 		return nil, err
 	}
 	state, snapshot, err := g.waitForTurn(ctx, request.Name, ticket, 0, maxTurnWait)
 	if err == nil && state == turn.StateEnded {
-		// The table is full, so the transaction runs without a turn.
-		ticket = turn.NewLockTicket(g.config.NodeID)
-		snapshot, err = g.ChooseSnapshot(ctx, 0)
+		return &quirev1.TakeTurnResponse{}, nil
 	} else if err == nil && state == turn.StateWaiting {
 		err = errcode.New(errcode.Overloaded, "no turn on %q within %v: more transactions arrive than can commit one after another", request.Name, maxTurnWait)
 	}
