@@ -18,6 +18,8 @@ const (
 	// tokenCacheDuration bounds the time for which a revoked token still signs requests.
 	tokenCacheDuration = time.Second
 	callerIdleTimeout  = time.Minute
+	// revocationCheckTimeout bounds how long one lookup of a token suspends its downloads.
+	revocationCheckTimeout = 250 * time.Millisecond
 	// The gateway keeps an idle client for each bufferBytesPerClient of Config.BufferBytes.
 	bufferBytesPerClient = 512 << 10
 	// probeAccessKeyID is looked up to test the gateway's own credential.
@@ -27,9 +29,13 @@ const (
 // caller is one token and the client that uses it.
 type caller struct {
 	token quire.Token
+	// isRevoked is the result of the latest lookup that the cluster answered.
+	isRevoked atomic.Bool
 	// callerCache.mutex guards the remaining fields.
 	lookupTime     time.Time
 	referenceCount int
+	// revocationCheck is nil unless a lookup of checkRevocation is running. It ends with that, or after revocationCheckTimeout.
+	revocationCheck context.Context
 	// client is nil until a request has proved that it has the token's secret.
 	client *quire.Client
 }
@@ -74,6 +80,9 @@ func (c *callerCache) acquireCaller(ctx context.Context, accessKeyID string) (*c
 	result, err, _ := c.lookups.Do(accessKeyID, func() (any, error) { return c.root.LookupToken(ctx, accessKeyID) })
 	switch {
 	case errors.Is(err, quire.ErrNotFound), errors.Is(err, quire.ErrInvalidArgument):
+		if found != nil {
+			found.isRevoked.Store(true)
+		}
 		return nil, auth.ErrNoSuchUser
 	case errors.Is(err, quire.ErrUnauthenticated), errors.Is(err, quire.ErrPermissionDenied):
 		return nil, errors.New("the cluster refused the gateway's root credential: " + err.Error())
@@ -86,9 +95,38 @@ func (c *callerCache) acquireCaller(ctx context.Context, accessKeyID string) (*c
 		found = &caller{token: result.(quire.Token)}
 		c.callers[accessKeyID] = found
 	}
+	found.isRevoked.Store(false)
 	found.lookupTime = time.Now()
 	found.referenceCount++
 	return found, nil
+}
+
+// checkRevocation returns auth.ErrNoSuchUser if the cluster has reported the token of acquired as revoked.
+// A lookup that fails or is slow, as during an outage, is no error.
+func (c *callerCache) checkRevocation(acquired *caller) error {
+	c.mutex.Lock()
+	if acquired.revocationCheck == nil && time.Since(acquired.lookupTime) >= tokenCacheDuration {
+		ctx, cancel := context.WithTimeout(context.Background(), revocationCheckTimeout)
+		acquired.revocationCheck = ctx
+		go func() {
+			defer cancel()
+			if current, err := c.acquireCaller(context.Background(), acquired.token.AccessKeyID); err == nil {
+				c.releaseCaller(current)
+			}
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			acquired.revocationCheck = nil
+		}()
+	}
+	check := acquired.revocationCheck
+	c.mutex.Unlock()
+	if check != nil {
+		<-check.Done()
+	}
+	if acquired.isRevoked.Load() {
+		return auth.ErrNoSuchUser
+	}
+	return nil
 }
 
 func (c *callerCache) releaseCaller(released *caller) {

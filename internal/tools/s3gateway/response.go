@@ -47,12 +47,7 @@ func (s *responseStream) checkToken() error {
 	if _, isObjectBody := s.source.(*quire.BodyReader); !isObjectBody {
 		return nil
 	}
-	callers := s.resources.server.callers
-	current, err := callers.acquireCaller(context.Background(), s.resources.caller.token.AccessKeyID)
-	if err == nil {
-		callers.releaseCaller(current)
-	}
-	return err
+	return s.resources.server.callers.checkRevocation(s.resources.caller)
 }
 
 // checkedWriter calls checkToken before each write.
