@@ -7,6 +7,9 @@ const (
 	// restored objects a version after the backup may also have had.
 	DroppedDatesPrefix = HiddenPrefix + "/dropped-dates/"
 	droppedDatesLayout = "%d-%d"
+	// MaxCommitDelaySeconds bounds how much the second of a small commit exceeds that of its change times, which
+	// a gateway sets before it waits for turns and locks.
+	MaxCommitDelaySeconds = 5
 )
 
 // FormatDroppedDatesKey takes an inclusive range of Unix times.

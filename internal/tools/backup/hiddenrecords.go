@@ -62,7 +62,7 @@ func scanSavedKeys(ctx context.Context, objectReader, recordReader *quire.Snapsh
 // listDroppedDatesKeys returns the sorted keys of the dates that a version which a forced recovery has dropped may have had.
 func listDroppedDatesKeys(survivors keyspace.SurvivorSeconds) (keys []string) {
 	for _, second := range survivors {
-		keys = append(keys, keyspace.FormatDroppedDatesKey(second-1, second))
+		keys = append(keys, keyspace.FormatDroppedDatesKey(second-keyspace.MaxCommitDelaySeconds, second))
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys)
@@ -89,11 +89,11 @@ func (r *restorer) restoreHiddenRecords(ctx context.Context) error {
 // recordDroppedDates records the dates that were still current at the backup's snapshot, if an object has one.
 func (r *restorer) recordDroppedDates(ctx context.Context) error {
 	snapshotSecond := cmp.Or(int64(r.manifest.snapshotSecond), r.latestSecond)
-	// A commit in flight has the second before.
-	if snapshotSecond == 0 || r.latestSecond < snapshotSecond-1 {
+	firstSecond := snapshotSecond - keyspace.MaxCommitDelaySeconds
+	if snapshotSecond == 0 || r.latestSecond < firstSecond {
 		return nil
 	}
-	return r.writeRecords(ctx, table{newHiddenRecord(keyspace.FormatDroppedDatesKey(snapshotSecond-1, r.latestSecond))})
+	return r.writeRecords(ctx, table{newHiddenRecord(keyspace.FormatDroppedDatesKey(firstSecond, r.latestSecond))})
 }
 
 // writeRecords halves records while they exceed a node's memory for one request.

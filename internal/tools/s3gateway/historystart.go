@@ -45,7 +45,7 @@ func (r *request) mayBeOfOtherHistory(info *quire.ObjectInfo, date time.Time) (b
 	}
 	// Every dropped commit followed every surviving one.
 	survivors, err := r.findSurvivors(start)
-	return time.Unix(survivors.GetLatestSecond(info.Version), 0).Sub(date) < currentDateDuration, err
+	return survivors.GetLatestSecond(info.Version)-date.Unix() <= keyspace.MaxCommitDelaySeconds, err
 }
 
 func (r *request) readHistoryStart(version quire.Version) (*historyStart, error) {
