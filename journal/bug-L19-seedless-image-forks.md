@@ -16,6 +16,11 @@ A model-made test of the fix forked a cluster through a seed that was draining, 
 (`TestDrainingSeedAllowsNoGrowth`, `TestEmptiedSeedDoesNotAdmitOldImage`). An emptied seed that the image does not know as a member still counts, since it
 looks like a node that is about to join.
 
+Another model-made test drained the sole voter and canceled the drain, after which the check saw only the next leader's seeds. An interrupted removal did the same.
+The map now marks a node that gives up the only vote without a seed. Until it reports one, its drain cannot be canceled, and the cluster cannot grow unless it is draining
+(`TestFormerSoleVoterNeedsASeedToCancelItsDrain`, `TestInterruptedRemovalOfASeedlessVoterAllowsNoGrowth`). Refusing the drain itself was rejected, since it would restart a node
+that is about to leave. A copy of the reproduction script `drain-bypasses-seed-check` that expects the refusal and adds the seed passes.
+
 Two more cases remain, by the same argument. The operator may remove the seed again. And all three or more voters of an earlier configuration may return on images of it,
 without a newer seed. Closing that would demand a restart of the voters before each change of the voters, also before a repair.
 

@@ -51,7 +51,21 @@ func (g *Gateway) openToken(ctx context.Context, parameter string, sealed []byte
 	if !isSigned || token.UnmarshalVT(sealed[1:contentLength]) != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "%s was not issued by this cluster to this principal, was altered, or predates a forced recovery", parameter)
 	}
-	return token, nil
+	return token, g.checkChunksSurvive(parameter, token)
+}
+
+// checkChunksSurvive returns errcode.UploadExpired if a forced removal may have lost a chunk of token.
+func (g *Gateway) checkChunksSurvive(parameter string, token *gatewaypb.UploadToken) error {
+	clusterMap := g.config.View.GetState().Map
+	chunks, _ := decodeTokenChunks(token)
+	for _, chunk := range chunks {
+		group := clusterMap.FindBlobGroup(chunk.GroupID)
+		// A group leaves the map only when its members have no chunks.
+		if isRetired := group == nil && chunk.GroupID < clusterMap.NextBlobGroupId; isRetired || token.LeaseEpoch < group.GetMinIntactLeaseEpoch() {
+			return errcode.New(errcode.UploadExpired, "%s predates a forced removal that gave up data of blob group %d; upload the body again", parameter, chunk.GroupID)
+		}
+	}
+	return nil
 }
 
 // decodeTokenChunks returns the chunks of a verified token and their total size.

@@ -32,7 +32,7 @@ func (c *Controller) runHandovers(ctx context.Context) {
 	}
 }
 
-// findSuccessor returns another voter that hears a majority of the members, or else with shouldAskPeers one that reaches such a voter, or 0.
+// findSuccessor returns another voter that can lead and hears a majority of the members, or else with shouldAskPeers one that reaches such a voter, or 0.
 func (c *Controller) findSuccessor(ctx context.Context, shouldAskPeers bool) topology.NodeID {
 	timeout := describeTimeout
 	if shouldAskPeers {
@@ -63,6 +63,9 @@ func (c *Controller) findSuccessor(ctx context.Context, shouldAskPeers bool) top
 }
 
 func (c *Controller) findMajority(ctx context.Context, request *controllerpb.FindMajorityRequest) (*controllerpb.FindMajorityResponse, error) {
+	if !c.config.Log.CanLead() {
+		return &controllerpb.FindMajorityResponse{}, nil
+	}
 	hasMajority := c.config.Heartbeats.ProbeMajority(ctx)
 	return &controllerpb.FindMajorityResponse{HasMajority: hasMajority, HasPeerWithMajority: !hasMajority && request.ShouldAskPeers && c.findSuccessor(ctx, false) != 0}, nil
 }

@@ -116,7 +116,7 @@ func (d *Discovery) startProbes(isLeader, hasHeardLeader bool) {
 			addresses = append(addresses, seed)
 		}
 	}
-	if state.Map.FindNode(d.env.NodeID).GetIsVoter() {
+	if node := state.Map.FindNode(d.env.NodeID); node.GetIsVoter() || node.GetNeedsSeed() {
 		for _, seed := range seeds {
 			if d.member.isUnknownSeed(state.Map, seed) && time.Since(d.probes[seed].completedAt) >= unknownSeedProbeInterval {
 				addresses = append(addresses, seed)
@@ -145,6 +145,10 @@ func (d *Discovery) probeAddress(ctx context.Context, address string) {
 	own := d.member.describeLineage()
 	if err == nil && areComparable(own, response.Lineage) {
 		d.member.saveSeedAddress(address, response.Node.GetAddress())
+		// The connection through a load balancer stays open, so it might never reach the member that address stands for.
+		if memberAddress := d.member.resolveSeed(address); memberAddress != address && memberAddress != response.Node.GetAddress() {
+			response, err = d.member.describeNode(ctx, memberAddress)
+		}
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -52,9 +52,12 @@ func (m *Member) isUnknownSeed(clusterMap *topology.Map, seed string) bool {
 	return findMemberAt(clusterMap.ClusterMap, address) == nil && !slices.Contains(clusterMap.RetiredAddresses, address) && findMemberAt(m.getIdentity().InitialMap, address) == nil
 }
 
-// FillReport sets report.UnknownSeeds.
+// FillReport sets report.Seeds and report.UnknownSeeds.
 func (d *Discovery) FillReport(report *topologypb.NodeReport) {
 	clusterMap := d.env.View.GetState().Map
+	if clusterMap.FindNode(d.env.NodeID).GetNeedsSeed() {
+		report.Seeds = d.member.ResolveSeeds()
+	}
 	if !clusterMap.FindNode(d.env.NodeID).GetIsVoter() {
 		return
 	}

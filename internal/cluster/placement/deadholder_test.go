@@ -2,6 +2,8 @@ package placement
 
 import (
 	"testing"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
 func TestDeadNodeWithAnUnindexedPackNeedsNoForcedRemoval(t *testing.T) {
@@ -43,5 +45,30 @@ func TestNewLeaderKnowsOfTheUnreadableDataOfAStoppedNode(t *testing.T) {
 	m.settle()
 	if err, problems := validateRetirement(m.input, 7), AssessRedundancy(m.input).Problems; err == nil || len(problems) == 0 {
 		t.Errorf("validateRetirement returned %v, and the status has the problems %q; expected both", err, problems)
+	}
+}
+
+func TestGroupThatLostAQuorumTakesNoWritesOnOneStorageHost(t *testing.T) {
+	m := newModelWithLayout(t, 1, 8, 1, nil, func(index int, node *topologypb.Node) {
+		if node.DeclaredRole = RoleVoter; index >= 3 {
+			node.DeclaredRole, node.Host = RoleStorage, "storage"
+		}
+	})
+	m.settle()
+	lastIndex := len(m.input.Map.BlobGroups) - 1
+	for _, id := range m.input.Map.BlobGroups[lastIndex].Members[:2] {
+		next, err := RemoveNode(m.input, id, true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.setMap(next, nil)
+	}
+	if quorum := m.input.Map.BlobGroups[lastIndex].WriteQuorum; quorum != 1 {
+		t.Fatalf("the last group has write quorum %d, expected 1", quorum)
+	}
+	for _, group := range ListWritableGroups(m.input.Map) {
+		if group.WriteQuorum < 2 {
+			t.Errorf("group %d is writable with quorum %d at fault tolerance %d", group.Id, group.WriteQuorum, m.input.Map.FaultTolerance)
+		}
 	}
 }

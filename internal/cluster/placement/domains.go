@@ -114,9 +114,14 @@ func (p *planner) getTargetQuorum(members []*member) int {
 	return quorum
 }
 
-// isQuorumSafe reports whether each write quorum of group, which is on members, spans hostCount hosts.
-func isQuorumSafe(members []*member, group *topologypb.BlobGroup, hostCount int) bool {
-	return countByDomain(members, getHost).countSpanned(int(group.WriteQuorum)) >= hostCount
+// getMinWriteQuorum returns 2 if the map tolerates a failure, and otherwise 1.
+func (p *planner) getMinWriteQuorum() int {
+	return 1 + int(min(1, p.next.FaultTolerance, p.targetTolerance))
+}
+
+// isQuorumSafe reports whether each write quorum of group, which is on members, has nodeCount nodes and spans hostCount hosts.
+func isQuorumSafe(members []*member, group *topologypb.BlobGroup, nodeCount, hostCount int) bool {
+	return int(group.WriteQuorum) >= nodeCount && countByDomain(members, getHost).countSpanned(int(group.WriteQuorum)) >= hostCount
 }
 
 // keepsGroupHosts reports whether the group of set, on final and with quorum, has each write on the required hosts, or on as many as now.
@@ -137,8 +142,8 @@ func ListWritableGroups(clusterMap *topologypb.ClusterMap) []*topologypb.BlobGro
 	// A new node counts from the planner's next map, which gives it the role and adds a group.
 	p.requiredHostCount = min(p.requiredHostCount, countHosts(filterItems(p.members, func(m *member) bool { return m.IsStorage })))
 	return filterItems(clusterMap.BlobGroups, func(group *topologypb.BlobGroup) bool {
-		return !topology.IsGroupFenced(group) && group.WriteQuorum > 0 && len(group.Members) >= int(group.WriteQuorum) &&
-			isQuorumSafe(p.getMembers(group.Members), group, p.requiredHostCount)
+		return !topology.IsGroupFenced(group) && len(group.Members) >= int(group.WriteQuorum) &&
+			isQuorumSafe(p.getMembers(group.Members), group, p.getMinWriteQuorum(), p.requiredHostCount)
 	})
 }
 

@@ -58,7 +58,7 @@ func (p *planner) addGroup(group *topologypb.BlobGroup, members []*member) (isAd
 		set.members = set.chooseMembers()
 	}
 	group.Members, group.WriteQuorum = getSortedIDs(set.members), uint32(p.getTargetQuorum(set.members))
-	if len(set.members) < p.getRequiredQuorum() || !isQuorumSafe(set.members, group, p.requiredHostCount) {
+	if len(set.members) < p.getRequiredQuorum() || !isQuorumSafe(set.members, group, p.getMinWriteQuorum(), p.requiredHostCount) {
 		return false
 	}
 	p.next.NextBlobGroupId++

@@ -34,6 +34,7 @@ func (p *planner) acceptLostItems(id topology.NodeID) (isChanged bool) {
 			holders = []*member{target}
 		}
 		set.endMove(holders, 1)
+		group.MinIntactLeaseEpoch = p.Watermarks.GetLogTimeMs()/1000 + 1
 		isChanged = true
 	}
 	return isChanged

@@ -150,8 +150,6 @@ func handOverVote(input Input, final *topologypb.ClusterMap) (*topologypb.Cluste
 		return input.Map, nil
 	}
 	next := beginNextMap(input.Map)
-	for _, node := range next.Nodes {
-		setDesiredVoter(node, slices.Contains(desired, node.Id))
-	}
+	setDesiredVoters(input, next, desired)
 	return next, nil
 }

@@ -29,8 +29,8 @@ type pool struct {
 	copyCount int
 	// minConflicts is the cost of the best spread that the candidates allow.
 	minConflicts int
-	// requiredHostCount is that of the planner.
-	requiredHostCount int
+	// minWriteQuorum and requiredHostCount are those of the planner.
+	minWriteQuorum, requiredHostCount int
 	// A well spread set is on memberHostCount hosts and in memberZoneCount zones, and any baseQuorum of its members
 	// are on spreadHostCount hosts and in spreadZoneCount zones.
 	memberHostCount, memberZoneCount, baseQuorum, spreadHostCount, spreadZoneCount int
@@ -67,7 +67,7 @@ func (p *planner) newPool(hasRole func(*member) bool, maxMoveCount int) *pool {
 	size := len(p.members) + 1
 	pl := &pool{
 		candidates: filterItems(p.members, func(m *member) bool { return hasRole(m) && !m.isFailed }), isCandidate: make([]bool, size),
-		copyCount: GetCopyCount(p.targetTolerance, p.storageCount), maxMoveCount: maxMoveCount,
+		copyCount: GetCopyCount(p.targetTolerance, p.storageCount), maxMoveCount: maxMoveCount, minWriteQuorum: p.getMinWriteQuorum(),
 		loads: make([]float64, size), targetCounts: make([]int, size), sourceCounts: make([]int, size),
 	}
 	for _, m := range pl.candidates {

@@ -74,3 +74,18 @@ func TestStalledNodeTakesNoIndexPartition(t *testing.T) {
 		t.Errorf("partition %v gets builder %d, expected a third node", partition, builder)
 	}
 }
+
+func TestInterruptedRemovalOfASeedlessVoterAllowsNoGrowth(t *testing.T) {
+	m := newModel(t, 1, 2, 1, nil)
+	m.settle()
+	m.setMap(RemoveNode(m.input, 1, false))
+	m.input.RaftVoters, m.input.LeaderID, m.input.LeaderSeeds = []uint64{2}, 2, []string{m.input.Map.Nodes[0].Address}
+	next, err := AdmitNode(m.input.Map, m.describeNewNode())
+	if err != nil || ValidateChange(m.input, next, 0) == nil {
+		t.Fatalf("AdmitNode returned %v, expected a map that ValidateChange refuses", err)
+	}
+	m.input.Health[1].Report.Seeds = []string{m.input.Map.Nodes[1].Address}
+	if err := ValidateChange(m.input, next, 0); err != nil {
+		t.Errorf("ValidateChange returned %v after node 1 reported a seed", err)
+	}
+}

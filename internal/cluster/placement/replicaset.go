@@ -112,7 +112,7 @@ func (set *replicaSet) acceptsChunks() bool { return set.canStoreChunks() && !se
 
 // canStoreChunks is acceptsChunks without regard to a seal.
 func (set *replicaSet) canStoreChunks() bool {
-	return set.group != nil && !set.group.IsForBundles && !set.isMoving() && isQuorumSafe(set.members, set.group, set.pool.requiredHostCount) &&
+	return set.group != nil && !set.group.IsForBundles && !set.isMoving() && isQuorumSafe(set.members, set.group, set.pool.minWriteQuorum, set.pool.requiredHostCount) &&
 		countIf(set.members, func(m *member) bool { return m.IsUp && m.acceptsData() || m.isStarting }) >= int(set.group.WriteQuorum)
 }
 

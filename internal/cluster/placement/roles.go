@@ -101,14 +101,12 @@ func (p *planner) assignVoters() {
 		// A part of the further voters could give some hosts half of the votes.
 		kept = p.chooseVoters(voters, p.next.FaultTolerance)
 	}
-	for _, m := range p.members {
-		setDesiredVoter(m.Node, slices.Contains(kept, m))
-	}
+	setDesiredVoters(p.Input, p.next, getSortedIDs(kept))
 }
 
 // isSeedlessSoleVoter reports whether m keeps the only vote until it leaves or has a seed, for the reason of validateSeeds.
 func (p *planner) isSeedlessSoleVoter(m *member) bool {
-	return p.targetTolerance == 0 && m.Id == p.LeaderID && len(p.RaftVoters) == 1 && !m.IsDraining && !hasMemberSeed(p.Input, p.next)
+	return p.targetTolerance == 0 && m.Id == p.LeaderID && len(p.RaftVoters) == 1 && !m.IsDraining && !hasMemberSeed(p.Input, p.next, m.Id)
 }
 
 // chooseVoters returns the voters for fault tolerance f that follow the current voters, or fewer if there are too few nodes.
@@ -147,8 +145,13 @@ func (p *planner) chooseVoters(voters []*member, f uint32) []*member {
 	return kept
 }
 
-func setDesiredVoter(node *topologypb.Node, isDesired bool) {
-	node.IsVoter, node.IsLeavingVoter = node.IsVoter || isDesired, node.IsVoter && !isDesired
+func setDesiredVoters(input Input, next *topologypb.ClusterMap, ids []topology.NodeID) {
+	for _, node := range next.Nodes {
+		isDesired := slices.Contains(ids, node.Id)
+		node.IsVoter, node.IsLeavingVoter = node.IsVoter || isDesired, node.IsVoter && !isDesired
+		losesOnlyVote := node.IsLeavingVoter && node.Id == input.LeaderID && len(input.RaftVoters) == 1
+		node.NeedsSeed = (node.NeedsSeed || losesOnlyVote) && !hasMemberSeed(input, next, node.Id)
+	}
 }
 
 // compareVoters orders a before b if it is the better voter beside the others in voters.

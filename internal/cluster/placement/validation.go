@@ -34,25 +34,51 @@ func ValidateChange(input Input, next *topologypb.ClusterMap, forcedID topology.
 	if err := validateCopies(topology.NewMap(input.Map), topology.NewMap(next), lostIDs); err != nil || forcedID != 0 {
 		return err
 	}
-	return cmp.Or(validateTolerance(input.Map, next), validateSeeds(input, next))
+	return cmp.Or(validateTolerance(input.Map, next), validateSeeds(input, next), validateFormerVoterSeeds(input, next))
 }
 
 // validateSeeds lets a sole voter get further voters only if one of its seeds is another member. On an image
 // of its present disk it would otherwise wait for nobody, and lead a second cluster.
 func validateSeeds(input Input, next *topologypb.ClusterMap) error {
-	if len(input.RaftVoters) > 1 || GetTargetTolerance(input.Map) > 0 || GetTargetTolerance(next) == 0 || hasMemberSeed(input, next) {
+	if len(input.RaftVoters) > 1 || !isGrowthBeyondOneVoter(input.Map, next) || hasMemberSeed(input, next, input.LeaderID) {
 		return nil
 	}
-	other := next.Nodes[slices.IndexFunc(next.Nodes, func(node *topologypb.Node) bool { return node.Id != input.LeaderID && !node.IsDraining })]
+	other := listSeedCandidates(next, input.LeaderID)[0]
 	return errcode.New(errcode.InvalidArgument, "the cluster cannot get further voters, because node %d, its only one, has no other member in --join that is not draining, and would "+
 		"lead a second cluster if it ever started on a copy of its present disk; restart it with --join %s, and keep that flag", input.LeaderID, other.Address)
 }
 
-// hasMemberSeed reports whether a seed of the leader is another member of clusterMap that is not draining.
-func hasMemberSeed(input Input, clusterMap *topologypb.ClusterMap) bool {
-	return slices.ContainsFunc(clusterMap.Nodes, func(node *topologypb.Node) bool {
-		return node.Id != input.LeaderID && !node.IsDraining && slices.Contains(input.LeaderSeeds, node.Address)
-	})
+// validateFormerVoterSeeds is validateSeeds for a node that gave up the only vote in order to leave, and now stays.
+func validateFormerVoterSeeds(input Input, next *topologypb.ClusterMap) error {
+	for _, node := range next.Nodes {
+		if !node.NeedsSeed || node.IsDraining || hasMemberSeed(input, next, node.Id) {
+			continue
+		}
+		wasDraining := topology.NewMap(input.Map).FindNode(node.Id).GetIsDraining()
+		if others := listSeedCandidates(next, node.Id); len(others) > 0 && (wasDraining || isGrowthBeyondOneVoter(input.Map, next)) {
+			return errcode.New(errcode.InvalidArgument, "node %d was the only voter, has no other member in --join that is not draining, and would lead a second cluster "+
+				"if it ever started on an earlier copy of its disk; first remove it, or restart it with --join %s and keep that flag", node.Id, others[0].Address)
+		}
+	}
+	return nil
+}
+
+func isGrowthBeyondOneVoter(current, next *topologypb.ClusterMap) bool {
+	return GetTargetTolerance(current) == 0 && GetTargetTolerance(next) > 0
+}
+
+// listSeedCandidates returns the members other than id that are not draining.
+func listSeedCandidates(clusterMap *topologypb.ClusterMap, id topology.NodeID) []*topologypb.Node {
+	return filterItems(clusterMap.Nodes, func(node *topologypb.Node) bool { return node.Id != id && !node.IsDraining })
+}
+
+// hasMemberSeed reports whether a seed of the node id, which leads or has NeedsSeed, is one of listSeedCandidates.
+func hasMemberSeed(input Input, clusterMap *topologypb.ClusterMap, id topology.NodeID) bool {
+	seeds := input.Health[id].Report.GetSeeds()
+	if id == input.LeaderID {
+		seeds = input.LeaderSeeds
+	}
+	return slices.ContainsFunc(listSeedCandidates(clusterMap, id), func(node *topologypb.Node) bool { return slices.Contains(seeds, node.Address) })
 }
 
 // ListRetiredNodes returns the members of current that next lacks.

@@ -22,6 +22,9 @@ import (
 // dormancyTicks is the silence after which a voter becomes dormant.
 const dormancyTicks = int(time.Minute / tickInterval)
 
+// reachabilityTicks is the time for which a voter's report that it reaches another one prevents that one's dormancy.
+const reachabilityTicks = int(5 * time.Second / tickInterval)
+
 // dormantQueryTimeout bounds the time for which a dead voter delays a handover. It exceeds the transport's dial backoff.
 const dormantQueryTimeout = 350 * time.Millisecond
 
@@ -43,13 +46,13 @@ func (n *Node) isDormant(id uint64) bool {
 // leads, and has no uncommitted configuration.
 func (n *Node) reconcileDormancy() bool {
 	for _, id := range n.configuration.Voters {
-		if id == n.config.NodeID || slices.Contains(n.excludedVoters, id) {
+		if slices.Contains(n.excludedVoters, id) {
 			continue
 		}
-		silentTicks := n.getPeer(id).silentTicks
-		isDue := min(silentTicks, n.leadership.elapsedTicks) >= dormancyTicks
+		p := n.getPeer(id)
+		isDue := id != n.config.NodeID && p.reachableTicks == 0 && min(p.silentTicks, n.leadership.elapsedTicks) >= dormancyTicks
 		if slices.Contains(n.configuration.DormantVoters, id) {
-			isDue = silentTicks < electionTicks || !n.isDormant(id)
+			isDue = p.silentTicks < electionTicks || !n.isDormant(id)
 		}
 		if isDue {
 			n.proposeMembershipChange(raftpb.ConfChangeUpdateNode, id)
@@ -57,6 +60,20 @@ func (n *Node) reconcileDormancy() bool {
 		}
 	}
 	return false
+}
+
+// recordReachableVoters takes the answers to a periodic query of the other voters. A voter that only the leader
+// cannot reach must not become dormant, since the others need it if that leader fails.
+func (n *Node) recordReachableVoters(answers answerSet) {
+	n.reachableVoters = nil
+	for id, answer := range answers {
+		if !answer.IsRecovering {
+			n.reachableVoters = append(n.reachableVoters, id)
+		}
+		for _, reachableID := range answer.ReachableVoters {
+			n.getPeer(reachableID).reachableTicks = reachabilityTicks
+		}
+	}
 }
 
 // describeDormancy returns why the dormant voters do not help a node without a leader, or "".
@@ -91,6 +108,22 @@ func (n *Node) waitForDormancyEnds(ctx context.Context) {
 		n.runLocked(func() {
 			isPending = n.leadership != nil && (n.leadership.elapsedTicks < n.leadership.announcedTicks ||
 				slices.ContainsFunc(dormantIDs, func(id uint64) bool { return answers[id] != nil && n.isDormant(id) }))
+		})
+		if !isPending || !lifetime.Sleep(ctx, transferPollInterval) {
+			return
+		}
+	}
+}
+
+// waitForSuccessorToEndDormancies follows a transfer of the leadership. The successor needs this node's acknowledgement
+// to end the dormancy of a voter that only others reach.
+func (n *Node) waitForSuccessorToEndDormancies(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	for {
+		isPending := false
+		n.runLocked(func() {
+			isPending = slices.ContainsFunc(n.listDormantVoters(), func(id uint64) bool { return n.getPeer(id).reachableTicks > 0 })
 		})
 		if !isPending || !lifetime.Sleep(ctx, transferPollInterval) {
 			return

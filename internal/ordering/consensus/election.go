@@ -77,6 +77,12 @@ func (n *Node) canCampaign() bool {
 	return n.recovery.isComplete() && !n.writes.isStalled() && n.log.GetLastIndex() >= n.appliedIndex.Load() && !n.isDormant(n.config.NodeID)
 }
 
+// CanLead reports whether the node would accept a transfer of the leadership.
+func (n *Node) CanLead() (canLead bool) {
+	n.runLocked(func() { canLead = n.canCampaign() })
+	return canLead
+}
+
 // campaignEagerly skips the election timeout for a sole voter, and for the first voter of a cluster
 // that has never had a leader.
 func (n *Node) campaignEagerly() {
@@ -221,6 +227,9 @@ func (n *Node) TransferLeadership(ctx context.Context) error {
 		})
 		switch {
 		case isDone:
+			if hasStarted {
+				n.waitForSuccessorToEndDormancies(ctx)
+			}
 			return nil
 		case !hasTarget:
 			return errcode.New(errcode.Unavailable, "node %d has no live voter to transfer its leadership to", n.config.NodeID)

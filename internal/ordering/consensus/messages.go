@@ -32,6 +32,8 @@ type peer struct {
 	clockIncarnation uint64
 	// silentTicks is the age of the peer's latest message.
 	silentTicks int
+	// reachableTicks counts down from the latest report of another voter that it reaches the peer.
+	reachableTicks int
 	// lastSent identifies the latest append or acknowledgement sent during this tick.
 	lastSent messageKey
 	// lastEntries identifies the start of the latest append that had entries.

@@ -155,6 +155,10 @@ type Node struct {
 	excludedVoters []uint64
 	// forcedIndex is the last index that ForceRecovery retained, or 0. No dormancy through it applies.
 	forcedIndex uint64
+	// reachableVoters is QueryResponse.ReachableVoters.
+	reachableVoters []uint64
+	// storedCommitIndex is QueryResponse.StoredCommitIndex.
+	storedCommitIndex uint64
 }
 
 // Open starts a Node on the log in config.Directory. It does not wait for a leader.
@@ -176,7 +180,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, metrics: newMetrics(config.Metrics), files: store.Files, holes: store.Holes, log: store.Log, group: lifetime.NewGroup(),
-		machineLock: make(chan struct{}, 1),
+		machineLock: make(chan struct{}, 1), storedCommitIndex: max(checkpointIndex, store.CommitIndex),
 		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
 		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(),
@@ -302,6 +306,7 @@ func (n *Node) advanceTick() {
 	for _, p := range n.peers {
 		p.lastSent = messageKey{}
 		p.silentTicks++
+		p.reachableTicks = max(0, p.reachableTicks-1)
 	}
 	if n.writes.isWriting {
 		n.writes.elapsedTicks++

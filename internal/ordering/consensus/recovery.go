@@ -94,7 +94,7 @@ func (n *Node) isSufficient(answers, previous answerSet) bool {
 	}
 	isAlone := slices.Equal(answers.listRequiredVoters(), []uint64{n.config.NodeID})
 	return answers.isStableSince(previous) && !answers.hasDamagedQuorum() && (!isAlone || len(n.recovery.repairPeers) == 0) &&
-		n.describeMapWait() == "" && len(n.listMissingVoters(answers)) == 0
+		answers.findVoterWithLostCommit() == 0 && n.describeMapWait() == "" && len(n.listMissingVoters(answers)) == 0
 }
 
 func (n *Node) describeMapWait() string {
@@ -253,7 +253,7 @@ func (n *Node) describeState() *consensuspb.QueryResponse {
 	return &consensuspb.QueryResponse{
 		Incarnation: n.incarnation.Load(), Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
 		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(), UptimeMs: n.getUptimeMs(),
-		RepairBound: n.files.GetRepairBound(),
+		RepairBound: n.files.GetRepairBound(), ReachableVoters: n.reachableVoters, StoredCommitIndex: n.storedCommitIndex,
 	}
 }
 
@@ -308,6 +308,10 @@ func (n *Node) describeWait() string {
 	isMapNewer := slices.ContainsFunc(missingVoters, func(id uint64) bool { return !slices.Contains(requiredVoters, id) })
 	if !r.isAdmitted && r.answers.hasDamagedQuorum() && !isMapNewer {
 		return "the files of a majority of the voters are damaged, so commits may be lost. Restore a backup into a new cluster"
+	}
+	if id := r.answers.findVoterWithLostCommit(); id != 0 && !r.isAdmitted && len(missingVoters) == 0 {
+		return fmt.Sprintf("the damaged log of voter %d had commits that no other voter has, so one of those may run on an old image. "+
+			"Start it on its current disk, or restore a backup into a new cluster", id)
 	}
 	if n.leaderID != 0 || len(missingVoters) == 0 {
 		return reason

@@ -87,6 +87,17 @@ func (answers answerSet) hasDamagedQuorum() bool {
 	return len(voters) > 1 && 2*len(damaged) > len(voters)
 }
 
+// findVoterWithLostCommit returns a damaged voter whose files prove a commit beyond the floor, or 0.
+func (answers answerSet) findVoterWithLostCommit() uint64 {
+	_, floor := answers.getBounds()
+	for _, id := range answers.findCommittedConfiguration().GetVoters() {
+		if answers[id].GetIsDamaged() && answers[id].StoredCommitIndex > floor.Index {
+			return id
+		}
+	}
+	return 0
+}
+
 // findConfirmedLeader returns the answer of a confirmed leader, or nil.
 func (answers answerSet) findConfirmedLeader() *consensuspb.QueryResponse {
 	for _, answer := range answers {

@@ -49,6 +49,7 @@ func (n *Node) samplePeerClocks(ctx context.Context) {
 	ids := slices.DeleteFunc(slices.Clone(n.GetStatus().Voters), func(id uint64) bool { return id == n.config.NodeID })
 	answers := n.queryPeers(ctx, ids, &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
 	n.runLocked(func() {
+		n.recordReachableVoters(answers)
 		for id, answer := range answers {
 			p := n.getPeer(id)
 			n.compareClocks(p, answer.Incarnation, answer.UptimeMs)

@@ -131,3 +131,19 @@ func TestLeaderThatCannotDialMostNodesHandsOver(t *testing.T) {
 		f.waitUntilSettled(7)
 	})
 }
+
+func TestHandoverSkipsAVoterWithAStalledDisk(t *testing.T) {
+	runClusterWithDiskFaults(t, 0, newSeparatedOptions(7), func(_ *testing.T, f *fixture) {
+		leader := f.FindLeader()
+		stalled, intact := (leader+1)%3, (leader+2)%3
+		f.faults.GetDisk(stalled).Stall(90 * time.Second)
+		defer time.Sleep(90 * time.Second)
+		client := f.Connect(intact)
+		f.requireCommit(client)
+		// The delay makes the stalled voter answer first.
+		f.Network.SetSendDelay(f.GetAddress(intact), 5*time.Millisecond)
+		f.Partition([]int{leader}, []int{3, 4, 5, 6})
+		time.Sleep(10 * time.Second)
+		f.requireCommit(client)
+	})
+}

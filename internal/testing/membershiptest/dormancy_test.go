@@ -171,6 +171,40 @@ func TestStoppingLeaderFirstEndsADormancy(t *testing.T) {
 	}
 }
 
+func TestVoterThatOnlyTheLeaderCannotReachKeepsItsVote(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+		indexes := f.listLeaderFirst()
+		f.Partition(indexes[:1], indexes[2:])
+		time.Sleep(dormancyDelay)
+		client := f.Connect(indexes[1])
+		f.requireCommit(client)
+		f.CutPower(indexes[0])
+		f.requireCommit(client)
+		f.requireObjects()
+	})
+}
+
+func TestLeaderRestartsWithABrokenLinkToAFollower(t *testing.T) {
+	t.Parallel()
+	for _, isDormant := range []bool{false, true} {
+		t.Run(fmt.Sprint("dormant=", isDormant), func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+				indexes := f.listLeaderFirst()
+				if isDormant {
+					f.Partition(indexes[:2], indexes[2:])
+					time.Sleep(dormancyDelay)
+					f.Network.SetBlocked(f.GetAddress(indexes[1]), f.GetAddress(indexes[2]), false)
+					f.Network.SetBlocked(f.GetAddress(indexes[2]), f.GetAddress(indexes[1]), false)
+				}
+				f.Partition(indexes[:1], indexes[2:])
+				time.Sleep(dormancyDelay)
+				f.Restart(indexes[0])
+				f.requireCommit(f.Connect(indexes[1]))
+			})
+		})
+	}
+}
+
 func TestKnownIssueDormantVoterDoesNotReplaceAStalledOne(t *testing.T) {
 	knownissue.ExpectFailure(t, "a put fails during the stall")
 	runClusterWithDiskFaults(t, 0, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {

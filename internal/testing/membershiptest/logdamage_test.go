@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -77,4 +79,52 @@ func TestVotersRepairDifferentDamagedRecords(t *testing.T) {
 			})
 		})
 	}
+}
+
+// readAfterDamageAndOldImage commits "marker-key" and laterCount further objects on two voters. The leader then restarts
+// with that record damaged, and the other voter on an earlier image. It returns the error of a read of the key.
+func (f *fixture) readAfterDamageAndOldImage(laterCount int, isImageDamaged bool) error {
+	indexes := f.listLeaderFirst()
+	putKey := func(key string) {
+		_, err := f.Connect(indexes[0]).Put(f.t.Context(), key, nil)
+		f.requireNoError(err)
+	}
+	putKey("early-key")
+	f.putObjects(3)
+	time.Sleep(time.Second)
+	image := f.CopyDisk(indexes[1])
+	f.Kill(indexes[2])
+	putKey("marker-key")
+	f.putObjects(laterCount)
+	f.CutPower(indexes[:2]...)
+	f.ReplaceDisk(indexes[1], image)
+	if f.flipRaftLogBit(indexes[0], "marker-key"); isImageDamaged {
+		f.flipRaftLogBit(indexes[1], "early-key")
+	}
+	f.restartNodes(indexes...)
+	time.Sleep(20 * time.Second)
+	_, err := f.Connect().Stat(f.t.Context(), "marker-key")
+	return err
+}
+
+func TestDamagedLogAndOldImageElectNoLeader(t *testing.T) {
+	t.Parallel()
+	for _, isImageDamaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("damaged_image=", isImageDamaged), func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+				if err := f.readAfterDamageAndOldImage(5, isImageDamaged); !errors.Is(err, quire.ErrUnavailable) {
+					t.Errorf("a read returned %v, expected unavailable", err)
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueDamagedLastCommitAndOldImageLoseIt(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected unavailable")
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		if err := f.readAfterDamageAndOldImage(0, false); !errors.Is(err, quire.ErrUnavailable) {
+			t.Errorf("a read returned %v, expected unavailable", err)
+		}
+	})
 }

@@ -1,7 +1,9 @@
 package membershiptest
 
 import (
+	"bytes"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -80,4 +82,52 @@ func TestRemovalKeepsTheChangeJournal(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUploadThatAForcedRemovalLostDoesNotCommit(t *testing.T) {
+	options := newSeparatedOptions(7)
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		client, body := f.Connect(0), bytes.Repeat([]byte("body"), 10_000)
+		commitUpload := func(upload *quire.Upload) error {
+			tx := client.Begin()
+			tx.PutUpload("upload", upload)
+			_, err := tx.Commit(t.Context())
+			if err == nil {
+				if object, err := client.Get(t.Context(), "upload"); err != nil || !bytes.Equal(object.Body, body) {
+					t.Fatalf("a committed upload has a wrong body, or error %v", err)
+				}
+			}
+			return err
+		}
+		createUploads := func() (uploads []*quire.Upload) {
+			for range 20 {
+				upload, err := client.Upload(t.Context(), bytes.NewReader(body))
+				f.requireNoError(err)
+				t.Cleanup(upload.Release)
+				uploads = append(uploads, upload)
+			}
+			return uploads
+		}
+		f.waitUntilSettled(7)
+		ids := []uint64{f.getNodeStatus(5).ID, f.getNodeStatus(6).ID}
+		time.Sleep(5 * time.Second)
+		// Only the nodes that are removed receive these chunks.
+		f.CutPower(3, 4)
+		uploads := createUploads()
+		f.CutPower(5, 6)
+		f.restartNodes(3, 4)
+		for _, id := range ids {
+			f.getNodeStatus(f.AddNode())
+			f.retryUntilSuccess(func() error { return client.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true}) })
+		}
+		f.WaitUntilHealthy(recoveryTimeout)
+		for _, upload := range uploads {
+			if err := commitUpload(upload); err != nil && !errors.Is(err, quire.ErrUploadExpired) {
+				t.Fatalf("the commit returned %v, expected success or upload_expired", err)
+			}
+		}
+		for _, upload := range createUploads() {
+			f.requireNoError(commitUpload(upload))
+		}
+	})
 }

@@ -88,3 +88,61 @@ func TestOwnAnswerAtASeedAdmitsNoOldImage(t *testing.T) {
 		}
 	})
 }
+
+// runWithSeedlessVoter starts two nodes, of which the first is the voter and has no seeds until test calls addSeeds.
+func runWithSeedlessVoter(t *testing.T, test func(f *fixture, addSeeds func())) {
+	hasSeeds := false
+	configureNode := func(index int, config *node.Config) {
+		if useSeedAliases(index, config); index == 0 && !hasSeeds {
+			config.Seeds = nil
+		}
+	}
+	runCluster(t, testcluster.Options{NodeCount: 1, ConfigureNode: configureNode}, func(t *testing.T, f *fixture) {
+		image := f.CopyDisk(0)
+		f.AddNode()
+		f.waitUntilSettled(2)
+		test(f, func() {
+			hasSeeds = true
+			f.Restart(0)
+		})
+		f.waitUntilSettled(3)
+		f.CutPower(0, 1, 2)
+		f.ReplaceDisk(0, image)
+		f.Restart(0)
+		time.Sleep(20 * time.Second)
+		if _, err := f.Connect(0).Stat(t.Context(), "absent"); !errors.Is(err, quire.ErrUnavailable) {
+			t.Errorf("a read returned %v, expected unavailable", err)
+		}
+	})
+}
+
+func TestFormerSoleVoterNeedsASeedToCancelItsDrain(t *testing.T) {
+	runWithSeedlessVoter(t, func(f *fixture, addSeeds func()) {
+		admin, id := f.Connect(1), f.drainNode(0)
+		f.requireRefusal(admin.CancelDrain(f.t.Context(), id), "--join "+f.GetAddress(1))
+		f.getNodeStatus(f.AddNode())
+		f.requireRefusal(admin.CancelDrain(f.t.Context(), id), "--join "+f.GetAddress(1))
+		addSeeds()
+		f.retryUntilSuccess(func() error { return admin.CancelDrain(f.t.Context(), id) })
+	})
+}
+
+func TestSoleVoterRestartsWhenItsSeedRoutesToItself(t *testing.T) {
+	const balancerAddress = "localhost:7399"
+	backendAddress := ""
+	configureNode := func(index int, config *node.Config) {
+		if dial, backend := config.Dial, backendAddress; index == 0 && backend != "" {
+			config.Seeds = []string{balancerAddress}
+			config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				return dial(ctx, strings.Replace(address, balancerAddress, backend, 1))
+			}
+		}
+	}
+	runCluster(t, testcluster.Options{NodeCount: 2, ConfigureNode: configureNode}, func(_ *testing.T, f *fixture) {
+		for _, backendIndex := range []int{1, 0} {
+			backendAddress = f.GetAddress(backendIndex)
+			f.Restart(0)
+			f.requireCommit(f.Connect())
+		}
+	})
+}

@@ -917,8 +917,10 @@ type Node struct {
 	// The node's last report had unreadable blob data, and this unindexed_quorum. A new leader may have no report.
 	HasUnreadableData bool   `protobuf:"varint,20,opt,name=has_unreadable_data,json=hasUnreadableData,proto3" json:"has_unreadable_data,omitempty"`
 	UnindexedQuorum   uint32 `protobuf:"varint,21,opt,name=unindexed_quorum,json=unindexedQuorum,proto3" json:"unindexed_quorum,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node gave up the only vote without another member in --join, and has reported none since.
+	NeedsSeed     bool `protobuf:"varint,22,opt,name=needs_seed,json=needsSeed,proto3" json:"needs_seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1040,6 +1042,13 @@ func (x *Node) GetUnindexedQuorum() uint32 {
 		return x.UnindexedQuorum
 	}
 	return 0
+}
+
+func (x *Node) GetNeedsSeed() bool {
+	if x != nil {
+		return x.NeedsSeed
+	}
+	return false
 }
 
 type Shard struct {
@@ -1189,8 +1198,10 @@ type BlobGroup struct {
 	IsSealed bool `protobuf:"varint,10,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// Former members that may have items which the members lack.
 	PendingHandoffs []uint64 `protobuf:"varint,11,rep,packed,name=pending_handoffs,json=pendingHandoffs,proto3" json:"pending_handoffs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A forced removal may have lost the group's chunks of the lease epochs below this one.
+	MinIntactLeaseEpoch uint64 `protobuf:"varint,12,opt,name=min_intact_lease_epoch,json=minIntactLeaseEpoch,proto3" json:"min_intact_lease_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BlobGroup) Reset() {
@@ -1298,6 +1309,13 @@ func (x *BlobGroup) GetPendingHandoffs() []uint64 {
 		return x.PendingHandoffs
 	}
 	return nil
+}
+
+func (x *BlobGroup) GetMinIntactLeaseEpoch() uint64 {
+	if x != nil {
+		return x.MinIntactLeaseEpoch
+	}
+	return 0
 }
 
 type IndexPartition struct {
@@ -1773,6 +1791,8 @@ type NodeReport struct {
 	IsReplicaStuck bool `protobuf:"varint,95,opt,name=is_replica_stuck,json=isReplicaStuck,proto3" json:"is_replica_stuck,omitempty"`
 	// Groups of which the node has items, although it is neither a member nor joining.
 	SurplusGroups []uint64 `protobuf:"varint,96,rep,packed,name=surplus_groups,json=surplusGroups,proto3" json:"surplus_groups,omitempty"`
+	// The advertised addresses of the nodes in --join. Only a node with needs_seed reports them.
+	Seeds         []string `protobuf:"bytes,97,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2020,6 +2040,13 @@ func (x *NodeReport) GetIsReplicaStuck() bool {
 func (x *NodeReport) GetSurplusGroups() []uint64 {
 	if x != nil {
 		return x.SurplusGroups
+	}
+	return nil
+}
+
+func (x *NodeReport) GetSeeds() []string {
+	if x != nil {
+		return x.Seeds
 	}
 	return nil
 }
@@ -2503,7 +2530,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0fupload_lease_ms\x18\x06 \x01(\x04R\ruploadLeaseMs\x12&\n" +
 	"\x0frepair_delay_ms\x18\a \x01(\x04R\rrepairDelayMs\x12&\n" +
 	"\x0fmax_shard_bytes\x18\b \x01(\x04R\rmaxShardBytes\x12=\n" +
-	"\x1bmax_index_partition_objects\x18\t \x01(\x04R\x18maxIndexPartitionObjects\"\xa2\x03\n" +
+	"\x1bmax_index_partition_objects\x18\t \x01(\x04R\x18maxIndexPartitionObjects\"\xc1\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2520,7 +2547,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	" \x01(\tR\fdeclaredRole\x12(\n" +
 	"\x10is_leaving_voter\x18\v \x01(\bR\x0eisLeavingVoter\x12.\n" +
 	"\x13has_unreadable_data\x18\x14 \x01(\bR\x11hasUnreadableData\x12)\n" +
-	"\x10unindexed_quorum\x18\x15 \x01(\rR\x0funindexedQuorum\"\xd6\x02\n" +
+	"\x10unindexed_quorum\x18\x15 \x01(\rR\x0funindexedQuorum\x12\x1d\n" +
+	"\n" +
+	"needs_seed\x18\x16 \x01(\bR\tneedsSeed\"\xd6\x02\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1a\n" +
@@ -2533,7 +2562,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rcreated_at_ms\x18\b \x01(\x04R\vcreatedAtMs\x12'\n" +
 	"\x0finherited_bytes\x18\t \x01(\x04R\x0einheritedBytes\x12%\n" +
 	"\x0einherited_load\x18\n" +
-	" \x01(\x04R\rinheritedLoad\"\xd2\x02\n" +
+	" \x01(\x04R\rinheritedLoad\"\x87\x03\n" +
 	"\tBlobGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2547,7 +2576,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\favoided_zone\x18\t \x01(\tR\vavoidedZone\x12\x1b\n" +
 	"\tis_sealed\x18\n" +
 	" \x01(\bR\bisSealed\x12)\n" +
-	"\x10pending_handoffs\x18\v \x03(\x04R\x0fpendingHandoffs\"\x90\x02\n" +
+	"\x10pending_handoffs\x18\v \x03(\x04R\x0fpendingHandoffs\x123\n" +
+	"\x16min_intact_lease_epoch\x18\f \x01(\x04R\x13minIntactLeaseEpoch\"\x90\x02\n" +
 	"\x0eIndexPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
@@ -2590,7 +2620,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xe6\v\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xfc\v\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2627,7 +2657,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vis_stopping\x18^ \x01(\bR\n" +
 	"isStopping\x12(\n" +
 	"\x10is_replica_stuck\x18_ \x01(\bR\x0eisReplicaStuck\x12%\n" +
-	"\x0esurplus_groups\x18` \x03(\x04R\rsurplusGroups\"\xfa\x01\n" +
+	"\x0esurplus_groups\x18` \x03(\x04R\rsurplusGroups\x12\x14\n" +
+	"\x05seeds\x18a \x03(\tR\x05seeds\"\xfa\x01\n" +
 	"\vNodeSignals\x12C\n" +
 	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
 	"roundTrips\x12&\n" +

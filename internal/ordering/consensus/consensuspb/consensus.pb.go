@@ -607,9 +607,13 @@ type QueryResponse struct {
 	// The age of incarnation, by the node's monotonic clock.
 	UptimeMs uint64 `protobuf:"varint,10,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// With is_damaged: LogMetadata.repair_bound.
-	RepairBound   *Position `protobuf:"bytes,11,opt,name=repair_bound,json=repairBound,proto3" json:"repair_bound,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RepairBound *Position `protobuf:"bytes,11,opt,name=repair_bound,json=repairBound,proto3" json:"repair_bound,omitempty"`
+	// The other voters that answered the node's latest periodic query, and were not recovering.
+	ReachableVoters []uint64 `protobuf:"varint,12,rep,packed,name=reachable_voters,json=reachableVoters,proto3" json:"reachable_voters,omitempty"`
+	// With is_damaged: the highest index that the node's intact records or its checkpoint showed as committed at its start.
+	StoredCommitIndex uint64 `protobuf:"varint,13,opt,name=stored_commit_index,json=storedCommitIndex,proto3" json:"stored_commit_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *QueryResponse) Reset() {
@@ -710,6 +714,20 @@ func (x *QueryResponse) GetRepairBound() *Position {
 		return x.RepairBound
 	}
 	return nil
+}
+
+func (x *QueryResponse) GetReachableVoters() []uint64 {
+	if x != nil {
+		return x.ReachableVoters
+	}
+	return nil
+}
+
+func (x *QueryResponse) GetStoredCommitIndex() uint64 {
+	if x != nil {
+		return x.StoredCommitIndex
+	}
+	return 0
 }
 
 // SnapshotPiece is one request of a snapshot transfer. The first has a base and no data.
@@ -1004,7 +1022,7 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\tuptime_ms\x18\r \x01(\x04R\buptimeMs\"\a\n" +
 	"\x05Empty\"P\n" +
 	"\fQueryRequest\x12:\n" +
-	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadershipJ\x04\b\x02\x10\x03\"\xb0\x03\n" +
+	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadershipJ\x04\b\x02\x10\x03\"\x8b\x04\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1018,7 +1036,9 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\ris_recovering\x18\t \x01(\bR\fisRecovering\x12\x1b\n" +
 	"\tuptime_ms\x18\n" +
 	" \x01(\x04R\buptimeMs\x12E\n" +
-	"\frepair_bound\x18\v \x01(\v2\".quire.internal.consensus.PositionR\vrepairBoundJ\x04\b\b\x10\t\"\xd1\x01\n" +
+	"\frepair_bound\x18\v \x01(\v2\".quire.internal.consensus.PositionR\vrepairBound\x12)\n" +
+	"\x10reachable_voters\x18\f \x03(\x04R\x0freachableVoters\x12.\n" +
+	"\x13stored_commit_index\x18\r \x01(\x04R\x11storedCommitIndexJ\x04\b\b\x10\t\"\xd1\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +

@@ -51,6 +51,8 @@ type Store struct {
 	Holes []Hole
 	// RepairPeers is not empty from the detection of damage until Files.MarkRepaired.
 	RepairPeers []uint64
+	// CommitIndex is the highest one in any intact record, also after Damage.
+	CommitIndex uint64
 }
 
 // replayer rebuilds a Log from its records.
@@ -104,7 +106,7 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(err, files.Close())
 	}
 	files.observeConfiguration(r.log.GetConfiguration(r.log.lastIndex))
-	return &Store{Log: r.log, Files: files, Damage: r.damage, Holes: r.holes, RepairPeers: files.metadata.RepairPeers}, nil
+	return &Store{Log: r.log, Files: files, Damage: r.damage, Holes: r.holes, RepairPeers: files.metadata.RepairPeers, CommitIndex: r.commitIndex}, nil
 }
 
 func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool, err error) {
