@@ -42,7 +42,7 @@ func (o *objectServer) chooseSnapshot(ctx context.Context, write *objectWrite, f
 	}
 	if !write.hasTriedKnownVersion && guard.GetKnownVersion() != 0 {
 		write.hasTriedKnownVersion = true
-		return guard.GetKnownVersion(), nil
+		return guard.GetKnownVersion(), o.checkPrefixTombstones(ctx, write, freshSnapshot)
 	}
 	return freshSnapshot, o.checkJournal(ctx, write, freshSnapshot)
 }
@@ -63,33 +63,59 @@ func (o *objectServer) checkJournal(ctx context.Context, write *objectWrite, sna
 	if write.guard.GetKnownVersion() == 0 {
 		return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because it arrived while this node was starting; send it again", write.key)
 	}
-	backend, err := o.getBackend()
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	keys := write.getKeys()
-	affectsKey := func(change *quirev1.Change) bool {
-		return slices.ContainsFunc(keys, func(key string) bool { return keyspace.IsAffectedByChange(key, change.Key) })
-	}
 	for _, prefix := range append(write.getKeys(), keyspace.PrefixTombstonePrefix) {
-		for after := write.guard.GetKnownVersion(); after < snapshot; {
-			// The tombstones are outside the prefix of the caller's token.
-			response, err := callWithRetry(ctx, backend.Watch, &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: journalWaitMs})
-			if err = cmp.Or(err, ctx.Err()); err != nil {
-				return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because the check for a newer one failed; send it again (%v)", write.key, err)
-			}
-			for _, transaction := range response.Transactions {
-				if slices.ContainsFunc(transaction.Changes, affectsKey) {
-					return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because version %d overtook it; send it again", write.key, transaction.Version)
-				}
-			}
-			after = response.Through
+		if version, err := o.findNewerChange(ctx, write, prefix, snapshot); err != nil {
+			return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because the check for a newer one failed; send it again (%v)", write.key, err)
+		} else if version != 0 {
+			return newOvertakenError(write.key, version)
 		}
 	}
 	write.guard.ConfirmVersion(snapshot)
 	return nil
+}
+
+// checkPrefixTombstones finds the recursive deletes that cause no conflict: those of a token whose prefix ends inside
+// a name. If the change journal is unavailable, only certification guards write.
+func (o *objectServer) checkPrefixTombstones(ctx context.Context, write *objectWrite, snapshot uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, periodicCheckTimeout)
+	defer cancel()
+	if version, _ := o.findNewerChange(ctx, write, keyspace.PrefixTombstonePrefix, snapshot); version != 0 {
+		return newOvertakenError(write.key, version)
+	}
+	return nil
+}
+
+// findNewerChange returns the first version after the known version of write in which a change under prefix affects
+// one of its keys, or 0 if there is none through snapshot.
+func (o *objectServer) findNewerChange(ctx context.Context, write *objectWrite, prefix string, snapshot uint64) (uint64, error) {
+	backend, err := o.getBackend()
+	if err != nil {
+		return 0, err
+	}
+	keys := write.getKeys()
+	affectsKey := func(change *quirev1.Change) bool {
+		return slices.ContainsFunc(keys, func(key string) bool { return keyspace.IsAffectedByChange(key, change.Key) })
+	}
+	for after := write.guard.GetKnownVersion(); after < snapshot; {
+		// The tombstones are outside the prefix of the caller's token.
+		response, err := callWithRetry(ctx, backend.Watch, &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: journalWaitMs})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return 0, err
+		}
+		for _, transaction := range response.Transactions {
+			if slices.ContainsFunc(transaction.Changes, affectsKey) {
+				return transaction.Version, nil
+			}
+		}
+		after = response.Through
+	}
+	return 0, nil
+}
+
+func newOvertakenError(key string, version uint64) error {
+	return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because version %d overtook it; send it again", key, version)
 }
 
 // commitRequest is the public Commit. A conflict on a tombstone names the range of the request that it stands for.

@@ -106,6 +106,26 @@ func TestPutWithADelayedBodyUndoesNoNewerWrite(t *testing.T) {
 	})
 }
 
+func TestPutWithADelayedBodyUndoesNoPartialNameDeleteOfAToken(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		f.putText("unrelated", "")
+		tenant := f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: "acme", AllowPartialName: true}))
+		for key, expectedStatus := range map[string]int{"acme/a": http.StatusServiceUnavailable, "ace/a": http.StatusOK} {
+			status := f.putWithPause(key, func() {
+				time.Sleep(2 * time.Second)
+				tx := tenant.Begin()
+				tx.DeletePrefix("acme", quire.AllowPartialName())
+				if _, err := tx.Commit(f.Context()); err != nil {
+					f.Error(err)
+				}
+			})
+			if status != expectedStatus {
+				f.Errorf("the status of the put of %q is %d, expected %d", key, status, expectedStatus)
+			}
+		}
+	})
+}
+
 func TestStalledPutOutlastsTheConflictWindow(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		status := f.putWithPause("acme/b", func() {

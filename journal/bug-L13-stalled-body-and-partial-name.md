@@ -1,0 +1,13 @@
+# A put with a stalled body undid a token's delete of a partial name
+
+**Found by** a model-made test of recent fixes. The body of an HTTP put of `acme/note` stalled for 2 s, and a token with the prefix `acme` deleted that prefix. The put still committed.
+
+**Cause.** A stalled write first tries its known version, and relies on a conflict with the folder's [tombstone](bug-L13-slow-body-after-a-stall.md). Such a token writes none.
+
+**Fix.** A node now reads the prefix tombstones in the change journal before that attempt. That costs a stalled write one read, of at most 2 s.
+
+**Test.** `TestPutWithADelayedBodyUndoesNoPartialNameDeleteOfAToken` failed before. The reproduction script `stalled-body-misses-partial-name-delete` passes.
+
+**Still open.** If that read fails, the write proceeds as before: otherwise one unavailable shard would refuse every slow upload.
+By its code, the S3 gateway has the same gap. Its check of the journal waits 2 s for changes, which every stalled put would spend under its key's lock.
+A commit in flight is not covered either: `TestKnownIssueLateCommitUndoesAPartialNameDelete`.
