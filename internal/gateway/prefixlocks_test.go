@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -222,4 +223,37 @@ func TestMoveCommitsBesideRecursiveDeletesOfAbsentKeys(t *testing.T) {
 			})
 		})
 	}
+}
+
+// commitBesideDisjointLocks commits addWrites while the subfolders "acme/team-N/" have staggered locks of 6 s.
+func commitBesideDisjointLocks(t *testing.T, addWrites func(tx *quire.Tx)) {
+	runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		const folderCount = 8
+		for index := range folderCount {
+			f.commitWrites(newPut(fmt.Sprintf("acme/team-%d/manifest", index), ""))
+		}
+		workers := lifetime.NewGroup()
+		defer workers.Stop()
+		workers.Start(func(ctx context.Context) {
+			for index := 0; lifetime.Sleep(ctx, time.Second); index++ {
+				_, _ = api.TakeTurn.Call(ctx, f.peers[0], &quirev1.TakeTurnRequest{Prefixes: []string{fmt.Sprintf("acme/team-%d/", index%folderCount)}, HoldMs: 6000})
+			}
+		})
+		time.Sleep(5 * time.Second)
+		ctx, cancel := context.WithTimeout(f.Context(), 2*turn.MaxLockHold)
+		defer cancel()
+		if _, err := f.client.Transact(ctx, func(tx *quire.Tx) error { addWrites(tx); return nil }); err != nil {
+			f.Errorf("the write beside disjoint locks failed: %v", err)
+		}
+	})
+}
+
+func TestKnownIssueDisjointLocksStarveAPartialNameDelete(t *testing.T) {
+	knownissue.ExpectFailure(t, "the write beside disjoint locks failed")
+	commitBesideDisjointLocks(t, func(tx *quire.Tx) { tx.DeletePrefix("acme/tmp-", quire.AllowPartialName()) })
+}
+
+func TestKnownIssueDisjointLocksStarveAMoveOfTheirParent(t *testing.T) {
+	knownissue.ExpectFailure(t, "the write beside disjoint locks failed")
+	commitBesideDisjointLocks(t, func(tx *quire.Tx) { tx.MovePrefix("acme/", "archive/") })
 }
