@@ -9,6 +9,8 @@ The nodes with an upload's chunks died and were removed with `--force`. Its comm
 The removal now records the log time in each group that lost a write quorum. A gateway refuses an earlier part or handle with a chunk in that group, or in a retired one,
 with `upload_expired` (`TestUploadThatAForcedRemovalLostDoesNotCommit`). Expiring all leases was rejected, since it would end the uploads of intact groups too.
 
+Holders that were replaced on empty disks had the same effect, so the check also covers a group with a retired write quorum (`TestUploadThatReplacedDisksLostDoesNotCommit`).
+
 The cost is one field in the map, and an upload whose chunks survived in such a group is refused too. The check uses the gateway's map, so a commit before that
 map arrives counts as one before the removal.
 

@@ -54,15 +54,13 @@ func (g *Gateway) openToken(ctx context.Context, parameter string, sealed []byte
 	return token, g.checkChunksSurvive(parameter, token)
 }
 
-// checkChunksSurvive returns errcode.UploadExpired if a forced removal may have lost a chunk of token.
+// checkChunksSurvive returns errcode.UploadExpired if a forced removal or a replacement may have lost a chunk of token.
 func (g *Gateway) checkChunksSurvive(parameter string, token *gatewaypb.UploadToken) error {
 	clusterMap := g.config.View.GetState().Map
 	chunks, _ := decodeTokenChunks(token)
 	for _, chunk := range chunks {
-		group := clusterMap.FindBlobGroup(chunk.GroupID)
-		// A group leaves the map only when its members have no chunks.
-		if isRetired := group == nil && chunk.GroupID < clusterMap.NextBlobGroupId; isRetired || token.LeaseEpoch < group.GetMinIntactLeaseEpoch() {
-			return errcode.New(errcode.UploadExpired, "%s predates a forced removal that gave up data of blob group %d; upload the body again", parameter, chunk.GroupID)
+		if clusterMap.MayHaveLostChunks(chunk.GroupID, token.LeaseEpoch) {
+			return errcode.New(errcode.UploadExpired, "%s has a chunk in blob group %d that may have been only on removed or replaced nodes; upload the body again", parameter, chunk.GroupID)
 		}
 	}
 	return nil

@@ -34,3 +34,19 @@ func GetSweepFloor(marks *topologypb.Watermarks) uint64 {
 func IsLeaseExpired(marks *topologypb.Watermarks, epoch uint64) bool {
 	return epoch < marks.LeaseFloor || epoch < marks.UnheldLeaseFloor && !EpochSet(marks.HeldEpochs).ContainsEpoch(epoch)
 }
+
+// MayHaveLostChunks reports whether a chunk of leaseEpoch in the group groupID may have been only on retired nodes.
+func (m *Map) MayHaveLostChunks(groupID, leaseEpoch uint64) bool {
+	group := m.FindBlobGroup(groupID)
+	if group == nil {
+		// A group leaves the map only when its members have no chunks.
+		return groupID < m.NextBlobGroupId
+	}
+	var retiredCount uint32
+	for _, id := range group.Members {
+		if m.FindNode(id) == nil {
+			retiredCount++
+		}
+	}
+	return leaseEpoch < group.MinIntactLeaseEpoch || retiredCount >= group.WriteQuorum
+}

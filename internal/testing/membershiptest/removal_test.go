@@ -84,7 +84,11 @@ func TestRemovalKeepsTheChangeJournal(t *testing.T) {
 	}
 }
 
-func TestUploadThatAForcedRemovalLostDoesNotCommit(t *testing.T) {
+func TestUploadThatAForcedRemovalLostDoesNotCommit(t *testing.T) { runWithLostUploads(t, false) }
+
+func TestUploadThatReplacedDisksLostDoesNotCommit(t *testing.T) { runWithLostUploads(t, true) }
+
+func runWithLostUploads(t *testing.T, isReplaced bool) {
 	options := newSeparatedOptions(7)
 	runCluster(t, options, func(t *testing.T, f *fixture) {
 		client, body := f.Connect(0), bytes.Repeat([]byte("body"), 10_000)
@@ -116,11 +120,18 @@ func TestUploadThatAForcedRemovalLostDoesNotCommit(t *testing.T) {
 		uploads := createUploads()
 		f.CutPower(5, 6)
 		f.restartNodes(3, 4)
-		for _, id := range ids {
-			f.getNodeStatus(f.AddNode())
-			f.retryUntilSuccess(func() error { return client.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true}) })
+		if isReplaced {
+			f.WipeDisk(5)
+			f.WipeDisk(6)
+			f.restartNodes(5, 6)
+			time.Sleep(recoveryTimeout)
+		} else {
+			for _, id := range ids {
+				f.getNodeStatus(f.AddNode())
+				f.retryUntilSuccess(func() error { return client.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true}) })
+			}
+			f.WaitUntilHealthy(recoveryTimeout)
 		}
-		f.WaitUntilHealthy(recoveryTimeout)
 		for _, upload := range uploads {
 			if err := commitUpload(upload); err != nil && !errors.Is(err, quire.ErrUploadExpired) {
 				t.Fatalf("the commit returned %v, expected success or upload_expired", err)
