@@ -50,9 +50,9 @@ func (n *Node) reconcileDormancy() bool {
 			continue
 		}
 		p := n.getPeer(id)
-		isDue := id != n.config.NodeID && p.reachableTicks == 0 && min(p.silentTicks, n.leadership.elapsedTicks) >= dormancyTicks
+		isDue := id != n.config.NodeID && p.reachableTicks == 0 && min(p.unresponsiveTicks, n.leadership.elapsedTicks) >= dormancyTicks
 		if slices.Contains(n.configuration.DormantVoters, id) {
-			isDue = p.silentTicks < electionTicks || !n.isDormant(id)
+			isDue = p.unresponsiveTicks < electionTicks || !n.isDormant(id)
 		}
 		if isDue {
 			n.proposeMembershipChange(raftpb.ConfChangeUpdateNode, id)

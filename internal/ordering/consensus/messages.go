@@ -32,6 +32,8 @@ type peer struct {
 	clockIncarnation uint64
 	// silentTicks is the age of the peer's latest message.
 	silentTicks int
+	// unresponsiveTicks is the age of its latest response. A peer that receives nothing still sends requests.
+	unresponsiveTicks int
 	// reachableTicks counts down from the latest report of another voter that it reaches the peer.
 	reachableTicks int
 	// lastSent identifies the latest append or acknowledgement sent during this tick.
@@ -56,7 +58,7 @@ type messageKey struct {
 func (n *Node) getPeer(id uint64) *peer {
 	p := n.peers[id]
 	if p == nil {
-		p = &peer{silentTicks: electionTicks}
+		p = &peer{silentTicks: electionTicks, unresponsiveTicks: electionTicks}
 		n.peers[id] = p
 	}
 	return p
@@ -234,6 +236,9 @@ func (n *Node) handleMessage(encoded *consensuspb.RaftMessage) {
 			n.resetProgress(encoded.From)
 		}
 		p.incarnation, p.silentTicks = encoded.Incarnation, 0
+		if raft.IsResponseMsg(message.GetType()) {
+			p.unresponsiveTicks = 0
+		}
 		if n.recovery.isAdmitted && n.filterMessage(message) {
 			n.writes.mayDefer = encoded.IsDeferred
 			n.stepRaft(message)

@@ -306,6 +306,7 @@ func (n *Node) advanceTick() {
 	for _, p := range n.peers {
 		p.lastSent = messageKey{}
 		p.silentTicks++
+		p.unresponsiveTicks++
 		p.reachableTicks = max(0, p.reachableTicks-1)
 	}
 	if n.writes.isWriting {

@@ -22,12 +22,8 @@ func runWithUndialableNode(t *testing.T, isClosedBeforeJoin bool) {
 	var closedAddress atomic.Value
 	options := testcluster.Options{NodeCount: addedIndex, Init: quire.InitOptions{MaxIndexPartitionObjects: 1000, RepairDelay: 5 * time.Second}}
 	options.ConfigureNode = func(index int, config *node.Config) {
-		dial := config.Dial
-		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			if index != addedIndex && address == closedAddress.Load() {
-				return nil, syscall.ECONNREFUSED
-			}
-			return dial(ctx, address)
+		if index != addedIndex {
+			refuseDials(config, &closedAddress)
 		}
 	}
 	runCluster(t, options, func(t *testing.T, f *fixture) {
@@ -146,4 +142,29 @@ func TestHandoverSkipsAVoterWithAStalledDisk(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.requireCommit(client)
 	})
+}
+
+// The undialable voter still sends pre-vote requests.
+func TestVoterRestartsBesideAnUndialableVoter(t *testing.T) {
+	var closedAddress atomic.Value
+	configureNode := func(_ int, config *node.Config) { refuseDials(config, &closedAddress) }
+	runCluster(t, testcluster.Options{NodeCount: 3, ConfigureNode: configureNode}, func(_ *testing.T, f *fixture) {
+		indexes := f.listLeaderFirst()
+		closedAddress.Store(f.GetAddress(indexes[2]))
+		f.Network.ResetConnections(f.GetAddress(indexes[2]))
+		time.Sleep(dormancyDelay)
+		f.Restart(indexes[1])
+		f.requireCommit(f.Connect(indexes[0]))
+	})
+}
+
+// refuseDials makes the node's new connections to closedAddress fail.
+func refuseDials(config *node.Config, closedAddress *atomic.Value) {
+	dial := config.Dial
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if address == closedAddress.Load() {
+			return nil, syscall.ECONNREFUSED
+		}
+		return dial(ctx, address)
+	}
 }
