@@ -14,6 +14,9 @@ reaches that index, and the status says why. This refuses only a proven loss, so
 
 `TestDamagedLogAndOldImageElectNoLeader` and the reproduction script `damaged-log-and-old-image-lose-commit` pass, also with a damaged image.
 
+A model-made test of that fix hid the loss behind a former leader's longer, uncommitted tail. The rule now compares the term too
+(`TestUncommittedTailDoesNotReplaceDamagedCommits`; the reproduction script `stale-tail-hides-lost-commits` passes).
+
 ## Open: commits that no intact record shows as committed
 
 If only the last commits are missing, or the damage hides all later records, the files equal those of a leader that lost power with an uncommitted tail.

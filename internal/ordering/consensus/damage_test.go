@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"encoding/json"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -84,5 +85,31 @@ func TestCompactionKeepsADamagedLog(t *testing.T) {
 		if time.Sleep(3 * time.Second); c.getMember(1).GetRetainedDamage() == nil {
 			t.Error("the node has discarded its damaged log without a leader")
 		}
+	})
+}
+
+// The uncommitted entries of the former leader have higher indexes than the commits of the next term.
+func TestUncommittedTailDoesNotReplaceDamagedCommits(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		fillLog(c)
+		c.waitForCatchUp(1, 2, 3)
+		time.Sleep(time.Second)
+		formerID := c.waitForLeader()
+		former, ids := c.getMember(formerID), c.listRunningExcept(formerID)
+		image := c.copyDisk(ids[0])
+		c.setIsolated(true, formerID)
+		var proposals sync.WaitGroup
+		for range 30 {
+			proposals.Go(func() { _ = c.proposeValue(former, 0) })
+		}
+		proposals.Wait()
+		c.commitValues(5, 0, formerID)
+		c.waitForCatchUp(ids...)
+		c.cutPower(1, 2, 3)
+		c.setIsolated(false, formerID)
+		c.disks[ids[0]] = image
+		damageKinds["segment bit"](t, c.disks[ids[1]])
+		c.restartNodes(1, 2, 3)
+		c.requireNoLeader(10*time.Second, 1, 2, 3)
 	})
 }

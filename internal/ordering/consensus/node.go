@@ -157,8 +157,8 @@ type Node struct {
 	forcedIndex uint64
 	// reachableVoters is QueryResponse.ReachableVoters.
 	reachableVoters []uint64
-	// storedCommitIndex is QueryResponse.StoredCommitIndex.
-	storedCommitIndex uint64
+	// storedCommit is QueryResponse.StoredCommit.
+	storedCommit *consensuspb.Position
 }
 
 // Open starts a Node on the log in config.Directory. It does not wait for a leader.
@@ -180,7 +180,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, metrics: newMetrics(config.Metrics), files: store.Files, holes: store.Holes, log: store.Log, group: lifetime.NewGroup(),
-		machineLock: make(chan struct{}, 1), storedCommitIndex: max(checkpointIndex, store.CommitIndex),
+		machineLock: make(chan struct{}, 1), storedCommit: store.Commit,
 		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
 		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(),

@@ -253,7 +253,7 @@ func (n *Node) describeState() *consensuspb.QueryResponse {
 	return &consensuspb.QueryResponse{
 		Incarnation: n.incarnation.Load(), Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
 		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(), UptimeMs: n.getUptimeMs(),
-		RepairBound: n.files.GetRepairBound(), ReachableVoters: n.reachableVoters, StoredCommitIndex: n.storedCommitIndex,
+		RepairBound: n.files.GetRepairBound(), ReachableVoters: n.reachableVoters, StoredCommit: n.storedCommit,
 	}
 }
 

@@ -91,7 +91,7 @@ func (answers answerSet) hasDamagedQuorum() bool {
 func (answers answerSet) findVoterWithLostCommit() uint64 {
 	_, floor := answers.getBounds()
 	for _, id := range answers.findCommittedConfiguration().GetVoters() {
-		if answers[id].GetIsDamaged() && answers[id].StoredCommitIndex > floor.Index {
+		if commit := answers[id].GetStoredCommit(); answers[id].GetIsDamaged() && (commit.GetIndex() > floor.Index || commit.GetTerm() > floor.Term) {
 			return id
 		}
 	}

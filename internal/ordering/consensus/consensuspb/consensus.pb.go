@@ -610,10 +610,10 @@ type QueryResponse struct {
 	RepairBound *Position `protobuf:"bytes,11,opt,name=repair_bound,json=repairBound,proto3" json:"repair_bound,omitempty"`
 	// The other voters that answered the node's latest periodic query, and were not recovering.
 	ReachableVoters []uint64 `protobuf:"varint,12,rep,packed,name=reachable_voters,json=reachableVoters,proto3" json:"reachable_voters,omitempty"`
-	// With is_damaged: the highest index that the node's intact records or its checkpoint showed as committed at its start.
-	StoredCommitIndex uint64 `protobuf:"varint,13,opt,name=stored_commit_index,json=storedCommitIndex,proto3" json:"stored_commit_index,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With is_damaged: the highest index and term that the node's intact records or its checkpoint showed as committed at its start.
+	StoredCommit  *Position `protobuf:"bytes,13,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResponse) Reset() {
@@ -723,11 +723,11 @@ func (x *QueryResponse) GetReachableVoters() []uint64 {
 	return nil
 }
 
-func (x *QueryResponse) GetStoredCommitIndex() uint64 {
+func (x *QueryResponse) GetStoredCommit() *Position {
 	if x != nil {
-		return x.StoredCommitIndex
+		return x.StoredCommit
 	}
-	return 0
+	return nil
 }
 
 // SnapshotPiece is one request of a snapshot transfer. The first has a base and no data.
@@ -1022,7 +1022,7 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\tuptime_ms\x18\r \x01(\x04R\buptimeMs\"\a\n" +
 	"\x05Empty\"P\n" +
 	"\fQueryRequest\x12:\n" +
-	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadershipJ\x04\b\x02\x10\x03\"\x8b\x04\n" +
+	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadershipJ\x04\b\x02\x10\x03\"\xa4\x04\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1037,8 +1037,8 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\tuptime_ms\x18\n" +
 	" \x01(\x04R\buptimeMs\x12E\n" +
 	"\frepair_bound\x18\v \x01(\v2\".quire.internal.consensus.PositionR\vrepairBound\x12)\n" +
-	"\x10reachable_voters\x18\f \x03(\x04R\x0freachableVoters\x12.\n" +
-	"\x13stored_commit_index\x18\r \x01(\x04R\x11storedCommitIndexJ\x04\b\b\x10\t\"\xd1\x01\n" +
+	"\x10reachable_voters\x18\f \x03(\x04R\x0freachableVoters\x12G\n" +
+	"\rstored_commit\x18\r \x01(\v2\".quire.internal.consensus.PositionR\fstoredCommitJ\x04\b\b\x10\t\"\xd1\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +
@@ -1095,13 +1095,14 @@ var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int
 	4, // 3: quire.internal.consensus.RaftMessage.entries:type_name -> quire.internal.consensus.Entry
 	0, // 4: quire.internal.consensus.QueryResponse.configurations:type_name -> quire.internal.consensus.Configuration
 	3, // 5: quire.internal.consensus.QueryResponse.repair_bound:type_name -> quire.internal.consensus.Position
-	1, // 6: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
-	4, // 7: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 6: quire.internal.consensus.QueryResponse.stored_commit:type_name -> quire.internal.consensus.Position
+	1, // 7: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
+	4, // 8: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_consensus_consensuspb_consensus_proto_init() }

@@ -51,8 +51,8 @@ type Store struct {
 	Holes []Hole
 	// RepairPeers is not empty from the detection of damage until Files.MarkRepaired.
 	RepairPeers []uint64
-	// CommitIndex is the highest one in any intact record, also after Damage.
-	CommitIndex uint64
+	// Commit is what the checkpoint and the intact records, also those after Damage, show as committed.
+	Commit *consensuspb.Position
 }
 
 // replayer rebuilds a Log from its records.
@@ -64,6 +64,8 @@ type replayer struct {
 	damage error
 	// lastPosition is that of the last entry in any intact record, or nil if damage may hide a later one.
 	lastPosition *consensuspb.Position
+	// termStarts has the first entry of each run of intact records with one term.
+	termStarts []*consensuspb.Position
 	// newestVoters are the voters of the last configuration in any intact record.
 	newestVoters []uint64
 	// isMetadataCurrent is false if the metadata file is missing or has an older format version.
@@ -106,7 +108,7 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(err, files.Close())
 	}
 	files.observeConfiguration(r.log.GetConfiguration(r.log.lastIndex))
-	return &Store{Log: r.log, Files: files, Damage: r.damage, Holes: r.holes, RepairPeers: files.metadata.RepairPeers, CommitIndex: r.commitIndex}, nil
+	return &Store{Log: r.log, Files: files, Damage: r.damage, Holes: r.holes, RepairPeers: files.metadata.RepairPeers, Commit: r.findCommitPosition(options.CheckpointIndex)}, nil
 }
 
 func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool, err error) {
@@ -182,6 +184,9 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 	}
 	if decoded.hasEntry() {
 		r.lastPosition = &consensuspb.Position{Term: decoded.term, Index: decoded.index}
+		if count := len(r.termStarts); count == 0 || r.termStarts[count-1].Term != decoded.term {
+			r.termStarts = append(r.termStarts, r.lastPosition)
+		}
 	}
 	if r.commitIndex = max(r.commitIndex, decoded.state.Commit); r.firstIndex != 0 && decoded.kind != kindState {
 		if err := r.closeHole(decoded); err != nil {

@@ -21,6 +21,17 @@ func (r *replayer) computeRepairBound() *consensuspb.Position {
 	return r.lastPosition
 }
 
+// findCommitPosition returns Store.Commit. An entry that was replaced counts too, since only a later term can have committed its index.
+func (r *replayer) findCommitPosition(checkpointIndex uint64) *consensuspb.Position {
+	commit := &consensuspb.Position{Term: r.log.base.Term, Index: max(r.commitIndex, checkpointIndex)}
+	for _, start := range r.termStarts {
+		if start.Index <= commit.Index {
+			commit.Term = max(commit.Term, start.Term)
+		}
+	}
+	return commit
+}
+
 // GetRepairBound returns LogMetadata.RepairBound, which may be nil.
 func (f *Files) GetRepairBound() *consensuspb.Position { return f.repairBound.Load() }
 
