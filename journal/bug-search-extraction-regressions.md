@@ -15,3 +15,13 @@
 **Tests.** New cases of `TestMailWithLongLeadingFieldsIsDecoded`, `TestNumbersAreFormattedAsDisplayed`, `TestDisplayedPhrasesAreExtracted` and `TestPDFWithoutDataLossIsComplete` failed without the fixes.
 See also `TestLongHeaderWithoutMailFieldsIsPlainText`, `TestMailWithUnknownLeadingFieldsUsesTheQueueOfItsTenant` and `TestLargeBodyIsAdmittedBeforeLaterSmallerOnes`.
 The five reproduction scripts pass. In `large-document-starves-behind-import`, the document was searchable after 2.9 s, and the import after 79 s.
+
+## Further cases
+
+A later model-made test of the index found three more. Their reproduction scripts pass, and each test failed before.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| -742 with the format `0.0,,"M";-0` was indexed as `-0.0` | The sign selects among sections without a condition | `TestNumbersAreFormattedAsDisplayed` |
+| The text "Power BI/Tableau" counted as an inline image, and hid a zeroed sector | An inline image needs one of its keys and an `ID` operator | `TestPDFWithDataLossIsNotComplete` |
+| An mbox file whose long first header had a malformed line was not decoded | After an mbox separator, two fields suffice, as in a short header | `TestMailboxWithLongMalformedFirstHeaderIsDecoded` |

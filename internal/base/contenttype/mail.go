@@ -74,10 +74,12 @@ const MaxMailHeadBytes = 64 << 10
 // HasLongMailHeader recognizes the mail that DetectType misses, since its first HeadBytes have only other fields. Logs
 // and YAML also consist of fields, so it requires an empty line after a field specific to mail and one further
 // indicator: a different such field, a recipient, a subject or an mbox separator.
+// After an mbox separator, a malformed line may follow the fields, as in hasMailHeader.
 func HasLongMailHeader(body []byte) bool {
 	head := decodeHead(body[:min(len(body), MaxMailHeadBytes)])
-	hasIndicator := HasMailboxSeparator(head)
-	if hasIndicator {
+	isMailbox := HasMailboxSeparator(head)
+	hasIndicator, fieldCount := isMailbox, 0
+	if isMailbox {
 		_, head = CutLine(head)
 	}
 	var name, mailFieldName []byte
@@ -93,6 +95,9 @@ func HasLongMailHeader(body []byte) bool {
 			hasIndicator, mailFieldName = hasIndicator || mailFieldName != nil && !bytes.EqualFold(name, mailFieldName), name
 		}
 		hasIndicator = hasIndicator || string(name) == "To" || string(name) == "Subject"
+		if fieldCount++; isMailbox && mailFieldName != nil && fieldCount > 1 {
+			return true
+		}
 	}
 	return false
 }

@@ -23,6 +23,13 @@ func TestDeclaredMailIsDecodedWithAnyLeadingField(t *testing.T) {
 	expectTerms(t, []byte("no header here\nat all"), variant, "no header here at all")
 }
 
+func TestMailboxWithLongMalformedFirstHeaderIsDecoded(t *testing.T) {
+	for _, malformedLine := range []string{"continuation without indentation", "X-Note : obsolete syntax"} {
+		firstMessage := "From a Mon\nX-Custom: " + strings.Repeat("a", 600) + "\nFrom: a\n" + malformedLine + "\n\nhello\n\n"
+		expectPhrase(t, firstMessage+"From a@example.com Mon Jan 01 00:00:00 2024\nFrom: a\n"+encodePart("text/plain", []byte("invoice")), Variant{}, "invoice")
+	}
+}
+
 func TestLongKeyValueTextIsPlainText(t *testing.T) {
 	for _, lines := range []string{"x-defaults:\n  image: a\n", "references:\n  - a\n", "INFO: started\n", "Manifest-Version: 1.0\nX-Jdk: 8\n", "Date: 2024-03-15 user=ann\n"} {
 		if !IsPlainText([]byte(strings.Repeat(lines, 100)), PlainVariant) {

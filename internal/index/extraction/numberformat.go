@@ -14,6 +14,7 @@ const (
 	// These are day numbers in the 1900 date system.
 	unixEpochDay, epoch1904Day, lastDay = 25569, 1462, 2958465
 	maxFormatDigitCount                 = 30
+	maxFormatConditionCount             = 2
 )
 
 var secondsByElapsedUnit = map[string]int64{"h": 3600, "hh": 3600, "m": 60, "mm": 60, "s": 1, "ss": 1}
@@ -108,13 +109,24 @@ func getBuiltInFormatCode(id int) string {
 }
 
 func parseNumberFormat(code string) numberFormat {
-	const maxConditionCount = 2
-	return parseFormatSections(strings.ToLower(code), maxConditionCount)
+	return parseFormatSections(strings.ToLower(code), maxFormatConditionCount)
+}
+
+// hasNumberSection reports whether code starts with a section other than the one for text.
+func hasNumberSection(code string) bool {
+	section, _, _, _ := removeFormatLiterals(code)
+	return code != "" && !strings.Contains(section, "@")
 }
 
 func parseFormatSections(code string, maxConditionCount int) numberFormat {
 	section, elapsedUnit, condition, rest := removeFormatLiterals(code)
 	format := parseFormatSymbols(section, elapsedUnit)
+	if condition == nil && hasNumberSection(rest) {
+		// The sections are for positive numbers, negative numbers and zero. Without the third, zero uses the first.
+		_, _, _, afterNext := removeFormatLiterals(rest)
+		isFirst := maxConditionCount == maxFormatConditionCount
+		condition = &formatCondition{acceptsGreater: isFirst, acceptsLess: !isFirst, acceptsEqual: isFirst && !hasNumberSection(afterNext)}
+	}
 	if condition != nil && maxConditionCount > 0 {
 		format.condition, condition.alternative = condition, parseFormatSections(rest, maxConditionCount-1)
 	}

@@ -46,6 +46,7 @@ func TestPDFWithDataLossIsNotComplete(t *testing.T) {
 		"lost object":       strings.Replace(intact, "7 0 obj\n"+stream+"\nendobj", "", 1),
 		"zeroed dictionary": strings.Replace(intact, "/Contents 7 0 R", strings.Repeat("\x00", 512), 1),
 		"zeroed operators":  buildTwoPagePDF(encodePDFStream("", "BT /F1 12 Tf "+strings.Repeat("\x00", 512))),
+		"BI in a string":    buildTwoPagePDF(encodePDFStream("", "BT /F1 12 Tf (Power BI/Tableau ID 7, BI/W) Tj "+strings.Repeat("\x00", 512))),
 		"truncated stream":  buildTwoPagePDF(encodePDFStream("/Filter/FlateDecode", compressed[:20])),
 		"no ToUnicode map":  buildTwoPagePDF(encodePDFStream("", "BT /F2 12 Tf 72 700 Td <004400450046> Tj ET")),
 	} {

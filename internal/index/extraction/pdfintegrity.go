@@ -20,8 +20,9 @@ var (
 	imageSubtype = regexp.MustCompile(`/Subtype\s*/Image\b`)
 	flateFilter  = regexp.MustCompile(`/Filter[\s\[]*(/ASCII85Decode\s*)?/FlateDecode`)
 	streamLength = regexp.MustCompile(`/Length\s+(\d+)\s*[/>]`)
-	// inlineImage matches the operators around the data of an image within a page.
-	inlineImage = regexp.MustCompile(`(?s)\bBI\s*/.*?(\sEI(\s|$)|$)`)
+	// inlineImage matches the operators around the data of an image within a page. Text may contain "BI/", so a key must follow.
+	inlineImage = regexp.MustCompile(`(?s)\bBI\s*/(BPC|CS|DP?|F|H|IM?|L|W|BitsPerComponent|ColorSpace|Decode(Parms)?|Filter|Height|ImageMask|Intent|Interpolate|Length|Subtype|Type|Width)\b` +
+		`.*?\bID\s.*?(\sEI(\s|$)|$)`)
 	// zeroedRange is half of a disk sector, since a sector may span the boundary of a stream.
 	zeroedRange = make([]byte, 256)
 )
