@@ -31,3 +31,9 @@ Removing a canceled document at once raises the floor above the checkpoints that
 **Cost.** A check passes over the partition's keys; this was not timed. A version that had the canceled body is not searchable in its scopes.
 
 **Tests.** `TestDeletingTheLastKeyCancelsRunningAndQueuedExtractions` failed before, with 32 extractions for 1. See also `TestCanceledDocumentIsIndexedWhenAKeyBindsItAgain` and `TestScopeAdvancesWhileOverwritesOutpaceExtraction`.
+
+## Cancellation blocked a rebuild
+
+A model-made test of the index then saw that `index rebuild` did not finish while documents were overwritten. The new index takes over at a complete checkpoint,
+and every checkpoint lacked a canceled document. It now cancels nothing until it serves. The cost is that a rebuild extracts the bodies that lose their keys meanwhile.
+`TestRebuildFinishesWhileDocumentsAreOverwritten` failed before. In the reproduction script `canceled-extractions-block-rebuild`, the rebuild ends within 20 s.

@@ -28,7 +28,8 @@ type runningBatch struct {
 func (l *lineage) cancelUnboundJobsIfDue() {
 	l.mutex.Lock()
 	d, newest := &l.deferred, l.tracker.GetNewestCheckpoint()
-	isDue := len(d.queues) > 0 && d.cancelCheckChangeCount != l.changeCount && time.Since(d.cancelCheckTime) >= cancelCheckInterval
+	// A replacement waits for a complete checkpoint, which canceled documents prevent.
+	isDue := l.isServing && len(d.queues) > 0 && d.cancelCheckChangeCount != l.changeCount && time.Since(d.cancelCheckTime) >= cancelCheckInterval
 	if isDue {
 		d.cancelCheckTime, d.cancelCheckChangeCount = time.Now(), l.changeCount
 	}

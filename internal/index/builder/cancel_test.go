@@ -84,3 +84,19 @@ func TestScopeAdvancesWhileOverwritesOutpaceExtraction(t *testing.T) {
 		f.requireNoError(err)
 	})
 }
+
+func TestRebuildFinishesWhileDocumentsAreOverwritten(t *testing.T) {
+	runClusterTest(t, slowSpillOptions, func(f *fixture) {
+		f.putSlowDocuments(1)
+		f.waitUntilFollowing(0)
+		f.requireNoError(f.client.RebuildIndexes(f.t.Context()))
+		const revisionCount = 10
+		for revision := range revisionCount {
+			time.Sleep(longTextDuration * 4 / 5)
+			f.commit(func(tx *quire.Tx) { tx.Put("acme/0", buildSlowDocument(1+revision)) })
+		}
+		if status := f.getStatus()[0]; status.State != "following" {
+			f.t.Errorf("status %+v after %d overwrites, expected the state following", status, revisionCount)
+		}
+	})
+}
