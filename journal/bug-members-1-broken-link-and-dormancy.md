@@ -17,6 +17,9 @@ If one is dormant from an earlier partition, a stopping leader waits for up to 1
 
 `TestVoterThatOnlyTheLeaderCannotReachKeepsItsVote`, `TestLeaderRestartsWithABrokenLinkToAFollower` and the reproduction script `restart-with-broken-link-ends-quorum` pass.
 
+A model-made test of that fix restarted the voters at both ends of the link. Neither was dormant, so each waited for the other's answer. After 3 s a recovery now
+queries the missing voters through those that answer (`TestVotersAtBothEndsOfABrokenLinkRestart`; the reproduction script `rolling-restart-with-broken-link` passes).
+
 ## Cost and limit
 
-One field in the answer. By reading, a follower that also restarts while its link is broken cannot recover, and still becomes dormant, at [the known cost](bug-H1-dead-voter-and-restart.md).
+One field in the query and one in the answer. A round of a long recovery takes up to 0.5 s more. By reading, a follower that restarts while its link is broken cannot catch up, and still becomes dormant, at [the known cost](bug-H1-dead-voter-and-restart.md).

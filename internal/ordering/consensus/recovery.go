@@ -155,6 +155,9 @@ func (n *Node) runQueryRound(ctx context.Context) {
 		isPending := slices.ContainsFunc(answers.findCommittedConfiguration().DormantVoters, func(id uint64) bool { return answers[id] == nil })
 		return answers.findConfirmedLeader() != nil || len(answers.listRequiredVoters()) > 1 && len(n.listMissingVoters(answers)) == 0 && !isPending
 	})
+	if time.Duration(own.UptimeMs)*time.Millisecond >= forwardingDelay {
+		n.addForwardedAnswers(ctx, answers)
+	}
 	n.runLocked(func() {
 		r := &n.recovery
 		if n.incarnation.Load() != own.Incarnation {
@@ -222,6 +225,9 @@ func (n *Node) ListUnreadyVoters(ctx context.Context, voterIDs []uint64) []uint6
 }
 
 func (n *Node) handleQuery(ctx context.Context, request *consensuspb.QueryRequest) (*consensuspb.QueryResponse, error) {
+	if request.TargetId != 0 {
+		return n.forwardQuery(ctx, request)
+	}
 	var answer *consensuspb.QueryResponse
 	var round *readRound
 	isRunning := n.runLocked(func() {

@@ -205,6 +205,27 @@ func TestLeaderRestartsWithABrokenLinkToAFollower(t *testing.T) {
 	}
 }
 
+func TestVotersAtBothEndsOfABrokenLinkRestart(t *testing.T) {
+	t.Parallel()
+	for _, isPowerCut := range []bool{false, true} {
+		t.Run(fmt.Sprint("power_cut=", isPowerCut), func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+				indexes := f.listLeaderFirst()
+				f.Partition(indexes[:1], indexes[2:])
+				if time.Sleep(dormancyDelay); isPowerCut {
+					f.CutPower(indexes...)
+					f.Restart(indexes[1])
+				}
+				f.restartNodes(indexes[2], indexes[0])
+				f.requireCommit(f.Connect(indexes[1]))
+				f.Heal()
+				f.waitUntilSettled(3)
+				f.requireObjects()
+			})
+		})
+	}
+}
+
 func TestKnownIssueDormantVoterDoesNotReplaceAStalledOne(t *testing.T) {
 	knownissue.ExpectFailure(t, "a put fails during the stall")
 	runClusterWithDiskFaults(t, 0, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {

@@ -548,8 +548,10 @@ type QueryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A leader should confirm its leadership with a quorum before it answers.
 	ShouldConfirmLeadership bool `protobuf:"varint,1,opt,name=should_confirm_leadership,json=shouldConfirmLeadership,proto3" json:"should_confirm_leadership,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// If not 0, the receiver forwards the request to this node, and returns that node's answer.
+	TargetId      uint64 `protobuf:"varint,3,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryRequest) Reset() {
@@ -587,6 +589,13 @@ func (x *QueryRequest) GetShouldConfirmLeadership() bool {
 		return x.ShouldConfirmLeadership
 	}
 	return false
+}
+
+func (x *QueryRequest) GetTargetId() uint64 {
+	if x != nil {
+		return x.TargetId
+	}
+	return 0
 }
 
 // QueryResponse is the state of a node at an instant after the request arrived.
@@ -1020,9 +1029,10 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\vis_deferred\x18\f \x01(\bR\n" +
 	"isDeferred\x12\x1b\n" +
 	"\tuptime_ms\x18\r \x01(\x04R\buptimeMs\"\a\n" +
-	"\x05Empty\"P\n" +
+	"\x05Empty\"m\n" +
 	"\fQueryRequest\x12:\n" +
-	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadershipJ\x04\b\x02\x10\x03\"\xa4\x04\n" +
+	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\x12\x1b\n" +
+	"\ttarget_id\x18\x03 \x01(\x04R\btargetIdJ\x04\b\x02\x10\x03\"\xa4\x04\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

@@ -200,6 +200,7 @@ func (m *QueryRequest) CloneVT() *QueryRequest {
 	}
 	r := new(QueryRequest)
 	r.ShouldConfirmLeadership = m.ShouldConfirmLeadership
+	r.TargetId = m.TargetId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -858,6 +859,11 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TargetId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ShouldConfirmLeadership {
 		i--
 		if m.ShouldConfirmLeadership {
@@ -1427,6 +1433,9 @@ func (m *QueryRequest) SizeVT() (n int) {
 	_ = l
 	if m.ShouldConfirmLeadership {
 		n += 2
+	}
+	if m.TargetId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2900,6 +2909,25 @@ func (m *QueryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShouldConfirmLeadership = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetId", wireType)
+			}
+			m.TargetId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5099,6 +5127,25 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShouldConfirmLeadership = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetId", wireType)
+			}
+			m.TargetId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
