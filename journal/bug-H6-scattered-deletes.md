@@ -21,6 +21,14 @@ If a checkpoint began partway through the deletes and did fit, the store kept th
 next checkpoint did not begin, and only that one would have removed them. A full disk now keeps no spares, and a start removes the files
 that its checkpoint omits. `TestFullDiskKeepsNoSpareFiles` shows both. The cost is the creation of new files instead of their reuse.
 
+## Evictions: fixed
+
+A model-made test of membership repeated the steps with a page cache smaller than the store. Evictions wrote dirty pages until the
+disk and the ballast were used up, deletes failed, and the node did not start again. Pages and old versions are now written for eviction
+only while twice the ballast's maximum size is free. The checkpoint that evictions trigger got the space check of a periodic one, from reading and without a test.
+`TestEvictionWritesNothingUntilAFullDiskHasSpace` failed before, and the reproduction script `evictions-fill-disk` passes with 11 MiB free.
+The cost is memory: on such a disk, what the deletes dirty stays in memory without a limit. A checkpoint after a change of ranges or journal damage still has no space check.
+
 ## Dirty pages that do not fit: open
 
 Puts stay refused until the dirty pages fit, through more deletes in the same key ranges or more space.

@@ -75,7 +75,7 @@ func (r *Replica) advanceCheckpoints(ctx context.Context) error {
 	}
 	deferring, canDefer := r.store.(store.DeferringStore)
 	isDue := r.findWritingCheckpoint() == nil && r.isCheckpointDue() && r.hasSpaceForCheckpoint()
-	if isDue && !canDefer || r.store.GetCheckpointNeed() == store.CheckpointUrgent || r.hasNewJournalDamage() {
+	if isDue && !canDefer || r.store.GetCheckpointNeed() == store.CheckpointUrgent && r.hasSpaceForCheckpoint() || r.hasNewJournalDamage() {
 		return r.replaceCheckpoints(ctx)
 	}
 	if isDue {

@@ -73,3 +73,9 @@ func (g *Guard) HasRoomForCopy(byteCount int64) bool {
 	usage, err := g.GetDiskUsage(g.config.Directory)
 	return err != nil || usage.TotalBytes == 0 || int64(usage.AvailBytes)+g.measureBallast() >= byteCount+min(byteCount, int64(getExhaustedBytes(usage)))
 }
+
+// HasRoomForEviction reports whether the disk has more space than the logs need for deletes and for a start.
+// Otherwise data that exceeds a memory budget must stay in memory. A nil Guard is allowed.
+func (g *Guard) HasRoomForEviction() bool {
+	return g.HasRoomForCopy(2 * int64(getMaxBallastBytes(g.GetUsage())))
+}

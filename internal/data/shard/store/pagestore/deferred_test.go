@@ -264,3 +264,36 @@ func TestHistoryIsNotWrittenToADiskThatFilledSinceTheLastPoll(t *testing.T) {
 		}
 	})
 }
+
+func TestEvictionWritesNothingUntilAFullDiskHasSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := &reportedUsageFS{FS: vfs.NewMem()}
+		fs.availableBytes.Store(32 << 20)
+		guard := disk.NewGuard(disk.Config{FS: fs, Logger: slog.New(slog.DiscardHandler)})
+		guard.StartMonitoring()
+		defer guard.Stop()
+		options := Options{CacheBytes: 32 << 10, HistoryBytes: 64 << 10, SegmentBytes: 16 << 10}
+		subject := openStore(t, func(config store.Config) (store.Store, error) {
+			config.Disk = guard
+			return options.Open(config)
+		}, guard, "store").(*Store)
+		defer subject.Close()
+		workload := newFolderWorkload(t, 2000, subject.Apply)
+		requireNoError(t, subject.Apply(workload.drawMoves(2000)))
+		synctest.Wait()
+		if byteCount := measureDirectory(t, fs); byteCount > 0 {
+			t.Errorf("the store wrote %d bytes to a full disk, expected none", byteCount)
+		}
+		version := workload.version
+		expectedEntries := scanRange(t, subject, version, keyspace.FullRange)
+		fs.availableBytes.Store(4 << 30)
+		requireNoError(t, subject.Apply(workload.drawMoves(1)))
+		synctest.Wait()
+		if cachedBytes, historyBytes := subject.cachedBytes.Load(), subject.history.memoryBytes.Load(); cachedBytes > 2*options.CacheBytes || historyBytes > 2*options.HistoryBytes {
+			t.Errorf("memory has %d bytes of pages and %d of history with free disk space and the options %+v", cachedBytes, historyBytes, options)
+		}
+		if !storetest.AreEntriesEqual(scanRange(t, subject, version, keyspace.FullRange), expectedEntries) {
+			t.Errorf("the eviction changed the entries at version %d", version)
+		}
+	})
+}

@@ -72,14 +72,15 @@ func (s *Store) flushStep() (hasMore bool, err error) {
 		s.history.evictedNumber = next.number
 	}
 	if next := s.history.findUnwritten(s.history.sealedNumber.Load()); next != nil {
-		if hasMore = s.history.memoryBytes.Load() > s.options.HistoryBytes || s.isWriteDue(next); hasMore {
+		if hasMore = s.history.memoryBytes.Load() > s.options.HistoryBytes && s.config.Disk.HasRoomForEviction() || s.isWriteDue(next); hasMore {
 			if err := s.writeNextSegment(next); err != nil {
 				return false, err
 			}
 		}
 	}
 	if s.cachedBytes.Load() > s.options.CacheBytes {
-		return true, s.evictPages()
+		canWrite := s.config.Disk.HasRoomForEviction()
+		return canWrite, s.evictPages(canWrite)
 	}
 	return hasMore, nil
 }
@@ -113,8 +114,8 @@ func (s *Store) writeNextSegment(next *segment) error {
 }
 
 // evictPages advances the eviction scan by at most one group. It evicts the pages that have not
-// been used since its last pass, after writing them if they are dirty. The caller holds ioLock.
-func (s *Store) evictPages() error {
+// been used since its last pass, the dirty ones only if canWrite. The caller holds ioLock.
+func (s *Store) evictPages(canWrite bool) error {
 	batch := pageBatch{store: s, buffer: s.ioBuffer[:0], shouldEvict: true}
 	targetBytes := s.options.CacheBytes - min(s.options.CacheBytes/16, batchBytes)
 	for _, p := range s.directory.findPages(s.evictionKey) {
@@ -125,10 +126,10 @@ func (s *Store) evictPages() error {
 		switch {
 		case p.isReferenced:
 			p.isReferenced = false
-		case p.isDirty():
-			batch.addPage(p, p.revision, p.data, nil)
-		default:
+		case !p.isDirty():
 			s.evictPage(p)
+		case canWrite:
+			batch.addPage(p, p.revision, p.data, nil)
 		}
 		p.mutex.Unlock()
 		if s.evictionKey = p.keyRange.End; s.evictionKey == keyspace.MaxBound {
