@@ -108,10 +108,12 @@ func TestPutWithADelayedBodyUndoesNoNewerWrite(t *testing.T) {
 
 func TestPutWithADelayedBodyUndoesNoPartialNameDeleteOfAToken(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
-		f.putText("unrelated", "")
 		tenant := f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: "acme", AllowPartialName: true}))
-		for key, expectedStatus := range map[string]int{"acme/a": http.StatusServiceUnavailable, "ace/a": http.StatusOK} {
-			status := f.putWithPause(key, func() {
+		for _, test := range []struct {
+			key            string
+			expectedStatus int
+		}{{"ace/a", http.StatusOK}, {"acme/a", http.StatusServiceUnavailable}} {
+			status := f.putWithPause(test.key, func() {
 				time.Sleep(2 * time.Second)
 				tx := tenant.Begin()
 				tx.DeletePrefix("acme", quire.AllowPartialName())
@@ -119,8 +121,8 @@ func TestPutWithADelayedBodyUndoesNoPartialNameDeleteOfAToken(t *testing.T) {
 					f.Error(err)
 				}
 			})
-			if status != expectedStatus {
-				f.Errorf("the status of the put of %q is %d, expected %d", key, status, expectedStatus)
+			if status != test.expectedStatus {
+				f.Errorf("the status of the put of %q is %d, expected %d", test.key, status, test.expectedStatus)
 			}
 		}
 	})
