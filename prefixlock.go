@@ -12,8 +12,13 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// lockEscalationAttemptCount is the number of attempts after which any transaction requests a prefix lock.
-const lockEscalationAttemptCount = 8
+const (
+	// lockEscalationAttemptCount is the number of attempts after which a lock covers every listing and the conflicting key.
+	lockEscalationAttemptCount = 8
+	// A transaction without recursive writes takes a lock only after an attempt of at most maxReadLockAttemptDuration.
+	// Long locks on several folders leave no time at which a write that spans them can commit.
+	maxReadLockAttemptDuration = 500 * time.Millisecond
+)
 
 // lockPlan is the prefix lock that the next attempt of Transact requests with its turn.
 type lockPlan struct {
@@ -23,13 +28,16 @@ type lockPlan struct {
 
 // planPrefixLock updates t.lock after a conflict of tx. A turn alone blocks only the writers of one folder or key.
 func (t *transaction) planPrefixLock(tx *Tx) {
-	if t.attemptDuration > turn.MaxLockHold {
-		// The lock would delay the other writers, and expire before the commit.
+	sources, maxAttemptDuration, maxHold := tx.listRecursiveSources(), turn.MaxLockHold, turn.MaxLockHold
+	if len(sources) == 0 {
+		maxAttemptDuration, maxHold = maxReadLockAttemptDuration, turn.MaxHold
+	}
+	if t.attemptDuration > maxAttemptDuration {
 		t.lock = lockPlan{}
 		return
 	}
 	isEscalated := t.attemptCount >= lockEscalationAttemptCount
-	prefixes := append(tx.listRecursiveSources(), t.lock.prefixes...)
+	prefixes := slices.Concat(sources, t.lock.prefixes)
 	for _, scan := range tx.reads.scans {
 		if isEscalated || scan.isRecursive && t.attemptCount > immediateRetryCount {
 			prefixes = append(prefixes, scan.prefix)
@@ -42,7 +50,7 @@ func (t *transaction) planPrefixLock(tx *Tx) {
 		slices.Sort(prefixes)
 		// A longer hold has priority over the locks of other transactions.
 		hold := max(2*t.attemptDuration, t.lock.hold, turn.LockLease) + defaultTurnHold
-		t.lock = lockPlan{prefixes: slices.Compact(prefixes), hold: min(hold, turn.MaxLockHold)}
+		t.lock = lockPlan{prefixes: slices.Compact(prefixes), hold: min(hold, maxHold)}
 	}
 }
 

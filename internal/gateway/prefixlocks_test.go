@@ -181,6 +181,8 @@ func TestPutsCommitBetweenTheLocksOfSlowTransactions(t *testing.T) {
 								_, err := tx.List(ctx, "source/", quire.Recursive())
 								lifetime.Sleep(ctx, functionDuration)
 								tx.Put("source/manifest", nil)
+								// A slow transaction takes a lock only if it has a recursive write.
+								tx.DeletePrefix("source/tmp/")
 								return err
 							}); err == nil {
 								commitCount.Add(1)
@@ -223,6 +225,34 @@ func TestMoveCommitsBesideRecursiveDeletesOfAbsentKeys(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowReadersOfSubfoldersDelayNoWriteThatSpansThem(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		const folderCount, functionDuration = 8, 3 * time.Second
+		workers := lifetime.NewGroup()
+		defer workers.Stop()
+		for index := range folderCount {
+			folder := fmt.Sprintf("acme/team-%d/", index)
+			workers.StartPeriodic(500*time.Millisecond, func(ctx context.Context) { _, _ = f.client.Put(ctx, folder+"inbox/a", nil) })
+			workers.StartPeriodic(time.Millisecond, func(ctx context.Context) {
+				_, _ = f.client.Transact(ctx, func(tx *quire.Tx) error {
+					_, err := tx.List(ctx, folder, quire.Recursive())
+					lifetime.Sleep(ctx, functionDuration)
+					tx.Put(folder+"manifest", nil)
+					return err
+				})
+			})
+			time.Sleep(4 * functionDuration / folderCount)
+		}
+		for range 20 {
+			startTime := time.Now()
+			if _, err := f.client.DeletePrefix(f.Context(), "acme/tmp-", quire.AllowPartialName()); err != nil || time.Since(startTime) > time.Second {
+				f.Fatalf("DeletePrefix returned %v after %v of simulated time", err, time.Since(startTime))
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+	})
 }
 
 // commitBesideDisjointLocks commits addWrites while the subfolders "acme/team-N/" have staggered locks of 6 s.
