@@ -42,7 +42,7 @@ func (o *objectServer) chooseSnapshot(ctx context.Context, write *objectWrite, f
 	}
 	if !write.hasTriedKnownVersion && guard.GetKnownVersion() != 0 {
 		write.hasTriedKnownVersion = true
-		return guard.GetKnownVersion(), o.checkPrefixTombstones(ctx, write, freshSnapshot)
+		return guard.GetKnownVersion(), o.refuseOvertakenWrite(ctx, write, freshSnapshot)
 	}
 	return freshSnapshot, o.checkJournal(ctx, write, freshSnapshot)
 }
@@ -76,13 +76,16 @@ func (o *objectServer) checkJournal(ctx context.Context, write *objectWrite, sna
 	return nil
 }
 
-// checkPrefixTombstones finds the recursive deletes that cause no conflict: those of a token whose prefix ends inside
-// a name. If the change journal is unavailable, only certification guards write.
-func (o *objectServer) checkPrefixTombstones(ctx context.Context, write *objectWrite, snapshot uint64) error {
+// refuseOvertakenWrite spares a late write an attempt that must abort, during which the queue of its key would stall too.
+// It also finds the recursive deletes that cause no conflict: those of a token whose prefix ends inside a name.
+// If the change journal is unavailable, only certification guards write.
+func (o *objectServer) refuseOvertakenWrite(ctx context.Context, write *objectWrite, snapshot uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, periodicCheckTimeout)
 	defer cancel()
-	if version, _ := o.findNewerChange(ctx, write, keyspace.PrefixTombstonePrefix, snapshot); version != 0 {
-		return newOvertakenError(write.key, version)
+	for _, prefix := range []string{write.key, keyspace.PrefixTombstonePrefix} {
+		if version, _ := o.findNewerChange(ctx, write, prefix, snapshot); version != 0 {
+			return newOvertakenError(write.key, version)
+		}
 	}
 	return nil
 }

@@ -128,6 +128,31 @@ func TestPutWithADelayedBodyUndoesNoPartialNameDeleteOfAToken(t *testing.T) {
 	})
 }
 
+func TestOvertakenPutsLeaveTheQueueOfTheirKeyWithoutAnAttempt(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		f.putText("acme/a", "old")
+		time.Sleep(5 * time.Second)
+		var requests sync.WaitGroup
+		resumed := make(chan struct{})
+		for range 10 {
+			requests.Go(func() {
+				if status := f.putWithPause("acme/a", func() { <-resumed }); status != http.StatusServiceUnavailable {
+					f.Errorf("the status is %d, expected 503", status)
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		f.putText("acme/a", "new")
+		// An attempt would wait for this turn.
+		f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/TakeTurn", `{"name": "acme/", "hold_ms": 2000}`, "Content-Type: application/json")
+		startTime := time.Now()
+		close(resumed)
+		if requests.Wait(); time.Since(startTime) > time.Second {
+			f.Errorf("the refusals took %v of simulated time, expected at most 1s", time.Since(startTime))
+		}
+	})
+}
+
 func TestStalledPutOutlastsTheConflictWindow(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		status := f.putWithPause("acme/b", func() {

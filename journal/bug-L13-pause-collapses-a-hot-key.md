@@ -1,0 +1,12 @@
+# After one pause, a node refused the puts of a hot key indefinitely
+
+**Found by** a model-made test of recent fixes. 300 HTTP clients put one key through three nodes. After a pause of 1.3 s, a node answered all with 503 until the load ended.
+
+**Cause.** Under the key's lock, each stalled put made an attempt that had to abort, and could wait for a turn before its refusal. So each resend again queued for over 1 s.
+The [check of prefix tombstones](bug-L13-stalled-body-and-partial-name.md) had added 20 ms to each.
+
+**Fix.** A stalled write first reads its key's change journal, and is refused at once if that has a newer write. One that is not overtaken takes one more read.
+
+**Test.** `TestOvertakenPutsLeaveTheQueueOfTheirKeyWithoutAnAttempt` failed before. The reproduction script `pause-collapses-hot-key-puts` passes, also when only the leader pauses.
+
+Refusals are still serial. Far longer queues were not tried, nor was the S3 gateway, which still makes that attempt.
