@@ -399,12 +399,12 @@ func TestKnownIssueBurstOfConditionalPutsThroughSeveralNodes(t *testing.T) {
 func TestKnownIssueLateCommitUndoesAPartialNameDelete(t *testing.T) {
 	knownissue.ExpectFailure(t, "the late commit returned")
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
-		client := f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: "acme/a", AllowPartialName: true}))
+		client := f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: "acme/ab", AllowPartialName: true}))
 		late := client.Begin()
-		late.Put("acme/a2", nil, quire.WithKeyDependency())
+		late.Put("acme/ab2", nil, quire.WithKeyDependency())
 		_, err := late.GetSnapshot(f.Context())
 		f.requireNoError(err)
-		_, err = client.DeletePrefix(f.Context(), "acme/a", quire.AllowPartialName())
+		_, err = client.DeletePrefix(f.Context(), "acme/ab", quire.AllowPartialName())
 		f.requireNoError(err)
 		_, err = late.Commit(f.Context())
 		f.expectError("the late commit", err, quire.ErrAborted)
