@@ -36,4 +36,9 @@ Removing a canceled document at once raises the floor above the checkpoints that
 
 A model-made test of the index then saw that `index rebuild` did not finish while documents were overwritten. The new index takes over at a complete checkpoint,
 and every checkpoint lacked a canceled document. It now cancels nothing until it serves. The cost is that a rebuild extracts the bodies that lose their keys meanwhile.
-`TestRebuildFinishesWhileDocumentsAreOverwritten` failed before. In the reproduction script `canceled-extractions-block-rebuild`, the rebuild ends within 20 s.
+`TestRebuildCancelsNoExtraction` failed before. In two runs of the reproduction script `canceled-extractions-block-rebuild`, the rebuild ended within 20 and 50 s.
+A first test bounded the duration of a rebuild under overwrites, and was replaced: with one extraction slot, its writes outpaced the extraction, and it failed with the fix too.
+
+The same tester saw that a postponed cancellation was not retried before the next commit. It is now due again after 5 s.
+The reproduction script `postponed-cancellation-is-not-retried` passes, but the fix is partial. In a trial test with 32 remaining documents, the extractions fell from
+at least 62 to at most 33 with 2, 8 and 32 cores. With 16 cores there were still 62, for an unknown cause. That test was not kept, so this case has none.

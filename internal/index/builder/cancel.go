@@ -42,7 +42,11 @@ func (l *lineage) cancelUnboundJobsIfDue() {
 	defer l.mutex.Unlock()
 	for _, queue := range d.queues {
 		unbound, required := roaring.AndNot(&queue.documents, bound), roaring.And(&queue.documents, bound)
-		if unbound.AndNot(d.unbound); unbound.IsEmpty() || queue.isCancellationPostponed(required) {
+		if unbound.AndNot(d.unbound); unbound.IsEmpty() {
+			continue
+		}
+		if queue.isCancellationPostponed(required) {
+			d.cancelCheckChangeCount = 0 // The next check is due even without a change.
 			continue
 		}
 		if d.unbound.Or(unbound); !required.IsEmpty() {

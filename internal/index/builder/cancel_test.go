@@ -85,18 +85,20 @@ func TestScopeAdvancesWhileOverwritesOutpaceExtraction(t *testing.T) {
 	})
 }
 
-func TestRebuildFinishesWhileDocumentsAreOverwritten(t *testing.T) {
+// A canceled document would keep the replacement from reaching a complete checkpoint.
+func TestRebuildCancelsNoExtraction(t *testing.T) {
 	runClusterTest(t, slowSpillOptions, func(f *fixture) {
 		f.putSlowDocuments(1)
-		f.waitUntilFollowing(0)
+		time.Sleep(2 * longTextDuration)
 		f.requireNoError(f.client.RebuildIndexes(f.t.Context()))
-		const revisionCount = 10
-		for revision := range revisionCount {
-			time.Sleep(longTextDuration * 4 / 5)
-			f.commit(func(tx *quire.Tx) { tx.Put("acme/0", buildSlowDocument(1+revision)) })
-		}
-		if status := f.getStatus()[0]; status.State != "following" {
-			f.t.Errorf("status %+v after %d overwrites, expected the state following", status, revisionCount)
+		time.Sleep(longTextDuration / 2)
+		f.commit(func(tx *quire.Tx) { tx.Put("acme/deleted", buildSlowDocument(1)) })
+		time.Sleep(time.Second)
+		version := f.commit(func(tx *quire.Tx) { tx.Delete("acme/deleted") })
+		time.Sleep(6 * longTextDuration)
+		f.expectBudgetCount("", version, 1)
+		if count := f.waitUntilFollowing(0).TokenizedCount; count < 3 {
+			f.t.Errorf("%d bodies were tokenized, expected 1 before the rebuild and 2 by it", count)
 		}
 	})
 }
