@@ -280,3 +280,17 @@ planted defect and CI step. Each known-issue test of 7ff486d remains or has a su
 | The new `TestChildIsKilledBeforeTheHardMemoryLimit` could reuse the killed child's connection | Found by reading; it now waits for that connection's error |
 
 The new tests measure durations only in simulated time.
+
+## The fixes after 9c9c64e
+
+This review is model-made, by a model that wrote none of the changes. The changes that the table omits only add tests or cases.
+
+| Change | Verdict |
+|---|---|
+| Two date tests write their objects 6 s apart, not 5 s | Justified: the documented margin grew from 2 s to 6 s. The assertions are unchanged, and 6 s is the smallest interval that must match |
+| The workers of `TestPutsCommitBetweenTheLocksOfSlowTransactions` have a recursive write | **Weaker.** The bound on put latency under the old workload is **restored** as `TestPutsCommitBesideSlowTransactionsWithoutRecursiveWrites`. The other check fails there, with 1 slow commit instead of at least 2. That starvation is a [cost of the fix](bug-H8-disjoint-locks.md), and has no test |
+| `TestKnownIssueLateCommitUndoesAPartialNameDelete` uses `acme/ab`, not `acme/a` | Justified: it fails as expected. The old case now passes, and is **restored** as `TestLateCommitUndoesNoDeleteOfAOneCharacterPartialName` |
+| `TestRebuildCancelsNoExtraction` replaced `TestRebuildFinishesWhileDocumentsAreOverwritten` | **Weaker.** It fails without the fix with 2, 8 and 32 cores, but does not require a rebuild to end during writes. The old test is **restored in part**: it overwrites every 15 s, not 8 s, with extractions of 10 s. That form fails without the fix with 2 cores, but not with 32. The original failed 5 of 6 runs with 2 to 8 cores, 3 of 6 with 16, and none of 6 with 32. So overwrites that outpace extraction still delay a rebuild, and no test bounds that. It ended within 100 overwrites in 8 of 8 runs, and in 4 of 4 without the fix |
+| `runWithUndialableNode` calls `refuseDials`; the lost-upload test calls `runWithLostUploads` | As strict, with the same faults and assertions |
+| `TestPutWithADelayedBodyUndoesNoPartialNameDeleteOfAToken` orders its cases | Stricter: the assertions are the same, and no longer depend on map order |
+| CI runs the voter model concurrently with other steps | Every step remains, and a failure of a nested step still fails the run |

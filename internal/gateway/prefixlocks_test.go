@@ -167,6 +167,15 @@ func TestPrefixLockAboveTheLimitIsNotBroadcast(t *testing.T) {
 }
 
 func TestPutsCommitBetweenTheLocksOfSlowTransactions(t *testing.T) {
+	checkPutsBesideSlowTransactions(t, true, 2)
+}
+
+func TestPutsCommitBesideSlowTransactionsWithoutRecursiveWrites(t *testing.T) {
+	checkPutsBesideSlowTransactions(t, false, 0)
+}
+
+// checkPutsBesideSlowTransactions bounds the latency of puts, and expects at least minCommitCount slow transactions to commit.
+func checkPutsBesideSlowTransactions(t *testing.T, hasRecursiveWrite bool, minCommitCount int64) {
 	for _, functionDuration := range []time.Duration{3 * time.Second, 6 * time.Second} {
 		t.Run(functionDuration.String(), func(t *testing.T) {
 			runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
@@ -182,7 +191,9 @@ func TestPutsCommitBetweenTheLocksOfSlowTransactions(t *testing.T) {
 								lifetime.Sleep(ctx, functionDuration)
 								tx.Put("source/manifest", nil)
 								// A slow transaction takes a lock only if it has a recursive write.
-								tx.DeletePrefix("source/tmp/")
+								if hasRecursiveWrite {
+									tx.DeletePrefix("source/tmp/")
+								}
 								return err
 							}); err == nil {
 								commitCount.Add(1)
@@ -197,8 +208,8 @@ func TestPutsCommitBetweenTheLocksOfSlowTransactions(t *testing.T) {
 						f.Fatalf("Put returned %v after %v of simulated time", err, time.Since(putTime))
 					}
 				}
-				if commitCount.Load() < 2 {
-					f.Errorf("%d slow transactions committed, expected at least 2", commitCount.Load())
+				if commitCount.Load() < minCommitCount {
+					f.Errorf("%d slow transactions committed, expected at least %d", commitCount.Load(), minCommitCount)
 				}
 			})
 		})

@@ -398,13 +398,22 @@ func TestKnownIssueBurstOfConditionalPutsThroughSeveralNodes(t *testing.T) {
 
 func TestKnownIssueLateCommitUndoesAPartialNameDelete(t *testing.T) {
 	knownissue.ExpectFailure(t, "the late commit returned")
+	checkLateCommitAfterPartialNameDelete(t, "acme/ab")
+}
+
+func TestLateCommitUndoesNoDeleteOfAOneCharacterPartialName(t *testing.T) {
+	checkLateCommitAfterPartialNameDelete(t, "acme/a")
+}
+
+// checkLateCommitAfterPartialNameDelete expects ErrAborted for a put whose snapshot precedes a delete of tokenPrefix.
+func checkLateCommitAfterPartialNameDelete(t *testing.T, tokenPrefix string) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
-		client := f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: "acme/ab", AllowPartialName: true}))
+		client := f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: tokenPrefix, AllowPartialName: true}))
 		late := client.Begin()
-		late.Put("acme/ab2", nil, quire.WithKeyDependency())
+		late.Put(tokenPrefix+"2", nil, quire.WithKeyDependency())
 		_, err := late.GetSnapshot(f.Context())
 		f.requireNoError(err)
-		_, err = client.DeletePrefix(f.Context(), "acme/ab", quire.AllowPartialName())
+		_, err = client.DeletePrefix(f.Context(), tokenPrefix, quire.AllowPartialName())
 		f.requireNoError(err)
 		_, err = late.Commit(f.Context())
 		f.expectError("the late commit", err, quire.ErrAborted)
