@@ -133,10 +133,17 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L11: [A transient read error deleted intact data](bug-L11-read-errors-delete-data.md)
 - L12: [Damage to the last synced record passed for a torn tail](bug-L12-damaged-last-record.md)
 - L13: [A late request undid a newer acknowledged write](bug-L13-late-write.md)
+- L13: [After one pause, a node refused the puts of a hot key indefinitely](bug-L13-pause-collapses-a-hot-key.md)
+- L13: [A paused gateway committed abandoned writes](bug-L13-paused-gateway.md)
 - L13: [A slow body hid a stall, and paced uploads were refused](bug-L13-slow-body-after-a-stall.md)
+- L13: [A slow commit was refused for a write that preceded it](bug-L13-slow-commit-after-an-earlier-write.md)
+- L13: [A put with a stalled body undid a token's delete of a partial name](bug-L13-stalled-body-and-partial-name.md)
 - L13: [The guard against late writes missed stalls, and refused valid writes](bug-L13-stalls-and-false-refusals.md)
+- L13: [Late writes at a starting node, and in the body of a commit](bug-L13-startup-and-commit-body.md)
+- L13: [A late import replaced a file that the next import had found unchanged](bug-L13-unchanged-import.md)
 - L14: [A backup update destroyed versions that it was not told to remove](bug-L14-backup-destroys-versions.md)
 - L15: [Input was accepted and ignored](bug-L15-ignored-input.md)
+- L15: [An S3 put without a length emptied its object, and trailers were applied unsigned](bug-L15-s3-length-and-trailer.md)
 - L16: [A random schedule of old images once lost bodies](bug-L16-lost-bodies-in-random-images.md)
 - L17: [An interrupted recovery shut out the voter with the newest commit](bug-L17-interrupted-recovery.md)
 - L18: [A recovery stopped the only holders of data that it had retained](bug-L18-recovery-fences-holders.md)
@@ -147,9 +154,11 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W2: [Any token without a prefix could import outcomes into a live store](bug-W2-import-forges-outcomes.md)
 - W3: [A resolution at an old snapshot did not stop a chosen id](bug-W3-resolve-expired-chosen-id.md)
 - W4: [A resend committed again under a new token, or after the restore of an old backup](bug-W4-resend-commits-twice.md)
+- W4: [An idempotency key was compared by the wrong keys](bug-W4-written-keys-of-an-idempotency-key.md)
 - W5: [An identical resend got `id_reused` or `no_space`](bug-W5-resend-refused.md)
 - W6: [Token calls reported no effect after taking effect, and an unknown outcome named no id](bug-W6-unknown-effects.md)
 - W7: [A resent S3 completion got another result](bug-W7-resent-completion.md)
+- W8: [The date of a delayed write matched after a restore](bug-W8-delayed-write-across-backup.md)
 - W8: [S3 date conditions missed a change within one second](bug-W8-shared-date.md)
 - W9: [If-Match missed a changed type on objects of release 0.2.0](bug-W9-if-match-old-type.md)
 - W9: [A restore changed ETags and `Last-Modified`](bug-W9-restore-changes-etag.md)
@@ -162,74 +171,107 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [C1: one commit of deep keys exhausted every voter](bug-C1-conflict-history-memory.md)
 - [C2: copies within one commit expanded without a reservation](bug-C2-commit-expansion.md)
 - [C3: a backlog of large commits exhausted replicas and voters](bug-C3-backlog-memory.md)
+- C4: [Forwarded turn waiters exceeded the memory of their home](bug-C4-forwarded-turn-waiters.md)
 - [C4: watches and forwarded reads took memory without admission](bug-C4-watch-and-forwarded-read-memory.md)
 - [C5: small reads of large descriptors exhausted a node](bug-C5-descriptor-read-memory.md)
 - C6: [Unread S3 listings were outside the memory limit](bug-C6-unread-listings.md)
-- C7: [Extraction, index recovery and text queries are outside the memory budget](bug-C7-index-memory.md)
-- C7: [Peer frames, chosen ids and a peer's large commits are outside the memory budget](bug-C7-unbounded-memory.md)
+- C7: [Extraction, snippets and the keys of the index were outside the memory budget](bug-C7-index-memory.md)
+- C7: [Peer frames and chosen ids were outside the memory budget](bug-C7-unbounded-memory.md)
 - C8: [Transact panicked without commit gateways](bug-C8-transact-panic.md)
 - SEC1: [Idle connections without a credential ended a node](bug-SEC1-idle-connections.md)
 - SEC2: [A server ignored QUIRE_CLUSTER_KEY](bug-SEC2-ignored-key-variable.md)
 - SEC2: [A token for `acme` read and deleted `acme-2/`](bug-SEC2-token-prefix-covers-other-tenant.md)
-- SEC3: [A revoked token's connections stay open](bug-SEC3-revoked-connections.md)
+- SEC3: [A revoked token's connections stayed open](bug-SEC3-revoked-connections.md)
+- SEC3: [An outage broke S3 downloads that were already buffered](bug-SEC3-token-check-breaks-download.md)
 - SEC4: [A presigned URL from the future worked at once](bug-SEC4-future-presigned-url.md)
 - SEC5: [A new cluster key silently breaks the listed tokens](bug-SEC5-new-cluster-key.md)
 - SEC5: [A replacement token gained rights that no flag had stated](bug-SEC5-replacement-gains-rights.md)
-- H1: [With one voter dead, a restart or a pause of another stops the cluster](bug-H1-dead-voter-and-restart.md)
-- H2: [A cluster whose data is intact gets no leader](bug-H2-intact-data-without-a-leader.md)
-- H3: [Partial connectivity stops commits or searches](bug-H3-partial-connectivity.md)
+- H1: [With one voter dead, a restart or a pause of another stopped the cluster](bug-H1-dead-voter-and-restart.md)
+- H2: [A cluster whose data was intact got no leader](bug-H2-intact-data-without-a-leader.md)
+- H3: [Partial connectivity stopped commits or searches](bug-H3-partial-connectivity.md)
 - H4: [The S3 gateway needed its configured node](bug-H4-s3-seed-node.md)
 - H5: [A stalled disk filled the other disks and blocked moves](bug-H5-stalled-member-blocks-peers.md)
-- H6: [Neither new nodes nor deletes always relieve full disks](bug-H6-full-disks.md)
-- H7: [Blob groups without enough complete members are never repaired](bug-H7-blob-repairs.md)
+- H5: [A damaged chunk on a stalled disk blocked moves](bug-H5-stalled-quorum-write.md)
+- H6: [Deletes failed on full disks](bug-H6-deletes-on-full-disks.md)
+- H6: [New nodes did not relieve full ones](bug-H6-full-disks.md)
+- H6: [Scattered deletes on a nearly full disk stopped a node for good](bug-H6-scattered-deletes.md)
+- H7: [Blob groups without enough complete members were never repaired](bug-H7-blob-repairs.md)
 - H7: [Shard repairs that were slow or did not start](bug-H7-shard-repairs.md)
-- H8: [A recursive move livelocks with a writer in a subfolder](bug-H8-recursive-move-livelock.md)
+- H8: [Locks on disjoint prefixes starved a write that spans them](bug-H8-disjoint-locks.md)
+- H8: [Overlapping prefix locks starved plain writers](bug-H8-overlapping-locks.md)
+- H8: [A recursive move livelocked with a writer in a subfolder](bug-H8-recursive-move-livelock.md)
+- H8: [A move livelocked with recursive deletes of unrelated keys](bug-H8-tombstone-livelock.md)
 - [H9: pins that came too late or were refused](bug-H9-late-and-refused-pins.md)
 - H9: [A pinned folder became unreadable after many rewrites](bug-H9-pinned-read-of-rewritten-folder.md)
 - [H10: transfers timed out while their bytes flowed](bug-H10-slow-transfers-time-out.md)
+- H11: [Compression pushed a gRPC response over 4 MiB](bug-H11-compression-exceeds-grpc-limit.md)
 - H11: [One S3 folder marker made export write nothing](bug-H11-folder-marker-export.md)
 - [H11: watch events and gRPC replies above the message limits](bug-H11-large-watch-events-and-grpc-replies.md)
+- H12: [A drain during PDF uploads failed searches with a minimum version](bug-H12-drain-to-a-cold-extractor.md)
 - H12: [One tenant's unindexed bodies stopped text search for a whole partition](bug-H12-one-body-stops-a-partition.md)
 - H13: [Two small workbooks stopped all extraction on a node](bug-H13-workbook-blocks-extraction.md)
-- H14: [One tenant's turns or upload stop another's work](bug-H14-one-tenant-stops-another.md)
+- H14: [One renewed upload stopped the collection of all later chunks](bug-H14-renewed-upload-stops-collection.md)
+- H14: [One tenant's turn waiters failed another's calls](bug-H14-turn-waiters-fail-other-tenants.md)
 - [H15: calls that did not fail over](bug-H15-failover-gaps.md)
 - H15: [A hot tenant's transactions failed at peak](bug-H15-hot-tenant-failures.md)
 - H15: [A neighbour's terms can time out a prefix query](bug-H15-prefix-terms-of-a-neighbour.md)
-- H15: [A record of 64 ranges delays all commits, and large commits have no deadline](bug-H15-slow-and-unbounded-commits.md)
-- O1: [A removal right after a drain drops the change journal](bug-O1-drain-drops-journal.md)
+- H15: [A record of 64 ranges delayed all commits, and large commits had no deadline](bug-H15-slow-and-unbounded-commits.md)
+- O1: [A removal right after a drain dropped the change journal](bug-O1-drain-drops-journal.md)
 - O1: [One failed write erased the change journal](bug-O1-failed-journal-write.md)
-- O2: [Errors come late without a leader](bug-O2-late-errors-without-a-leader.md)
+- O2: [Concurrent readiness probes failed late](bug-O2-late-errors-without-a-leader.md)
+- O2: [A token's calls failed late without a leader](bug-O2-token-calls-without-a-leader.md)
 - O3: [S3 refused valid requests, and uploads did not expire on full disks](bug-O3-refused-s3-requests.md)
 - O4: [The documents contradicted each other](bug-O4-contradictory-documents.md)
-- O5: [The history checker is looser than the manual](bug-O5-loose-history-checker.md)
+- O5: [The history checker was looser than the manual](bug-O5-loose-history-checker.md)
+- [A test binary ran its whole suite again as the text extractor](bug-CI-extractor-runs-the-tests.md)
+- [`TestPowerLossResumesFromJournal` failed in 2% of its runs](bug-CI-index-status-read-twice.md)
+- [A backup during a restore's verification saved an empty version](bug-backup-during-restore-verification.md)
 - [Backups and restores that met each other, a bad disk or another client](bug-backup-during-restore.md)
+- [A backup of a 0.2.0 cluster renamed the old backup's files, and then failed](bug-backup-migrates-before-failing.md)
 - [A snapshot that was closed during an election kept its pin](bug-closed-snapshot-keeps-its-pin.md)
 - [An S3 completion dropped a part that had just been replaced](bug-completion-ignores-replaced-part.md)
-- [An object that a small body replaces keeps its space for hours](bug-core-4-truncated-object-keeps-space.md)
+- [An object that a small body replaced kept its space for hours](bug-core-4-truncated-object-keeps-space.md)
 - [Many open snapshots stopped all commits](bug-core-5-open-snapshots-stop-commits.md)
+- [A stalled node blocked the drain of another](bug-disks-4-stalled-disk-blocks-drain-of-other-node.md)
 - [An export to FUSE was not synced](bug-export-unsynced-on-fuse.md)
 - [A failed sync of another file was reported as damage of the chunk index](bug-false-index-damage-after-failed-sync.md)
 - [User requests could name hidden keys](bug-hidden-keys-accepted.md)
-- [A node that dies with a damaged pack needs a forced removal](bug-last-1-dead-node-with-damaged-pack-needs-force.md)
-- [Damaged record headers on two nodes leave the cluster unhealthy](bug-last-2-two-damaged-headers-never-heal.md)
+- [An index recovery kept asking a node with a stalled disk](bug-index-recovery-retries-stalled-source.md)
+- [A failed sync of an index file stopped the node](bug-index-sync-error-stops-node.md)
+- [A node that died with a damaged pack needed a forced removal](bug-last-1-dead-node-with-damaged-pack-needs-force.md)
+- [Damaged record headers on two nodes left the cluster unhealthy](bug-last-2-two-damaged-headers-never-heal.md)
 - [A crash after growth deleted a pack that returns EIO](bug-last-3-crash-after-growth-deletes-unreadable-pack.md)
 - [A persisted index could list segments that its content table did not know](bug-lead-content-table-older-than-segments.md)
+- [Three leads in the S3 gateway and the restore](bug-lead-s3-gateway-and-restore.md)
+- [One broken link and a restart of the leader stopped the cluster](bug-members-1-broken-link-and-dormancy.md)
+- [A damaged log and an old image lost commits](bug-members-2-damaged-log-and-old-image.md)
+- [A load balancer in `--join` blocked the restart of a sole voter](bug-members-3-balancer-seed-blocks-restart.md)
+- [A voter behind a firewall never became dormant](bug-members-6-undialable-voter-never-dormant.md)
+- [Six small defects of membership](bug-membership-refusals-and-delays.md)
 - [memory-1 and memory-2: a remote replica never received a watch's size limit](bug-memory-1-remote-watch-size-limit.md)
 - [memory-3: concurrent reads of large history records exhausted replicas](bug-memory-3-history-block-memory.md)
 - [memory-6: the replay of large journal blocks exhausted every node](bug-memory-6-journal-replay-memory.md)
+- [A crash during a replacement ended the cluster](bug-operator-3-crash-during-a-replacement.md)
 - [A text search that was paged across an upgrade mixed two rankings](bug-page-token-across-upgrade.md)
 - [A later upload part reported a lease that it did not have](bug-part-reports-false-lease.md)
-- [A trial hedge times out on a faster link](bug-record-4-trial-hedge-times-out.md)
+- [A pause during a restore turned committed ids into aborted ones](bug-paused-import-aborts-committed-ids.md)
+- [Four defects of the fixes for full disks, seeds, drains and connectivity](bug-placement-1-4-defects-of-the-placement-fixes.md)
+- [A restart of the voters forgot that a stopped node had the only copy](bug-placement-5-restart-forgets-unreadable-data.md)
+- [Transient read errors on two followers ended the cluster](bug-record-3-read-errors-end-the-cluster.md)
+- [A trial hedge timed out on a faster link](bug-record-4-trial-hedge-times-out.md)
 - [A test of forced recovery assumed that a member had applied the last commit](bug-recovery-test-assumes-an-applied-commit.md)
 - [A restore kept the wrong S3 records, and lost the right ones](bug-restore-and-hidden-records.md)
 - [An interrupted restore could not finish, or misreported its effect](bug-restore-cannot-finish.md)
 - [A restore into an earlier release never finished](bug-restore-into-earlier-release.md)
 - [An earlier release opened an upgraded directory and dropped commits](bug-rollback-discards-commits.md)
 - [A test of the S3 buffers depended on the machine's speed](bug-s3-buffer-test-depends-on-speed.md)
+- [Concurrent S3 deletes exceeded the gateway's memory](bug-s3-deletes-exceed-buffers.md)
 - [Second readings and anchors removed words from the index](bug-search-1-4-alternative-readings.md)
 - [Mail parsing dropped lines, decoded text twice and copied each level](bug-search-2-3-mail-text.md)
 - [A rebuild with 400,000 top-level prefixes exhausted memory](bug-search-5-queue-for-each-tenant.md)
 - [A tenant with pending documents did not advance behind an older backlog](bug-search-6-tenant-behind-older-backlog.md)
+- [Fixes of the extraction missed other text](bug-search-extraction-regressions.md)
+- [A token with the prefix `/` reached other tenants' date records](bug-slash-token-reads-hidden-records.md)
 - [A sweep skipped a chunk that a compaction had just relocated](bug-sweep-skips-relocated-chunk.md)
 - [Transfers stayed on a node with a slow link](bug-transfers-1-no-hedge-at-one-slow-node.md)
 - [SnapshotAt refused a version that a narrower pin kept](bug-transfers-2-snapshot-at-refuses-pinned-version.md)
@@ -237,5 +279,8 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [ReadBody over gRPC returned less than its released default](bug-transfers-4-grpc-read-body-is-short.md)
 - [Transact resent a slow commit without a bound](bug-transfers-5-slow-commit-retries-forever.md)
 - [A distant client could not renew its pins in time](bug-transfers-6-renewal-slots-lose-pins.md)
+- [A stalled successor, and a leader that stayed dormant](bug-unfit-successor-and-dormant-leader.md)
+- [A compaction discarded a damaged log before its repair](bug-voters-1-compaction-discards-damaged-log.md)
 - [Waiting parts of HTTP uploads delayed each other](bug-waiting-parts-hold-memory.md)
+- [Two unsafe writes after a forced removal](bug-writes-after-a-forced-removal.md)
 - [A committed id was refused or reported as aborted after a restore](bug-wrong-outcomes-after-restore.md)

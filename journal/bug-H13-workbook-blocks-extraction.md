@@ -41,4 +41,4 @@ A first test bounded the duration of a rebuild under overwrites, and was replace
 
 The same tester saw that a postponed cancellation was not retried before the next commit. It is now due again after 5 s.
 The reproduction script `postponed-cancellation-is-not-retried` passes, but the fix is partial. In a trial test with 32 remaining documents, the extractions fell from
-at least 62 to at most 33 with 2, 8 and 32 cores. With 16 cores there were still 62, for an unknown cause. That test was not kept, so this case has none.
+at least 62 to at most 33 with 2, 8 and 32 cores. With 16 cores there were still 62, for an unknown cause. `TestKnownIssuePostponedCancellationExtractsDeletedDocuments` shows that.

@@ -2,6 +2,7 @@ package builder_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -99,6 +101,33 @@ func TestRebuildCancelsNoExtraction(t *testing.T) {
 		f.expectBudgetCount("", version, 1)
 		if count := f.waitUntilFollowing(0).TokenizedCount; count < 3 {
 			f.t.Errorf("%d bodies were tokenized, expected 1 before the rebuild and 2 by it", count)
+		}
+	})
+}
+
+func TestKnownIssuePostponedCancellationExtractsDeletedDocuments(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected the cancellation of deleted ones")
+	// The number of extraction slots follows from this setting.
+	previousCount := runtime.GOMAXPROCS(16)
+	t.Cleanup(func() { runtime.GOMAXPROCS(previousCount) })
+	runClusterTest(t, slowSpillOptions, func(f *fixture) {
+		const initialCount = slowDocumentCount
+		f.putSlowDocuments(initialCount)
+		f.commit(func(tx *quire.Tx) { tx.Delete("acme/17") })
+		time.Sleep(longTextDuration + 2*time.Second)
+		f.commit(func(tx *quire.Tx) {
+			for index := range slowDocumentCount {
+				tx.Put(fmt.Sprint("acme/deleted/", index), buildSlowDocument(initialCount+index))
+			}
+		})
+		time.Sleep(time.Second)
+		_, err := f.client.DeletePrefix(f.t.Context(), "acme/deleted/")
+		f.requireNoError(err)
+		version := f.commit(func(tx *quire.Tx) { tx.Put("acme/last", buildSlowDocument(-1)) })
+		time.Sleep((initialCount + slowDocumentCount + 1) * longTextDuration)
+		f.expectBudgetCount("", version, initialCount)
+		if count := f.getStatus()[0].TokenizedCount; count >= initialCount+slowDocumentCount*3/4 {
+			f.t.Errorf("%d bodies were tokenized for %d objects, expected the cancellation of deleted ones", count, initialCount)
 		}
 	})
 }
