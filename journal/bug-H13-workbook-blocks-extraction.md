@@ -37,7 +37,7 @@ Removing a canceled document at once raises the floor above the checkpoints that
 A model-made test of the index then saw that `index rebuild` did not finish while documents were overwritten. The new index takes over at a complete checkpoint,
 and every checkpoint lacked a canceled document. It now cancels nothing until it serves. The cost is that a rebuild extracts the bodies that lose their keys meanwhile.
 `TestRebuildCancelsNoExtraction` failed before. In two runs of the reproduction script `canceled-extractions-block-rebuild`, the rebuild ended within 20 and 50 s.
-A first test bounded the duration of a rebuild under overwrites, and was replaced: with one extraction slot, its writes outpaced the extraction, and it failed with the fix too.
+A first test bounded the duration of a rebuild under overwrites, and was replaced: with one extraction slot, its writes outpaced the extraction, and it failed with the fix too. It also failed 3 of 6 runs with 16 cores, which that does not explain. A form with slower overwrites remains.
 
 The same tester saw that a postponed cancellation was not retried before the next commit. It is now due again after 5 s.
 The reproduction script `postponed-cancellation-is-not-retried` passes, but the fix is partial. In a trial test with 32 remaining documents, the extractions fell from

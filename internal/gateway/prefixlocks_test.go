@@ -298,3 +298,8 @@ func TestKnownIssueDisjointLocksStarveAMoveOfTheirParent(t *testing.T) {
 	knownissue.ExpectFailure(t, "the write beside disjoint locks failed")
 	commitBesideDisjointLocks(t, func(tx *quire.Tx) { tx.MovePrefix("acme/", "archive/") })
 }
+
+func TestKnownIssueSlowTransactionLosesEveryConflictInASubtree(t *testing.T) {
+	knownissue.ExpectFailure(t, "slow transactions committed")
+	checkPutsBesideSlowTransactions(t, false, 2)
+}
