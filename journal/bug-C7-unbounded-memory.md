@@ -30,9 +30,19 @@ The writer produces the filter block by block, from the ids that it has written.
 
 ## A smaller member
 
-Two real nodes had 8 GiB, and one 512 MiB. One commit of 64 MB took the small one to 393 MiB, and six such commits in a row to 664 MiB. No process had a hard limit. **This is unchanged:** a gateway admits by its own
-memory, and the leader's memory bounds every voter's conflict history. The fix to try is to report each member's memory in its heartbeats, and to use the smallest.
-`TestKnownIssueSmallMemberExceedsItsMemory` showed it in three of four runs, with 537 to 564 MiB.
+Two real nodes had 8 GiB, and one 512 MiB. One commit of 64 MB took the small one to 393 MiB, and six such commits in a row to 664 MiB. No process had a hard limit.
+A gateway admitted by its own memory, and the leader's memory bounded every voter's conflict history.
+
+**Fix.** Heartbeats carry each member's limit, and the leader returns the lowest among the voters and among the storage nodes. A larger gateway refuses a commit whose estimate exceeds
+a quarter of that, and the conflict history follows the smallest voter. Three eighths were tried first, and long keys then took the small member to 499 MiB.
+Applying a commit in pieces was rejected: its bundle is fetched, verified, journaled and indexed as a whole.
+
+Three caches also had 64 MiB on any node. Copies of 240,000 long keys took one node of 512 MiB to 661 MiB, and to 432 MiB once each cache had a 32nd of the memory.
+
+**Cost.** One small member lowers the size limit of commits, and may shorten the conflict window, for the whole cluster. Nodes below 2 GiB cache less.
+The limits are not stored, so they omit a member that has not reported to the leader's process.
+
+**Tests.** Before the fix, the load of `TestSmallMemberStaysWithinItsMemory` took 563 MiB. Sixteen commits just below the new limit take 322 MiB. See also `TestLeaderUsesTheBudgetOfTheSmallestVoter`.
 
 ## Registrations
 

@@ -6,6 +6,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -23,6 +24,8 @@ const (
 	keyCopyCount = 4
 	// maxOperandBytes leaves room for a full bundle whose sources are loaded and then given new attributes.
 	maxOperandBytes = 2 * keyspace.MaxBundleBytes
+	// The mutations of one commit take at most 1/memberMemoryDivisor of the memory of a member that applies them.
+	memberMemoryDivisor = 4
 )
 
 // estimateCommitBytes is the first step.
@@ -75,20 +78,38 @@ func (p *planner) chargeOperand(byteCount int) error {
 
 // chargeMutations is the last step. written is sorted, and its keys may still share descriptors.
 // reservedBytes is the part of the first step that covers mutations.
-func (p *planner) chargeMutations(written []keyState, reservedBytes int) error {
-	bundleBytes, sharedBytes, previous := 0, 0, ""
+func (g *Gateway) chargeMutations(p *planner, written []keyState, reservedBytes int) error {
+	bundleBytes, suffixBytes, sharedBytes, previous := 0, 0, 0, ""
 	for _, state := range written {
 		sharedLength := keyspace.GetCommonPrefixLength(previous, state.key)
 		bundleBytes += len(state.key) - sharedLength + len(state.getDescriptor())
+		suffixBytes += len(state.key) - sharedLength
 		sharedBytes, previous = sharedBytes+sharedLength, state.key
 	}
 	if bundleBytes > keyspace.MaxBundleBytes {
 		return newBundleLimitError(bundleBytes)
 	}
 	byteCount, entryCount := bundleCopyCount*bundleBytes+keyCopyCount*sharedBytes+mutationBytes*len(written), 0
+	limits := g.config.View.GetState().MemoryLimits
+	// A voter receives the keys without their descriptors.
+	voterBytes := byteCount - bundleCopyCount*(bundleBytes-suffixBytes)
+	if err := cmp.Or(g.checkMemberMemory(limits.StorageNode, byteCount), g.checkMemberMemory(limits.Voter, voterBytes)); err != nil {
+		return err
+	}
 	for index := 0; bundleBytes > maxUnreservedBytes && index < len(written); index++ {
 		entryCount += object.CountMetadataEntries(written[index].getDescriptor())
 	}
 	// A watch must decode all metadata of the transaction within the limit of one request.
 	return p.chargeBytes(max(byteCount, 2*metadataEntryBytes*entryCount) - reservedBytes)
+}
+
+// checkMemberMemory returns TooLarge if member has less memory than this node, and too little for mutations
+// of byteCount. A member cannot refuse a commit that is in the log.
+func (g *Gateway) checkMemberMemory(member topology.MemoryLimit, byteCount int) error {
+	maxBytes := member.ByteCount / memberMemoryDivisor
+	if int64(byteCount) <= maxBytes || !member.IsBelow(g.config.GetMemoryBytes()) {
+		return nil
+	}
+	return errcode.New(errcode.TooLarge, "applying the transaction needs %d bytes of memory, and node %d has %d for that, of its %d MiB; split the transaction, or give that node more memory",
+		byteCount, member.NodeID, maxBytes, member.ByteCount>>20)
 }

@@ -90,7 +90,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if err := g.placeBodies(ctx, attempt, written, clientReadKeys); err != nil {
 		return nil, err
 	}
-	if err := p.chargeMutations(written, estimateStatedMutationBytes(writes)); err != nil {
+	if err := g.chargeMutations(p, written, estimateStatedMutationBytes(writes)); err != nil {
 		return nil, err
 	}
 	if err := setChangeTimes(written); err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
@@ -88,7 +89,7 @@ func (c *slotCache[Key, Result]) offerResult(key Key, span versionSpan, result R
 		slot.missedHash = hash
 		return
 	}
-	if c.byteCount += byteCount - slot.byteCount; c.byteCount > maxReadCacheBytes {
+	if c.byteCount += byteCount - slot.byteCount; c.byteCount > heapsize.LimitCacheBytes(maxReadCacheBytes) {
 		// The results that are still in use return after two reads.
 		clear(c.slots)
 		c.byteCount = 0

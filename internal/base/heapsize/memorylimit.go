@@ -36,3 +36,6 @@ func chooseMemoryLimit(getMachineBytes, getCgroupLimit memlimit.Provider) int64 
 	}
 	return int64(limit)
 }
+
+// LimitCacheBytes returns the size of a cache that has maxBytes in a process with enough memory.
+func LimitCacheBytes(maxBytes int) int { return int(min(int64(maxBytes), GetMemoryLimit()/32)) }

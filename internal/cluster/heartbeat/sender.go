@@ -106,6 +106,7 @@ func (s *Sender) Close() { s.tasks.Stop() }
 func (s *Sender) sendRound() (memberCount int) {
 	storedEpoch, state := s.env.View.GetState().Map.Epoch, s.routingEnv.View.GetState()
 	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: storedEpoch, Incarnation: s.updateIncarnation(storedEpoch)}
+	report.MemoryLimitBytes = s.env.GetMemoryBytes()
 	s.fillReport(report)
 	if s.env.Disk.IsStalled() {
 		s.stalledAt = cmp.Or(s.stalledAt, time.Now())
@@ -180,6 +181,7 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 			levels[id] = disk.SpaceLevel(level)
 		}
 		s.env.View.SetFullNodes(levels)
+		s.env.View.SetMemoryLimits(topology.MemoryLimits{Voter: decodeMemoryLimit(response.SmallestVoter), StorageNode: decodeMemoryLimit(response.SmallestStorageNode)})
 		s.env.View.SetLeader(voter)
 	}
 }

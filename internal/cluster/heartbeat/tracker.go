@@ -90,6 +90,7 @@ type Tracker struct {
 	countedAt            time.Time
 	downNodes            []topology.NodeID
 	fullNodes            map[topology.NodeID]uint32
+	memoryLimits         topology.MemoryLimits
 	upCount, memberCount int
 	// undialableCount is included in upCount.
 	undialableCount int
@@ -126,6 +127,7 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	if response.IsLeader {
 		t.countLiveness()
 		response.DownNodes, response.FullNodes = t.downNodes, t.fullNodes
+		response.SmallestVoter, response.SmallestStorageNode = encodeMemoryLimit(t.memoryLimits.Voter), encodeMemoryLimit(t.memoryLimits.StorageNode)
 	}
 	t.mutex.Unlock()
 	if t.updateVerdict(); response.IsLeader {
@@ -162,6 +164,7 @@ func (t *Tracker) countLiveness() {
 	}
 	t.countedAt, t.downNodes, t.upCount, t.memberCount = now, nil, 0, len(members)
 	t.fullNodes, t.undialableCount = map[topology.NodeID]uint32{}, 0
+	t.memoryLimits = t.findMemoryLimits(members)
 	for _, member := range members {
 		if observation := t.observeMember(member.Id, now); observation.IsUp() {
 			t.upCount++

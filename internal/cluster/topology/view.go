@@ -26,6 +26,8 @@ type State struct {
 	LeaderID NodeID
 	// FullNodes has the members whose disks are short of space, as the leader last heard.
 	FullNodes map[NodeID]disk.SpaceLevel
+	// MemoryLimits are those that the leader last heard.
+	MemoryLimits MemoryLimits
 	// Superseded is closed when the View has a newer State.
 	Superseded chan struct{}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -40,7 +41,7 @@ type Config struct {
 	Logger    *slog.Logger
 	// MaxBytes bounds the disk space, except for what the store needs. The default is DefaultMaxBytes.
 	MaxBytes int64
-	// MemoryBytes bounds the written commits that stay in memory for readers. The default is 64 MiB.
+	// MemoryBytes bounds the written commits that stay in memory for readers. The default is at most 64 MiB.
 	MemoryBytes int
 	// Observed, unless it is nil, is stored with each block, and restored by Open.
 	Observed *topology.PositionTracker
@@ -122,7 +123,7 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 		config.MaxBytes = DefaultMaxBytes
 	}
 	if config.MemoryBytes == 0 {
-		config.MemoryBytes = defaultMemoryBytes
+		config.MemoryBytes = heapsize.LimitCacheBytes(defaultMemoryBytes)
 	}
 	if config.Observed == nil {
 		config.Observed = new(topology.PositionTracker)

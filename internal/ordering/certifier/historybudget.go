@@ -10,7 +10,7 @@ import (
 )
 
 // The size of the conflict history differs between voters, so no decision may depend on it. The leader
-// instead logs the conflict floor that keeps its own history within the budget.
+// instead logs the conflict floor that keeps its own history within the budget of the smallest voter.
 const (
 	historyMemoryDivisor  = 6
 	minHistoryBudgetBytes = 32 << 20
@@ -19,7 +19,20 @@ const (
 )
 
 func (c *Config) getHistoryBudgetBytes() int {
-	return int(max(cmp.Or(c.MemoryBytes, heapsize.GetMemoryLimit())/historyMemoryDivisor, minHistoryBudgetBytes))
+	memoryBytes := cmp.Or(c.MemoryBytes, heapsize.GetMemoryLimit())
+	if c.GetSmallestVoter != nil {
+		if smallest := c.GetSmallestVoter(); smallest.IsBelow(memoryBytes) {
+			memoryBytes = smallest.ByteCount
+		}
+	}
+	return int(max(memoryBytes/historyMemoryDivisor, minHistoryBudgetBytes))
+}
+
+// setBudget requires the mutex.
+func (h *writeHistory) setBudget(budgetBytes int) {
+	h.budgetBytes = budgetBytes
+	h.inline.SetGenerationBytes(budgetBytes / generationsPerBudget)
+	h.bulk.SetGenerationBytes(budgetBytes / generationsPerBudget)
 }
 
 // findRequiredFloor returns the conflict floor at which h is within its budget, or 0 if it is already.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
 func newVoterWithMemory(t *testing.T, memoryBytes int64) *testVoter {
@@ -33,7 +34,18 @@ func formatKeys(format string, count int) []string {
 
 func TestLeaderKeepsTheHistoryOfAllVotersWithinItsBudget(t *testing.T) {
 	// The follower's own budget is larger, and must not affect its decisions.
-	leader, follower := newVoterWithMemory(t, 1), newVoterWithMemory(t, 2*historyMemoryDivisor*minHistoryBudgetBytes)
+	requireHistoryWithinMinBudget(t, newVoterWithMemory(t, 1), newVoterWithMemory(t, 2*historyMemoryDivisor*minHistoryBudgetBytes))
+}
+
+func TestLeaderUsesTheBudgetOfTheSmallestVoter(t *testing.T) {
+	leader := newVoterWithMemory(t, 64<<30)
+	requireNoError(t, leader.Close())
+	leader.config.GetSmallestVoter = func() topology.MemoryLimit { return topology.MemoryLimit{NodeID: 2, ByteCount: 1} }
+	leader.open()
+	requireHistoryWithinMinBudget(t, leader, newVoterWithMemory(t, 1))
+}
+
+func requireHistoryWithinMinBudget(t *testing.T, leader, follower *testVoter) {
 	decideRecord := func(record Record) (outcome Outcome) {
 		body := EncodeBatch(object.BatchRef{}, [][]byte{AppendRecord(nil, &record)})
 		requireNoError(t, leader.PrecheckBatch(t.Context(), body, func(body []byte) error {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
@@ -36,6 +37,8 @@ type Config struct {
 	Metrics    prometheus.Registerer
 	// MemoryBytes is the memory of which the budget of the conflict history is a fraction. The default is that of the process.
 	MemoryBytes int64
+	// GetSmallestVoter, if set, returns a limit that replaces a higher MemoryBytes.
+	GetSmallestVoter func() topology.MemoryLimit
 	// OnFatal is called at most once, when a checkpoint fails or a read outside Apply finds damage.
 	// It must not call Close.
 	OnFatal func(error)
@@ -142,6 +145,7 @@ func (m *Machine) Apply(index uint64, entry []byte) (any, error) {
 	}
 	startTime := time.Now()
 	m.history.mutex.Lock()
+	m.history.setBudget(m.config.getHistoryBudgetBytes())
 	result, err := m.applyEntry(index, entry)
 	historyBytes := m.history.getMemoryBytes()
 	m.requiredFloor.Store(m.history.findRequiredFloor())

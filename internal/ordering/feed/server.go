@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -99,7 +100,7 @@ func (s *Server) chargeBytes(batch *decidedBatch, byteCount int) {
 }
 
 func (s *Server) addCachedBytes(byteCount int) {
-	for s.cachedBytes += byteCount; s.cachedBytes > maxCachedEntryBytes; {
+	for s.cachedBytes += byteCount; s.cachedBytes > heapsize.LimitCacheBytes(maxCachedEntryBytes); {
 		s.evictOldest()
 	}
 }

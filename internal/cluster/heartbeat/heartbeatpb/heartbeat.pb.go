@@ -89,9 +89,12 @@ type BeatResponse struct {
 	// Set by the leader: the disk.SpaceLevel of each member that is short of space.
 	FullNodes map[uint64]uint32 `protobuf:"bytes,10,rep,name=full_nodes,json=fullNodes,proto3" json:"full_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set by the leader.
-	SlowNodes     []uint64 `protobuf:"varint,11,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowNodes []uint64 `protobuf:"varint,11,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	// Set by the leader. See topology.MemoryLimits.
+	SmallestVoter       *MemoryLimit `protobuf:"bytes,20,opt,name=smallest_voter,json=smallestVoter,proto3" json:"smallest_voter,omitempty"`
+	SmallestStorageNode *MemoryLimit `protobuf:"bytes,21,opt,name=smallest_storage_node,json=smallestStorageNode,proto3" json:"smallest_storage_node,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BeatResponse) Reset() {
@@ -173,6 +176,72 @@ func (x *BeatResponse) GetSlowNodes() []uint64 {
 	return nil
 }
 
+func (x *BeatResponse) GetSmallestVoter() *MemoryLimit {
+	if x != nil {
+		return x.SmallestVoter
+	}
+	return nil
+}
+
+func (x *BeatResponse) GetSmallestStorageNode() *MemoryLimit {
+	if x != nil {
+		return x.SmallestStorageNode
+	}
+	return nil
+}
+
+type MemoryLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ByteCount     int64                  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemoryLimit) Reset() {
+	*x = MemoryLimit{}
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemoryLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemoryLimit) ProtoMessage() {}
+
+func (x *MemoryLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemoryLimit.ProtoReflect.Descriptor instead.
+func (*MemoryLimit) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MemoryLimit) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *MemoryLimit) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 type GetMapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KnownEpoch    uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
@@ -182,7 +251,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +263,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +276,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -231,7 +300,7 @@ type GetMapResponse struct {
 
 func (x *GetMapResponse) Reset() {
 	*x = GetMapResponse{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +312,7 @@ func (x *GetMapResponse) String() string {
 func (*GetMapResponse) ProtoMessage() {}
 
 func (x *GetMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +325,7 @@ func (x *GetMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapResponse.ProtoReflect.Descriptor instead.
 func (*GetMapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetMapResponse) GetMap() *topologypb.ClusterMap {
@@ -288,7 +357,7 @@ type GetIncarnationRequest struct {
 
 func (x *GetIncarnationRequest) Reset() {
 	*x = GetIncarnationRequest{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +369,7 @@ func (x *GetIncarnationRequest) String() string {
 func (*GetIncarnationRequest) ProtoMessage() {}
 
 func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +382,7 @@ func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationRequest.ProtoReflect.Descriptor instead.
 func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{5}
 }
 
 type GetIncarnationResponse struct {
@@ -326,7 +395,7 @@ type GetIncarnationResponse struct {
 
 func (x *GetIncarnationResponse) Reset() {
 	*x = GetIncarnationResponse{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +407,7 @@ func (x *GetIncarnationResponse) String() string {
 func (*GetIncarnationResponse) ProtoMessage() {}
 
 func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +420,7 @@ func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationResponse.ProtoReflect.Descriptor instead.
 func (*GetIncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetIncarnationResponse) GetIncarnation() uint64 {
@@ -368,7 +437,7 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"6internal/cluster/heartbeat/heartbeatpb/heartbeat.proto\x12\x18quire.internal.heartbeat\x1a3internal/cluster/topology/topologypb/topology.proto\"g\n" +
 	"\vBeatRequest\x12;\n" +
 	"\x06report\x18\x01 \x01(\v2#.quire.internal.topology.NodeReportR\x06report\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xa4\x03\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xcd\x04\n" +
 	"\fBeatResponse\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12C\n" +
 	"\n" +
@@ -382,10 +451,16 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"full_nodes\x18\n" +
 	" \x03(\v25.quire.internal.heartbeat.BeatResponse.FullNodesEntryR\tfullNodes\x12\x1d\n" +
 	"\n" +
-	"slow_nodes\x18\v \x03(\x04R\tslowNodes\x1a<\n" +
+	"slow_nodes\x18\v \x03(\x04R\tslowNodes\x12L\n" +
+	"\x0esmallest_voter\x18\x14 \x01(\v2%.quire.internal.heartbeat.MemoryLimitR\rsmallestVoter\x12Y\n" +
+	"\x15smallest_storage_node\x18\x15 \x01(\v2%.quire.internal.heartbeat.MemoryLimitR\x13smallestStorageNode\x1a<\n" +
 	"\x0eFullNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"0\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"E\n" +
+	"\vMemoryLimit\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCount\"0\n" +
 	"\rGetMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"\xc5\x01\n" +
@@ -409,34 +484,37 @@ func file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP() [
 	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescData
 }
 
-var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_goTypes = []any{
 	(*BeatRequest)(nil),               // 0: quire.internal.heartbeat.BeatRequest
 	(*BeatResponse)(nil),              // 1: quire.internal.heartbeat.BeatResponse
-	(*GetMapRequest)(nil),             // 2: quire.internal.heartbeat.GetMapRequest
-	(*GetMapResponse)(nil),            // 3: quire.internal.heartbeat.GetMapResponse
-	(*GetIncarnationRequest)(nil),     // 4: quire.internal.heartbeat.GetIncarnationRequest
-	(*GetIncarnationResponse)(nil),    // 5: quire.internal.heartbeat.GetIncarnationResponse
-	nil,                               // 6: quire.internal.heartbeat.BeatResponse.FullNodesEntry
-	(*topologypb.NodeReport)(nil),     // 7: quire.internal.topology.NodeReport
-	(*topologypb.Watermarks)(nil),     // 8: quire.internal.topology.Watermarks
-	(*topologypb.CommitPosition)(nil), // 9: quire.internal.topology.CommitPosition
-	(*topologypb.ClusterMap)(nil),     // 10: quire.internal.topology.ClusterMap
-	(*topologypb.MapEdits)(nil),       // 11: quire.internal.topology.MapEdits
+	(*MemoryLimit)(nil),               // 2: quire.internal.heartbeat.MemoryLimit
+	(*GetMapRequest)(nil),             // 3: quire.internal.heartbeat.GetMapRequest
+	(*GetMapResponse)(nil),            // 4: quire.internal.heartbeat.GetMapResponse
+	(*GetIncarnationRequest)(nil),     // 5: quire.internal.heartbeat.GetIncarnationRequest
+	(*GetIncarnationResponse)(nil),    // 6: quire.internal.heartbeat.GetIncarnationResponse
+	nil,                               // 7: quire.internal.heartbeat.BeatResponse.FullNodesEntry
+	(*topologypb.NodeReport)(nil),     // 8: quire.internal.topology.NodeReport
+	(*topologypb.Watermarks)(nil),     // 9: quire.internal.topology.Watermarks
+	(*topologypb.CommitPosition)(nil), // 10: quire.internal.topology.CommitPosition
+	(*topologypb.ClusterMap)(nil),     // 11: quire.internal.topology.ClusterMap
+	(*topologypb.MapEdits)(nil),       // 12: quire.internal.topology.MapEdits
 }
 var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
-	7,  // 0: quire.internal.heartbeat.BeatRequest.report:type_name -> quire.internal.topology.NodeReport
-	8,  // 1: quire.internal.heartbeat.BeatResponse.watermarks:type_name -> quire.internal.topology.Watermarks
-	9,  // 2: quire.internal.heartbeat.BeatResponse.position:type_name -> quire.internal.topology.CommitPosition
-	6,  // 3: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
-	10, // 4: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
-	11, // 5: quire.internal.heartbeat.GetMapResponse.edits:type_name -> quire.internal.topology.MapEdits
-	9,  // 6: quire.internal.heartbeat.GetMapResponse.position:type_name -> quire.internal.topology.CommitPosition
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 0: quire.internal.heartbeat.BeatRequest.report:type_name -> quire.internal.topology.NodeReport
+	9,  // 1: quire.internal.heartbeat.BeatResponse.watermarks:type_name -> quire.internal.topology.Watermarks
+	10, // 2: quire.internal.heartbeat.BeatResponse.position:type_name -> quire.internal.topology.CommitPosition
+	7,  // 3: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
+	2,  // 4: quire.internal.heartbeat.BeatResponse.smallest_voter:type_name -> quire.internal.heartbeat.MemoryLimit
+	2,  // 5: quire.internal.heartbeat.BeatResponse.smallest_storage_node:type_name -> quire.internal.heartbeat.MemoryLimit
+	11, // 6: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
+	12, // 7: quire.internal.heartbeat.GetMapResponse.edits:type_name -> quire.internal.topology.MapEdits
+	10, // 8: quire.internal.heartbeat.GetMapResponse.position:type_name -> quire.internal.topology.CommitPosition
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_init() }
@@ -450,7 +528,7 @@ func file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc), len(file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

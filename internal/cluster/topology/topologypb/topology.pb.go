@@ -1768,8 +1768,10 @@ type NodeReport struct {
 	DiskWriteBytes uint64  `protobuf:"varint,9,opt,name=disk_write_bytes,json=diskWriteBytes,proto3" json:"disk_write_bytes,omitempty"`
 	LogBytes       uint64  `protobuf:"varint,10,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	ResidentBytes  uint64  `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
-	DiskFreeBytes  uint64  `protobuf:"varint,12,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	DiskTotalBytes uint64  `protobuf:"varint,13,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
+	// The memory of which the node's budgets are fractions.
+	MemoryLimitBytes int64  `protobuf:"varint,120,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	DiskFreeBytes    uint64 `protobuf:"varint,12,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	DiskTotalBytes   uint64 `protobuf:"varint,13,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	// An operation on the disk is overdue.
 	IsDiskStalled bool `protobuf:"varint,17,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	// Most heartbeats omit this, and a voter then keeps the previous value.
@@ -1949,6 +1951,13 @@ func (x *NodeReport) GetLogBytes() uint64 {
 func (x *NodeReport) GetResidentBytes() uint64 {
 	if x != nil {
 		return x.ResidentBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetMemoryLimitBytes() int64 {
+	if x != nil {
+		return x.MemoryLimitBytes
 	}
 	return 0
 }
@@ -2620,7 +2629,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xfc\v\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xaa\f\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2643,7 +2652,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x10disk_write_bytes\x18\t \x01(\x04R\x0ediskWriteBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\n" +
 	" \x01(\x04R\blogBytes\x12%\n" +
-	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes\x12&\n" +
+	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes\x12,\n" +
+	"\x12memory_limit_bytes\x18x \x01(\x03R\x10memoryLimitBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\f \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12&\n" +
 	"\x0fis_disk_stalled\x18\x11 \x01(\bR\risDiskStalled\x12=\n" +

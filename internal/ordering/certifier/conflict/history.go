@@ -49,6 +49,11 @@ func NewHistory(generationBytes int) *History {
 	}}
 }
 
+// SetGenerationBytes replaces the argument of NewHistory.
+func (h *History) SetGenerationBytes(generationBytes int) {
+	h.limits.generationBytes = min(generationBytes, maxGenerationBytes)
+}
+
 // Add records that keys were written at version, which is at or above every earlier version. Keys have
 // at most keyspace.MaxKeyBytes bytes.
 func (h *History) Add(keys *KeyList, version keyspace.Version) {
