@@ -44,7 +44,27 @@ An invalid cross-reference table alone was rejected as evidence of damage, excep
 that PDFium splits at a vowel mark was tried, and missed a Chromium file in which it dropped a space. With 512 bytes of a ten-page file zeroed or randomized at 133 offsets each, no changed text was reported as complete.
 
 **Cost.** Text indexes are rebuilt. PDF streams other than images are decompressed twice; the time was not measured. One vowel mark makes a PDF file `partial`.
-Damage stays unnoticed if it is not zeros and lies within an encrypted stream or one without a checksum. See `TestKnownIssueDamagedPDFStreamWithoutChecksumIsComplete`.
 
 **Tests.** `TestPDFWithDataLossIsNotComplete`, `TestPDFWithoutDataLossIsComplete`, `TestRightToLeftPDFTextIsInLogicalOrder`, `TestNumbersAreFormattedAsDisplayed`, `TestCellEscapesAreDecoded`,
 `TestMailWithLongLeadingFieldsIsDecoded` and `TestContentParametersAreApplied`. The reproduction scripts `damaged-pdf-counts-as-indexed`, `xlsx-cell-values-are-wrong`, `mail-text-missed` and `arabic-pdf-words-missed` pass.
+
+## PDF data without a readable checksum
+
+| Damaged part | Check |
+|---|---|
+| An encrypted stream | PDFium saves a decrypted copy, whose Flate streams keep their checksums. That avoids a second implementation of PDF encryption |
+| An encrypted object stream | The copy has a reference to a missing object |
+| Page content or a character map that is plain, ASCII-encoded or LZW-compressed | Its syntax: a binary byte in a token, an unbalanced string, or a string that no operator uses |
+| A dictionary, or the start of a stream | A binary byte in a token, or `endstream` without `stream` |
+
+Five real files were saved in 28 forms with qpdf and Ghostscript. In the shorter ones, 512 bytes were randomized at 150 offsets each, which changed the text 1,010 times. Before, 576 of those
+were reported as complete, and now 4. One of the 4 was traced to an uncompressed font, and all are in files without compression. No intact file changed its status. The experiment exposed two false reports of
+the first attempt: hexadecimal strings in character maps, and the cross-reference stream, which PDFium garbles in its copy. Checking operators against the standard's list was rejected, since
+writers emit `NaN` and `1e-5`. Damage that turns one valid file into another cannot be detected without a checksum.
+
+The same change finds a word after an unclosed CDATA section beside an unrelated `]]>`, `2<sup>ième</sup>`, and the parts of a draft without `From`. All three were leads of a model-made test.
+
+**Cost.** Text indexes are rebuilt. An encrypted file is copied within its 512 MiB. One with object streams and a legal reference to a missing object is `partial`.
+
+**Tests.** `TestDamagedPDFStreamWithoutChecksumIsPartial`, `TestChecksumOfAnEncryptedPDFStreamIsVerified`, `TestLostObjectOfAnEncryptedObjectStreamIsPartial`, `TestUnrelatedCDATAMarkerHidesNoWord`
+and `TestMultipartDraftWithoutASenderIsDecoded`.

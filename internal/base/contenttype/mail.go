@@ -2,6 +2,7 @@ package contenttype
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 )
 
@@ -68,6 +69,9 @@ func containsFieldName(names []string, name []byte) bool {
 	return slices.ContainsFunc(names, func(candidate string) bool { return bytes.EqualFold(name, []byte(candidate)) })
 }
 
+// multipartField is the only field specific to mail in some drafts.
+var multipartField = regexp.MustCompile(`^(?i)content-type:\s*multipart/(alternative|mixed|related)\b`)
+
 // MaxMailHeadBytes is the length of the start of a body that HasLongMailHeader reads.
 const MaxMailHeadBytes = 64 << 10
 
@@ -91,7 +95,7 @@ func HasLongMailHeader(body []byte) bool {
 		if nameBytes <= 0 || head[nameBytes] != ':' {
 			return mailFieldName != nil && hasIndicator && (head[0] == '\r' || head[0] == '\n')
 		}
-		if name = head[:nameBytes]; containsFieldName(mailFieldNames, name) {
+		if name = head[:nameBytes]; containsFieldName(mailFieldNames, name) || multipartField.Match(head) {
 			hasIndicator, mailFieldName = hasIndicator || mailFieldName != nil && !bytes.EqualFold(name, mailFieldName), name
 		}
 		hasIndicator = hasIndicator || string(name) == "To" || string(name) == "Subject"

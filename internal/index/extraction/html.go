@@ -17,8 +17,10 @@ import (
 // maxMetaOffset bounds the search for a charset declaration. Word writes long markup before it.
 const maxMetaOffset = 8 << 10
 
+const cdataStart = "<![CDATA["
+
 // ordinalSuffix omits those of one letter, which are also footnote marks.
-var ordinalSuffix = regexp.MustCompile(`^(?i:st|nd|rd|th|er|[eè]?re|[eè]me|n?de|s?te)(\PL|$)`)
+var ordinalSuffix = regexp.MustCompile(`^(?i:st|nd|rd|th|er|[eè]?re|i?[eè]me|n?de|s?te)(\PL|$)`)
 
 // extractHTML writes the visible text. It adds the source if that text may lack what the author wrote: after an
 // unclosed script, and in Markdown, XML or code that only starts like HTML. The content type of an object cannot
@@ -43,10 +45,15 @@ func (e *extractor) writeHTMLReading(body []byte, variant Variant, charset strin
 		return html.NewTokenizer(analysis.NewDecodingReader(bytes.NewReader(body), charset))
 	}
 	isMailPart := e.nestingDepth > 0 && variant.IsHTML
-	tokenizer := newTokenizer()
 	// XHTML and inline SVG display these sections. An unclosed one is a comment of HTML, which ends at the next ">".
-	tokenizer.AllowCDATA(bytes.Count(body, []byte("<![CDATA[")) <= bytes.Count(body, []byte("]]>")))
-	if isHidden := e.writeVisibleText(tokenizer); isHidden || !isMailPart && startsWithFragment(newTokenizer()) {
+	// The count of "]]>" may include unrelated text, so the other interpretation is added where it matters.
+	endCount := bytes.Count(body, []byte("]]>"))
+	allowsCDATA := bytes.Count(body, []byte(cdataStart)) <= endCount
+	isHidden, hasAmbiguousSection := e.writeVisibleText(newTokenizer(), allowsCDATA)
+	if hasAmbiguousSection && endCount > 0 {
+		e.writeAlternativeReading(func() { e.writeVisibleText(newTokenizer(), !allowsCDATA) })
+	}
+	if isHidden || !isMailPart && startsWithFragment(newTokenizer()) {
 		e.writeAlternativeReading(func() { e.writeDecodedText(body, charset) })
 	}
 }
@@ -70,10 +77,14 @@ func startsWithFragment(tokenizer *html.Tokenizer) bool {
 }
 
 // writeVisibleText builds no tree, so that its memory is independent of the nesting. isHidden is set if
-// the input ends within a script or a style.
-func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer) (isHidden bool) {
+// the input ends within a script or a style. hasAmbiguousSection is set if a CDATA section was omitted, or had tags.
+func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool) (isHidden, hasAmbiguousSection bool) {
+	tokenizer.AllowCDATA(allowsCDATA)
 	hasFinalDigit, isAfterSuperscriptTag := false, false
 	for kind := tokenizer.Next(); kind != html.ErrorToken && e.err == nil; kind = tokenizer.Next() {
+		if section, isCDATA := bytes.CutPrefix(tokenizer.Raw(), []byte(cdataStart)); isCDATA && !isHidden {
+			hasAmbiguousSection = hasAmbiguousSection || !allowsCDATA || bytes.ContainsAny(section, "<&")
+		}
 		switch kind {
 		case html.TextToken:
 			if text := tokenizer.Text(); !isHidden && len(text) > 0 {
@@ -99,7 +110,7 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer) (isHidden bool) 
 		default:
 		}
 	}
-	return isHidden
+	return isHidden, hasAmbiguousSection
 }
 
 // findMetaCharset returns the charset that a meta element declares, or "". The function for this in

@@ -62,3 +62,12 @@ func TestContentParametersAreApplied(t *testing.T) {
 func TestCDATAOfXHTMLIsText(t *testing.T) {
 	expectTerms(t, []byte("<html><script>//<![CDATA[\nhidden()//]]></script><p>the <![CDATA[annual > budget]]></p></html>"), Variant{}, "the annual budget")
 }
+
+func TestUnrelatedCDATAMarkerHidesNoWord(t *testing.T) {
+	expectPhrase(t, "<html><![CDATA[ x ]> <p><b>wal</b>rus</p><script>a[b[0]]>1</script>", Variant{}, "walrus")
+	expectPhrase(t, "<html><!-- <![CDATA[ --><p><![CDATA[walrus]]></p>", Variant{}, "walrus")
+}
+
+func TestMultipartDraftWithoutASenderIsDecoded(t *testing.T) {
+	expectPhrase(t, "To: a\nContent-Type: multipart/mixed; boundary=b\n\n--b\n"+encodePart("text/plain", []byte("invoice"))+"--b--\n", PlainVariant, "invoice")
+}

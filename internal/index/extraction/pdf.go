@@ -9,10 +9,9 @@ import (
 )
 
 func (e *extractor) extractPDF(body []byte) SkipReason {
-	hasText, hasOmission, isEncrypted := false, false, false
-	err := pdfium.VisitPages(e.ctx, body, &e.budget.pdf, func(page pdfium.Page) bool {
+	hasText, hasOmission := false, false
+	decryptedBody, err := pdfium.VisitPages(e.ctx, body, &e.budget.pdf, func(page pdfium.Page) bool {
 		hasText, hasOmission = hasText || strings.TrimSpace(page.Text+page.Annotations) != "", hasOmission || page.HasOmission
-		isEncrypted = page.IsEncrypted
 		e.writePage(page)
 		return e.err == nil
 	})
@@ -26,7 +25,7 @@ func (e *extractor) extractPDF(body []byte) SkipReason {
 		return TooLarge
 	case err != nil:
 		e.err = err
-	case e.hasPDFDataLoss(body, isEncrypted):
+	case e.hasPDFDataLoss(body, decryptedBody):
 		if !hasText {
 			return Damaged
 		}

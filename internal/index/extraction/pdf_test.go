@@ -44,6 +44,8 @@ func TestPDFWithDataLossIsNotComplete(t *testing.T) {
 		"changed bytes":     strings.Replace(intact, "second", "sec0nd", 1),
 		"CRLF conversion":   strings.ReplaceAll(intact, "\n", "\r\n"),
 		"lost object":       strings.Replace(intact, "7 0 obj\n"+stream+"\nendobj", "", 1),
+		"lost stream start": strings.Replace(intact, "FlateDecode>>\nstream", randomBytes, 1),
+		"random dictionary": strings.Replace(intact, "/Contents 7 0 R", " "+randomBytes, 1),
 		"zeroed dictionary": strings.Replace(intact, "/Contents 7 0 R", strings.Repeat("\x00", 512), 1),
 		"zeroed operators":  buildTwoPagePDF(encodePDFStream("", "BT /F1 12 Tf "+strings.Repeat("\x00", 512))),
 		"BI in a string":    buildTwoPagePDF(encodePDFStream("", "BT /F1 12 Tf (Power BI/Tableau ID 7, BI/W) Tj "+strings.Repeat("\x00", 512))),
@@ -108,10 +110,11 @@ func TestPDFWithRightToLeftVowelMarkIsPartial(t *testing.T) {
 }
 
 func FuzzPDFVerifier(f *testing.F) {
-	f.Add([]byte(buildTwoPagePDF(encodePDFStream("/Filter/FlateDecode", encodeZlib(secondPageOperators)))), false)
-	f.Fuzz(func(t *testing.T, body []byte, isEncrypted bool) {
+	f.Add([]byte(buildTwoPagePDF(encodePDFStream("/Filter/FlateDecode", encodeZlib(secondPageOperators)))), uint8(decrypted))
+	f.Add([]byte(buildTwoPagePDF(encodePDFStream("", secondPageOperators+" BI/W 1 ID a EI % (\\"))), uint8(unencrypted))
+	f.Fuzz(func(t *testing.T, body []byte, encryption uint8) {
 		e := extractor{ctx: t.Context(), budget: defaultBudget}
-		if e.hasPDFDataLoss(body, isEncrypted); e.err != nil {
+		if e.findPDFDataLoss(body, pdfEncryption(encryption%4)); e.err != nil {
 			t.Errorf("error %v, expected none", e.err)
 		}
 	})

@@ -4,10 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"compress/flate"
-	"encoding/ascii85"
-	"encoding/binary"
-	"errors"
-	"hash/adler32"
 	"io"
 	"math"
 	"regexp"
@@ -17,21 +13,32 @@ import (
 )
 
 var (
-	imageSubtype = regexp.MustCompile(`/Subtype\s*/Image\b`)
-	flateFilter  = regexp.MustCompile(`/Filter[\s\[]*(/ASCII85Decode\s*)?/FlateDecode`)
 	streamLength = regexp.MustCompile(`/Length\s+(\d+)\s*[/>]`)
-	// inlineImage matches the operators around the data of an image within a page. Text may contain "BI/", so a key must follow.
-	inlineImage = regexp.MustCompile(`(?s)\bBI\s*/(BPC|CS|DP?|F|H|IM?|L|W|BitsPerComponent|ColorSpace|Decode(Parms)?|Filter|Height|ImageMask|Intent|Interpolate|Length|Subtype|Type|Width)\b` +
-		`.*?\bID\s.*?(\sEI(\s|$)|$)`)
-	// zeroedRange is half of a disk sector, since a sector may span the boundary of a stream.
-	zeroedRange = make([]byte, 256)
+	// textStreamEntry matches the references to the content of a page, or to the character map of a font.
+	textStreamEntry = regexp.MustCompile(`/(?:Contents|ToUnicode)[\s\[]*(?:\d+\s+\d+\s+R\s*)+`)
+	objectReference = regexp.MustCompile(`(\d+)\s+\d+\s+R`)
+)
+
+type pdfEncryption int
+
+const (
+	unencrypted pdfEncryption = iota
+	encrypted
+	// decrypted describes the copy that PDFium has saved of an encrypted file.
+	decrypted
+	// decryptedFromObjectStreams describes a copy that omits the object streams of the file, so only references show their loss.
+	decryptedFromObjectStreams
 )
 
 // pdfVerifier finds the damage that PDFium skips without an error: lost objects and undecodable streams.
 // It ignores wrong offsets and lengths, which PDFium repairs without loss.
 type pdfVerifier struct {
 	*extractor
-	isEncrypted bool
+	encryption pdfEncryption
+	// objectNumber is that of the last object header.
+	objectNumber uint32
+	// textStreams are referenced by a textStreamEntry, and malformedStreams would be damaged if they were.
+	textStreams, malformedStreams roaring.Bitmap
 	// listedObjects are in use according to a cross-reference table, and definedObjects have a header.
 	listedObjects, definedObjects roaring.Bitmap
 	compressed                    *bufio.Reader
@@ -39,9 +46,20 @@ type pdfVerifier struct {
 	buffer                        []byte
 }
 
-// hasPDFDataLoss scans body once. The result means nothing once e.err is set.
-func (e *extractor) hasPDFDataLoss(body []byte, isEncrypted bool) bool {
-	v := pdfVerifier{extractor: e, isEncrypted: isEncrypted, compressed: bufio.NewReader(nil), buffer: make([]byte, 32<<10)}
+// hasPDFDataLoss scans body, and decryptedBody unless it is nil. The result means nothing once e.err is set.
+func (e *extractor) hasPDFDataLoss(body, decryptedBody []byte) bool {
+	if decryptedBody == nil {
+		return e.findPDFDataLoss(body, unencrypted)
+	}
+	copyEncryption := decrypted
+	if bytes.Contains(body, []byte("/ObjStm")) {
+		copyEncryption = decryptedFromObjectStreams
+	}
+	return e.findPDFDataLoss(body, encrypted) || e.findPDFDataLoss(decryptedBody, copyEncryption)
+}
+
+func (e *extractor) findPDFDataLoss(body []byte, encryption pdfEncryption) (isFound bool) {
+	v := pdfVerifier{extractor: e, encryption: encryption, compressed: bufio.NewReader(nil), buffer: make([]byte, 32<<10)}
 	v.decompressor = flate.NewReader(v.compressed)
 	for len(body) > 0 && e.err == nil {
 		syntax, rest, hasStream := cutAtStreamKeyword(body)
@@ -52,7 +70,7 @@ func (e *extractor) hasPDFDataLoss(body []byte, isEncrypted bool) bool {
 		}
 		body = rest
 	}
-	return !roaring.AndNot(&v.listedObjects, &v.definedObjects).IsEmpty()
+	return v.textStreams.Intersects(&v.malformedStreams) || !roaring.AndNot(&v.listedObjects, &v.definedObjects).IsEmpty()
 }
 
 // cutAtStreamKeyword splits body around the first "stream" that follows a dictionary.
@@ -81,20 +99,17 @@ func cutStreamData(dictionary, rest []byte) (data, after []byte, hasEnd bool) {
 	return bytes.Cut(rest, []byte(keyword))
 }
 
-// hasZeroedOperators reports whether the content of a page has a zeroedRange outside its inline images.
-func hasZeroedOperators(content []byte) bool {
-	return bytes.Contains(inlineImage.ReplaceAllLiteral(content, nil), zeroedRange)
-}
-
 // scanObjects records the object headers and cross-reference entries in syntax, which has no stream data.
-// It returns the last object, or false if part of an object is zeroed.
+// It returns the last object, or false if part of an object is overwritten, or a stream has no start.
 func (v *pdfVerifier) scanObjects(syntax []byte) (lastObject []byte, isIntact bool) {
 	for object := range bytes.SplitSeq(syntax, []byte("endobj")) {
 		// A palette may be a string of NULs, and padding may follow the end of the file.
-		if content, _, _ := bytes.Cut(object, []byte("%%EOF")); bytes.Contains(content, zeroedRange) && !bytes.Contains(content, []byte("/Indexed")) {
+		content, _, _ := bytes.Cut(object, []byte("%%EOF"))
+		if hasBinaryObjectData(content) && !bytes.Contains(content, []byte("/Indexed")) || bytes.HasSuffix(bytes.TrimSpace(object), []byte("endstream")) {
 			return nil, false
 		}
 		v.recordObjectNumbers(object)
+		v.recordTextStreams(object)
 		lastObject = object
 	}
 	return lastObject, true
@@ -121,8 +136,11 @@ func (v *pdfVerifier) recordObjectNumbers(syntax []byte) {
 				v.listedObjects.Add(entryNumber)
 			}
 			entryNumber++
+		case v.encryption == decryptedFromObjectStreams && operandCount >= 2 && string(token) == "R":
+			v.listedObjects.Add(operands[2])
 		case operandCount >= 2 && bytes.HasPrefix(token, []byte("obj")):
-			v.definedObjects.Add(operands[2])
+			v.objectNumber = operands[2]
+			v.definedObjects.Add(v.objectNumber)
 		default:
 			isInTable = string(token) == "xref"
 		}
@@ -130,43 +148,22 @@ func (v *pdfVerifier) recordObjectNumbers(syntax []byte) {
 	}
 }
 
-func (v *pdfVerifier) isStreamIntact(dictionary, data []byte) bool {
-	if len(data) == 0 || imageSubtype.Match(dictionary) {
-		return true
+func (v *pdfVerifier) recordTextStreams(syntax []byte) {
+	for entry := textStreamEntry.FindIndex(syntax); entry != nil; entry = textStreamEntry.FindIndex(syntax) {
+		for reference := range bytes.SplitAfterSeq(syntax[entry[0]:entry[1]], []byte("R")) {
+			if match := objectReference.FindSubmatch(reference); match != nil {
+				number, _ := strconv.ParseUint(string(match[1]), 10, 32) // An overflow gives a number without an object.
+				v.textStreams.Add(uint32(number))
+			}
+		}
+		syntax = syntax[entry[1]:]
 	}
-	switch filter := flateFilter.FindSubmatch(dictionary); {
-	case v.isEncrypted:
-		return !bytes.Contains(data, zeroedRange)
-	case filter == nil:
-		// Without a checksum, only NULs within the operators of a page are evidence. Binary data has an earlier NUL.
-		prefix, _, isZeroed := bytes.Cut(data, zeroedRange)
-		return !isZeroed || bytes.IndexByte(prefix, 0) >= 0 || !bytes.Contains(data, []byte(" Tf")) || !hasZeroedOperators(data)
-	case len(filter[1]) > 0:
-		data, _, _ = bytes.Cut(bytes.TrimPrefix(data, []byte("<~")), []byte("~"))
-		return v.isZlibStreamIntact(ascii85.NewDecoder(bytes.NewReader(data)))
-	}
-	// Some writers flush the compressor and never close it.
-	return bytes.HasSuffix(bytes.TrimRight(data, "\r\n"), []byte("\x00\x00\xff\xff")) || v.isZlibStreamIntact(bytes.NewReader(data))
 }
 
-// isZlibStreamIntact accepts an absent checksum, which compress/zlib cannot tell from truncated data.
-// It charges one step for each decompressed byte.
-func (v *pdfVerifier) isZlibStreamIntact(source io.Reader) bool {
-	const headerBytes, deflateMethod = 2, 8
-	v.compressed.Reset(source)
-	if _, err := io.ReadFull(v.compressed, v.buffer[:headerBytes]); err != nil || v.buffer[0]&0x0f != deflateMethod || binary.BigEndian.Uint16(v.buffer)%31 != 0 {
-		return false
-	}
-	checksum, err := adler32.New(), v.decompressor.(flate.Resetter).Reset(v.compressed, nil)
-	for err == nil && v.err == nil {
-		var byteCount int
-		byteCount, err = v.decompressor.Read(v.buffer)
-		_, _ = checksum.Write(v.buffer[:byteCount]) // A hash does not fail.
-		v.budget.pdf.StepCount -= int64(byteCount)
-		if v.err = v.ctx.Err(); v.budget.pdf.StepCount < 0 {
-			v.err = TooLarge
-		}
-	}
-	stored, _ := v.compressed.Peek(adler32.Size)
-	return errors.Is(err, io.EOF) && (len(stored) < adler32.Size || binary.BigEndian.Uint32(stored) == checksum.Sum32())
+// hasBinaryObjectData ignores other bytes than NULs before the header of object.
+func hasBinaryObjectData(object []byte) bool {
+	_, definition, _ := bytes.Cut(object, []byte(" 0 obj"))
+	var verifier operatorVerifier
+	_, _ = verifier.Write(definition) // It does not fail.
+	return verifier.hasBinaryData || bytes.Contains(object, zeroedRange)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
 	"github.com/tetratelabs/wazero/experimental"
+	"github.com/tetratelabs/wazero/imports/emscripten"
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 )
 
@@ -45,7 +46,15 @@ var loadEngine = sync.OnceValues(func() (*engine, error) {
 	if e.module, err = e.runtime.CompileModule(experimental.WithFunctionListenerFactory(ctx, experimental.FunctionListenerFactoryFunc(selectListener)), metered); err != nil {
 		return nil, err
 	}
-	_, err = imports.Instantiate(ctx, e.runtime, e.module)
+	exporter, err := emscripten.NewFunctionExporterForModule(e.module)
+	if err != nil {
+		return nil, err
+	}
+	builder := e.runtime.NewHostModuleBuilder("env")
+	exporter.ExportFunctions(builder)
+	imports.NewFunctionExporter().ExportFunctions(builder)
+	exportFileWriter(builder)
+	_, err = builder.Instantiate(ctx)
 	return e, err
 })
 
@@ -75,6 +84,7 @@ type instance struct {
 	module    api.Module
 	functions map[string]api.Function
 	err       error
+	savedFile []byte
 }
 
 func startInstance(ctx context.Context, budget *Budget) (*instance, error) {

@@ -38,26 +38,25 @@ type Page struct {
 	// HasOmission is set if the page has an image and no text, a right-to-left vowel mark, or mostly characters without a Unicode value. It is also set
 	// if the file has attachments or an XFA form, or is encrypted and has an invalid cross-reference table.
 	HasOmission bool
-	// IsEncrypted is set if the file is encrypted with an empty user password.
-	IsEncrypted bool
 }
 
-// VisitPages calls visit with each page of file, until visit returns false.
-func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(Page) bool) error {
+// VisitPages calls visit with each page of file, until visit returns false. decryptedFile is nil unless
+// file is encrypted with an empty user password. Its streams have the compressed data of file.
+func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(Page) bool) (decryptedFile []byte, err error) {
 	i, err := startInstance(ctx, budget)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { _ = i.module.Close(ctx) }()
 	switch err = i.visitPages(file, visit); {
 	case ctx.Err() != nil:
-		return ctx.Err()
+		return nil, ctx.Err()
 	case budget.StepCount < 0 || i.memory.isExhausted:
-		return ErrLimitExceeded
+		return nil, ErrLimitExceeded
 	case i.err != nil:
-		return ErrDamaged
+		return nil, ErrDamaged
 	}
-	return err
+	return i.savedFile, err
 }
 
 func (i *instance) visitPages(file []byte, visit func(Page) bool) error {
@@ -86,14 +85,17 @@ func (i *instance) visitPages(file []byte, visit func(Page) bool) error {
 			return ErrDamaged
 		}
 		textPage := i.callFunction("FPDFText_LoadPage", page)
-		result := Page{Text: i.readText(textPage), IsEncrypted: isEncrypted}
+		result := Page{Text: i.readText(textPage)}
 		result.HasOmission = hasOmission || strings.ContainsFunc(result.Text, isRightToLeftMark) || i.hasUnmappedText(textPage) ||
 			strings.TrimSpace(result.Text) == "" && i.hasImage(page)
 		if i.readAnnotations(form, page, &result); !visit(result) {
-			break
+			return nil
 		}
 		i.callFunction("FPDFText_ClosePage", textPage)
 		i.callFunction("FPDF_ClosePage", page)
+	}
+	if isEncrypted {
+		return i.saveDecryptedCopy(document, len(file))
 	}
 	return nil
 }
