@@ -3,6 +3,7 @@ package quire
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -12,13 +13,8 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-const (
-	// lockEscalationAttemptCount is the number of attempts after which a lock covers every listing and the conflicting key.
-	lockEscalationAttemptCount = 8
-	// A transaction without recursive writes takes a lock only after an attempt of at most maxReadLockAttemptDuration.
-	// Long locks on several folders leave no time at which a write that spans them can commit.
-	maxReadLockAttemptDuration = 500 * time.Millisecond
-)
+// lockEscalationAttemptCount is the number of attempts after which a lock covers every listing and the conflicting key.
+const lockEscalationAttemptCount = 8
 
 // lockPlan is the prefix lock that the next attempt of Transact requests with its turn.
 type lockPlan struct {
@@ -27,31 +23,44 @@ type lockPlan struct {
 }
 
 // planPrefixLock updates t.lock after a conflict of tx. A turn alone blocks only the writers of one folder or key.
-func (t *transaction) planPrefixLock(tx *Tx) {
-	sources, maxAttemptDuration, maxHold := tx.listRecursiveSources(), turn.MaxLockHold, turn.MaxLockHold
-	if len(sources) == 0 {
-		maxAttemptDuration, maxHold = maxReadLockAttemptDuration, turn.MaxHold
-	}
-	if t.attemptDuration > maxAttemptDuration {
+func (t *transaction) planPrefixLock(tx *Tx, functionDuration time.Duration) {
+	// t.attemptDuration also includes the commit's wait for other locks.
+	if min(functionDuration+tx.transferTime, t.attemptDuration) > turn.MaxLockHold {
+		// The lock would delay the other writers, and expire before the commit.
 		t.lock = lockPlan{}
 		return
 	}
 	isEscalated := t.attemptCount >= lockEscalationAttemptCount
-	prefixes := slices.Concat(sources, t.lock.prefixes)
+	prefixes := slices.Concat(tx.listRecursiveSources(), t.lock.prefixes)
 	for _, scan := range tx.reads.scans {
 		if isEscalated || scan.isRecursive && t.attemptCount > immediateRetryCount {
 			prefixes = append(prefixes, scan.prefix)
 		}
 	}
 	if key := getConflictKey(tx.decision); key != "" && (isEscalated || len(prefixes) > 0) {
-		prefixes = append(prefixes, key)
+		prefixes = appendConflictKey(prefixes, key, tx.decision.GetConflictKey() == "")
 	}
 	if len(prefixes) > 0 {
 		slices.Sort(prefixes)
-		// A longer hold has priority over the locks of other transactions.
-		hold := max(2*t.attemptDuration, t.lock.hold, turn.LockLease) + defaultTurnHold
-		t.lock = lockPlan{prefixes: slices.Compact(prefixes), hold: min(hold, maxHold)}
+		// A longer hold has priority over the locks of other transactions, so it grows by the time lost under a lock.
+		hold := max(min(2*t.attemptDuration, turn.MaxLockHold), t.lock.hold, turn.LockLease) + defaultTurnHold
+		if t.lock.hold > 0 {
+			hold += t.attemptDuration
+		}
+		t.lock = lockPlan{prefixes: slices.Compact(prefixes), hold: hold}
 	}
+}
+
+// appendConflictKey extends prefixes so that they block the writers of key, and if isDestination is set, the
+// recursive deletes above it. Only a prefix that is no folder blocks those.
+func appendConflictKey(prefixes []string, key string, isDestination bool) []string {
+	if isDestination && strings.HasSuffix(key, "/") && len(key) < keyspace.MaxKeyBytes {
+		prefixes = append(prefixes, key+"0")
+	}
+	if isDestination || !slices.ContainsFunc(prefixes, func(prefix string) bool { return keyspace.MatchesPrefix(key, prefix) }) {
+		prefixes = append(prefixes, key)
+	}
+	return prefixes
 }
 
 // getConflictKey also returns the key of a range of one key, which is how a destination conflicts with a recursive delete.

@@ -78,7 +78,7 @@ type transaction struct {
 	contention      *quirev1.Contention
 	attemptDuration time.Duration
 	lock            lockPlan
-	// retryTimeout, unless it is 0, ends the retries that long after the first abort.
+	// retryTimeout, unless it is 0, ends the retries that long after the first one began.
 	retryTimeout time.Duration
 	// hasLostReadTurn reports a conflict on the folder for which the attempt's first read asked for a turn.
 	hasLostReadTurn bool
@@ -90,7 +90,7 @@ type transaction struct {
 
 func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 	backoff := minConflictBackoff
-	var firstAbortTime time.Time
+	var firstRetryTime time.Time
 	for {
 		result, isRetryable, err := t.runAttempt(ctx)
 		if isRetryable && errors.Is(err, ErrOverloaded) {
@@ -108,9 +108,7 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			failure.Message = fmt.Sprintf("%s (%d commit requests arrived too late over a slow link; use smaller transactions)", failure.Message, t.transitExpiryCount)
 			return Result{}, failure
 		}
-		if t.attemptCount == 1 {
-			firstAbortTime = time.Now()
-		} else if t.retryTimeout > 0 && time.Since(firstAbortTime) > t.retryTimeout {
+		if t.attemptCount > 1 && t.retryTimeout > 0 && time.Since(firstRetryTime) > t.retryTimeout {
 			failure := convertError(err)
 			failure.Message = fmt.Sprintf("%s (none of %d attempts committed within the timeout of %v)", failure.Message, t.attemptCount, t.retryTimeout)
 			return Result{}, failure
@@ -121,6 +119,9 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 		} else if (needsLock || t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()) && !t.takeTurn(ctx) {
 			lifetime.Sleep(ctx, rand.N(backoff))
 			t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
+		}
+		if t.attemptCount == 1 {
+			firstRetryTime = time.Now()
 		}
 		if ctx.Err() != nil {
 			failure := convertError(err)
@@ -148,6 +149,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		tx.id = t.ids.getID()
 	}
 	functionErr := t.function(tx)
+	functionEndTime := time.Now()
 	if functionErr == nil {
 		tx.isLogRequired = false
 		commitTime := time.Now()
@@ -174,7 +176,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
 	t.hasConflict = t.contention != nil || getConflictKey(tx.decision) != ""
 	if t.hasConflict {
-		t.planPrefixLock(tx)
+		t.planPrefixLock(tx, functionEndTime.Sub(startTime))
 	}
 	if functionErr != nil {
 		isRetryable = tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld) || tx.session.isOverloaded && errors.Is(functionErr, ErrOverloaded)

@@ -11,18 +11,29 @@ This is a regression: before prefix locks, none of these writes failed.
 **Cause.** Only overlapping locks share a [period](bug-H8-overlapping-locks.md), so no moment need come at which all are free. A refused write keeps no position.
 The [tombstone](bug-H8-tombstone-livelock.md) of `acme/tmp-` has the scope `acme/t`, so those locks block it too. `LimitRetriesToTimeout` is checked only between attempts.
 
-**Fix.** `Transact` without a recursive write locks only after an attempt of at most 0.5 s, and for at most 2 s. Periods stay, for slow transactions with recursive writes.
+**First fix, since removed.** `Transact` without a recursive write locked only after an attempt of at most 0.5 s. A slower function then lost every conflict to a writer in a subfolder,
+and slow recursive writes or direct calls of `TakeTurn` still caused the starvation.
 
-**Cost.** A slower function can again lose every conflict to a writer in a subfolder, as in release 0.3.0. With `overlapping-locks-starve-writers`, all 1,051 puts succeeded, and no slow worker committed.
+**Fix.** Slow functions lock again.
 
-**Still open.** Slow transactions with recursive writes, and direct calls of `TakeTurn`, can cause the same starvation.
+| Change | Reason |
+|---|---|
+| A waiter that no single lock covers sends a barrier with a summary of its keys to every node. Each overlapping lock ends within 8 s of its start, and new long ones wait for that | The retry may reach any node, and may have another id |
+| Only principals that have held one of those locks wait | Otherwise a write of root across two tenants would let one delay the other |
+| A locked folder does not block tombstones; only a locked key or partial name does | Only a destination key depends on them |
+| The hold, which is the priority, grows beyond 8 s by the time lost under a lock | Functions of 4 s or more all tied at 8 s |
+| A commit's wait for locks does not count toward the 8 s above which a transaction takes no lock | A blocked transaction lost its lock and its priority |
+| A lock of at most 1.5 s begins in the cooldown | After it, a move from `Begin` would compete with longer locks and lose |
+| `LimitRetriesToTimeout` counts from the first retry, not the first abort | Beside functions of 6 s, a simulated move used up its timeout with one retry |
 
-| Option considered, and not built | Reason |
+| Rejected option | Reason |
 |---|---|
 | A write that several periods block proceeds after 2 s | A stream of them would abort two slow moves forever |
 | One period for each top-level prefix | Unrelated recursive writes would wait for each other |
-| A refused write joins the periods that blocked it | It is probably right, but every node must learn of it, which needs a new message |
+| Strict arrival order of writers and locks | A writer could wait for two locks in sequence, which exceeds its default timeout |
 
-**Tests.** `TestSlowReadersOfSubfoldersDelayNoWriteThatSpansThem` failed before, and both scripts pass.
-The workers of `TestPutsCommitBetweenTheLocksOfSlowTransactions` now have a recursive write, so that they still lock.
-`TestKnownIssueDisjointLocksStarveAPartialNameDelete` and `TestKnownIssueDisjointLocksStarveAMoveOfTheirParent` are expected to fail.
+**Cost.** Writers again wait for slow functions, up to about 8 s. A lock request can wait 9.5 s, and a barrier can shorten another principal's lock. A barrier takes one message to every node.
+A function of over 8 s still gets no lock, since the writers would time out.
+
+**Tests.** `TestPartialNameDeleteCommitsBesideDisjointLocks`, `TestMoveOfTheirParentCommitsBesideDisjointLocks` and `TestPutsCommitBesideSlowTransactionsWithoutRecursiveWrites` were expected failures.
+See also `TestSpanningWritesAndSlowTransactionsAllCommit`, `TestSlowReadersOfSubfoldersDelayNoWriteThatSpansThem` and `TestBarrierBoundsLaterLocksAndDelaysNoOtherPrincipal`.

@@ -66,6 +66,7 @@ func New(config Config) *Gateway {
 	endCommitMethod.HandleInOrder(config.Server, g.handleEndCommit)
 	acquireLockMethod.Handle(config.Server, g.handleAcquireLock)
 	updateLockMethod.HandleInOrder(config.Server, g.handleUpdateLock)
+	addBarrierMethod.HandleInOrder(config.Server, g.handleAddBarrier)
 	return g
 }
 

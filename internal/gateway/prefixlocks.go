@@ -13,9 +13,13 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
+// barrierInterval is the period at which a waiter checks whether it needs a barrier. Most waits are shorter.
+const barrierInterval = 250 * time.Millisecond
+
 var (
 	acquireLockMethod = transport.NewMethod[gatewaypb.AcquireLockRequest, gatewaypb.LockResponse]("gateway.AcquireLock", transport.LaneBundle).AsLongPoll()
 	updateLockMethod  = transport.NewMethod[gatewaypb.UpdateLockRequest, gatewaypb.LockResponse]("gateway.UpdateLock", transport.LaneBundle)
+	addBarrierMethod  = transport.NewMethod[gatewaypb.AddBarrierRequest, gatewaypb.LockResponse]("gateway.AddBarrier", transport.LaneBundle)
 )
 
 // listLivePeers returns this node and all that are not down, since any of them may receive a commit.
@@ -34,20 +38,14 @@ func (g *Gateway) listLivePeers() (peers []*transport.Peer) {
 func (g *Gateway) lockPrefixes(ctx context.Context, ticket turn.Ticket, prefixes []string, hold, maxWait time.Duration) (keyspace.Version, error) {
 	prefixes = sortDistinct(prefixes)
 	prefixes = prefixes[:min(len(prefixes), turn.MaxLockedPrefixCount)]
-	if precedingLocks := g.locks.ListPrecedingLocks(prefixes); len(precedingLocks) > 0 {
-		// The turn would block the writers of its folder during the cooldown.
-		g.endTurn(ticket, 0, false)
-		waitContext, cancel := context.WithTimeout(ctx, maxWait)
-		precedingLocks.WaitForEnd(waitContext)
-		cancel()
-	}
 	request := &gatewaypb.AcquireLockRequest{
 		Ticket: uint64(ticket), Principal: getPrincipalName(ctx), Prefixes: prefixes,
 		HoldMs: uint32(hold.Milliseconds()), Sequence: g.locks.GetNextSequence(),
 	}
+	g.waitForPrecedingLocks(ctx, convertLockRequest(request), maxWait)
 	defer g.startLockRenewals(ticket).Stop()
 	var calls sync.WaitGroup
-	earlierProposals, isAdded := g.addLock(request)
+	earlierProposals, isAdded := g.locks.AddLock(convertLockRequest(request))
 	var peers []*transport.Peer
 	if isAdded {
 		peers = g.listLivePeers()
@@ -71,6 +69,46 @@ func (g *Gateway) lockPrefixes(ctx context.Context, ticket turn.Ticket, prefixes
 		g.releaseLock(ticket)
 	}
 	return snapshot, err
+}
+
+func (g *Gateway) waitForPrecedingLocks(ctx context.Context, request turn.LockRequest, maxWait time.Duration) {
+	precedingLocks := g.locks.ListPrecedingLocks(request)
+	if len(precedingLocks) == 0 {
+		return
+	}
+	// The turn would block the writers of its folder during the cooldown.
+	g.endTurn(request.Ticket, 0, false)
+	defer g.startBarrierChecks(request.Principal, request.Prefixes).Stop()
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	for ; len(precedingLocks) > 0 && ctx.Err() == nil; precedingLocks = g.locks.ListPrecedingLocks(request) {
+		precedingLocks.WaitForEnd(ctx)
+	}
+}
+
+// waitForLocks is turn.Proposal.WaitForLocks, with a barrier that also serves the caller's retries at other nodes.
+func (g *Gateway) waitForLocks(ctx context.Context, proposal *turn.Proposal, sortedKeys []string) error {
+	if !proposal.IsBlocked() {
+		return nil
+	}
+	defer g.startBarrierChecks(getPrincipalName(ctx), sortedKeys).Stop()
+	return proposal.WaitForLocks(ctx)
+}
+
+// startBarrierChecks adds a barrier on all nodes whenever a waiter for sortedKeys lacks one, until the result is stopped.
+func (g *Gateway) startBarrierChecks(principal string, sortedKeys []string) *lifetime.Group {
+	getPrefixes := sync.OnceValue(func() []string { return turn.SummarizeKeys(sortedKeys) })
+	checks := lifetime.NewGroup()
+	checks.Start(func(ctx context.Context) {
+		for lifetime.Sleep(ctx, barrierInterval) {
+			if g.locks.AddBarrier(principal, getPrefixes()) {
+				for _, peer := range g.listLivePeers() {
+					_ = addBarrierMethod.Send(peer, &gatewaypb.AddBarrierRequest{Principal: principal, Prefixes: getPrefixes()})
+				}
+			}
+		}
+	})
+	return checks
 }
 
 // startLockRenewals renews the lock of ticket on all nodes until the result is stopped.
@@ -97,15 +135,15 @@ func (g *Gateway) broadcastLockUpdate(request *gatewaypb.UpdateLockRequest) {
 	}
 }
 
-func (g *Gateway) addLock(request *gatewaypb.AcquireLockRequest) (earlierProposals turn.WaitSet, isAdded bool) {
-	return g.locks.AddLock(turn.LockRequest{
+func convertLockRequest(request *gatewaypb.AcquireLockRequest) turn.LockRequest {
+	return turn.LockRequest{
 		Ticket: turn.Ticket(request.Ticket), Principal: request.Principal, Prefixes: request.Prefixes,
 		Hold: time.Duration(request.HoldMs) * time.Millisecond, Sequence: request.Sequence,
-	})
+	}
 }
 
 func (g *Gateway) handleAcquireLock(ctx context.Context, request *gatewaypb.AcquireLockRequest) (*gatewaypb.LockResponse, error) {
-	earlierProposals, _ := g.addLock(request)
+	earlierProposals, _ := g.locks.AddLock(convertLockRequest(request))
 	earlierProposals.WaitForEnd(ctx)
 	return &gatewaypb.LockResponse{}, nil
 }
@@ -116,6 +154,10 @@ func (g *Gateway) handleUpdateLock(request *gatewaypb.UpdateLockRequest) {
 	} else {
 		g.locks.RenewLock(turn.Ticket(request.Ticket))
 	}
+}
+
+func (g *Gateway) handleAddBarrier(request *gatewaypb.AddBarrierRequest) {
+	g.locks.AddBarrier(request.Principal, request.Prefixes)
 }
 
 func listRecursiveSources(writes []write) (prefixes []string) {

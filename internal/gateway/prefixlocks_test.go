@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/api"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -171,7 +170,7 @@ func TestPutsCommitBetweenTheLocksOfSlowTransactions(t *testing.T) {
 }
 
 func TestPutsCommitBesideSlowTransactionsWithoutRecursiveWrites(t *testing.T) {
-	checkPutsBesideSlowTransactions(t, false, 0)
+	checkPutsBesideSlowTransactions(t, false, 2)
 }
 
 // checkPutsBesideSlowTransactions bounds the latency of puts, and expects at least minCommitCount slow transactions to commit.
@@ -190,7 +189,6 @@ func checkPutsBesideSlowTransactions(t *testing.T, hasRecursiveWrite bool, minCo
 								_, err := tx.List(ctx, "source/", quire.Recursive())
 								lifetime.Sleep(ctx, functionDuration)
 								tx.Put("source/manifest", nil)
-								// A slow transaction takes a lock only if it has a recursive write.
 								if hasRecursiveWrite {
 									tx.DeletePrefix("source/tmp/")
 								}
@@ -289,17 +287,103 @@ func commitBesideDisjointLocks(t *testing.T, addWrites func(tx *quire.Tx)) {
 	})
 }
 
-func TestKnownIssueDisjointLocksStarveAPartialNameDelete(t *testing.T) {
-	knownissue.ExpectFailure(t, "the write beside disjoint locks failed")
+func TestPartialNameDeleteCommitsBesideDisjointLocks(t *testing.T) {
 	commitBesideDisjointLocks(t, func(tx *quire.Tx) { tx.DeletePrefix("acme/tmp-", quire.AllowPartialName()) })
 }
 
-func TestKnownIssueDisjointLocksStarveAMoveOfTheirParent(t *testing.T) {
-	knownissue.ExpectFailure(t, "the write beside disjoint locks failed")
+func TestMoveOfTheirParentCommitsBesideDisjointLocks(t *testing.T) {
 	commitBesideDisjointLocks(t, func(tx *quire.Tx) { tx.MovePrefix("acme/", "archive/") })
 }
 
-func TestKnownIssueSlowTransactionLosesEveryConflictInASubtree(t *testing.T) {
-	knownissue.ExpectFailure(t, "slow transactions committed")
-	checkPutsBesideSlowTransactions(t, false, 2)
+// startSlowWorkers gives each folder "acme/team-N/" a plain writer and a worker that repeats a slow transaction on its subtree.
+func (f *fixture) startSlowWorkers(commitCounts []atomic.Int64, functionDuration time.Duration) *lifetime.Group {
+	workers := lifetime.NewGroup()
+	for index := range commitCounts {
+		folder := fmt.Sprintf("acme/team-%d/", index)
+		workers.StartPeriodic(500*time.Millisecond, func(ctx context.Context) {
+			if _, err := f.client.Put(ctx, folder+"inbox/a", nil); err != nil && ctx.Err() == nil {
+				f.Errorf("Put into %q failed: %v", folder, err)
+			}
+		})
+		workers.StartPeriodic(time.Millisecond, func(ctx context.Context) {
+			if f.summarizeSubtree(ctx, folder, functionDuration, index%2 == 0) == nil {
+				commitCounts[index].Add(1)
+			}
+		})
+		time.Sleep(4 * functionDuration / time.Duration(len(commitCounts)+1))
+	}
+	return workers
+}
+
+func (f *fixture) summarizeSubtree(ctx context.Context, folder string, functionDuration time.Duration, hasRecursiveWrite bool) error {
+	_, err := f.client.Transact(ctx, func(tx *quire.Tx) error {
+		_, err := tx.List(ctx, folder, quire.Recursive())
+		lifetime.Sleep(ctx, functionDuration)
+		tx.Put(folder+"manifest", nil)
+		if hasRecursiveWrite {
+			tx.DeletePrefix(folder + "tmp/")
+		}
+		return err
+	})
+	return err
+}
+
+func TestSpanningWritesAndSlowTransactionsAllCommit(t *testing.T) {
+	const folderCount, functionDuration = 4, 6 * time.Second
+	putIntoFolders := func(ctx context.Context, f *fixture, indexes ...int) error {
+		_, err := f.client.Transact(ctx, func(tx *quire.Tx) error {
+			for _, index := range indexes {
+				tx.Put(fmt.Sprintf("acme/team-%d/notices/a", index%folderCount), nil)
+			}
+			return nil
+		}, quire.LimitRetriesToTimeout())
+		return err
+	}
+	moveParent := func(tx *quire.Tx, number int) error {
+		tx.MovePrefix("acme/", fmt.Sprint("archive/", number, "/"))
+		tx.Put("acme/a", nil)
+		return nil
+	}
+	for name, sendWrite := range map[string]func(ctx context.Context, f *fixture, number int) error{
+		"all folders": func(ctx context.Context, f *fixture, _ int) error { return putIntoFolders(ctx, f, 0, 1, 2, 3) },
+		"two folders": func(ctx context.Context, f *fixture, number int) error { return putIntoFolders(ctx, f, 0, number) },
+		"move": func(ctx context.Context, f *fixture, number int) error {
+			_, err := f.client.Transact(ctx, func(tx *quire.Tx) error { return moveParent(tx, number) }, quire.LimitRetriesToTimeout())
+			return err
+		},
+		"move from Begin": func(ctx context.Context, f *fixture, number int) error {
+			// A longer lock that begins during an attempt has priority.
+			for {
+				tx := f.client.Begin()
+				_ = moveParent(tx, number)
+				if _, err := tx.Commit(ctx); !errors.Is(err, quire.ErrConflict) {
+					return err
+				}
+			}
+		},
+		"slow parent": func(ctx context.Context, f *fixture, _ int) error {
+			return f.summarizeSubtree(ctx, "acme/", functionDuration, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+				commitCounts := make([]atomic.Int64, folderCount)
+				defer f.startSlowWorkers(commitCounts, functionDuration).Stop()
+				for index := range commitCounts {
+					commitCounts[index].Store(0)
+				}
+				ctx, cancel := context.WithTimeout(f.Context(), 50*functionDuration)
+				defer cancel()
+				for number, folderIndex := 0, 0; folderIndex < folderCount; number++ {
+					if err := sendWrite(ctx, f, number); err != nil {
+						f.Fatalf("write %d failed while folder %d had %d slow commits: %v", number, folderIndex, commitCounts[folderIndex].Load(), err)
+					}
+					if commitCounts[folderIndex].Load() >= 2 {
+						folderIndex++
+					}
+					time.Sleep(300 * time.Millisecond)
+				}
+			})
+		})
+	}
 }

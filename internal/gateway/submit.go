@@ -35,7 +35,7 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 			return g.finishRegistration(ctx, attempt, &registrations[index])
 		})
 		if err == nil {
-			err = item.beginProposal().WaitForLocks(ctx)
+			err = g.waitForLocks(ctx, item.beginProposal(), attempt.record.WriteKeys)
 		}
 		return cmp.Or(err, checkPrepareDeadline(ctx))
 	}

@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	// maxTurnWait bounds a call of TakeTurn.
+	// maxTurnWait bounds the wait of TakeTurn for a turn.
 	maxTurnWait = 10 * time.Second
+	// maxLockWait bounds its further wait for earlier locks. It covers a barrier and its cooldown, and is below the client's default timeout.
+	maxLockWait = turn.MaxLockHold + 1500*time.Millisecond
 	// turnPollInterval is the shortest wait of one read for a turn. It is below the client's hedge delay.
 	turnPollInterval = 100 * time.Millisecond
 	// forwardTimeout after its wait, a read whose home is silent goes on without a turn.
@@ -188,7 +190,7 @@ func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest
 		response.Ticket = uint64(turn.NewLockTicket(g.config.NodeID))
 	}
 	if len(request.Prefixes) > 0 {
-		response.Snapshot, err = g.lockPrefixes(ctx, turn.Ticket(response.Ticket), request.Prefixes, time.Duration(request.HoldMs)*time.Millisecond, turn.MaxLockHold)
+		response.Snapshot, err = g.lockPrefixes(ctx, turn.Ticket(response.Ticket), request.Prefixes, time.Duration(request.HoldMs)*time.Millisecond, maxLockWait)
 	} else if !hasTurn {
 		response.Snapshot, err = g.ChooseSnapshot(ctx, 0)
 	}

@@ -17,27 +17,40 @@ const (
 	cooldownDuration = time.Second
 	// cooldownSkew is how much earlier a cooldown may end on the node that requests a lock than on this one.
 	cooldownSkew = 250 * time.Millisecond
+	// A lock with a hold of at most maxShortHold ends before a writer is refused. It waits for no cooldown and no barrier,
+	// after which it would lose to the longer locks.
+	maxShortHold = MaxHold * 3 / 4
 )
 
-// ListPrecedingLocks returns the locks, with their cooldowns, that a new lock of sortedPrefixes should wait for.
-// AddLock before their end gives it only the rest of their period.
-func (t *LockTable) ListPrecedingLocks(sortedPrefixes []string) (precedingLocks WaitSet) {
+// ListPrecedingLocks returns the locks and barriers, with their cooldowns, that request should wait for.
+// AddLock before their end gives it only the rest of their MaxLockHold.
+func (t *LockTable) ListPrecedingLocks(request LockRequest) (precedingLocks WaitSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for lock := range t.periodMembers {
-		if time.Since(lock.periodStartTime) > joinWindow && lock.overlapsPrefixes(sortedPrefixes) {
-			precedingLocks = append(precedingLocks, lock.cooldownEnded)
+		isClosed := time.Since(lock.periodStartTime) > joinWindow
+		mustWait, ended := isClosed, lock.cooldownEnded
+		if request.Hold <= maxShortHold {
+			mustWait, ended = lock.releaseTime.IsZero() && (isClosed || lock.Hold > maxShortHold), lock.released
+		}
+		if mustWait && hasOverlap(lock.Prefixes, request.Prefixes) {
+			precedingLocks = append(precedingLocks, ended)
+		}
+	}
+	for b := range t.barriers {
+		if request.Hold > maxShortHold && b.memberPrincipals[request.Principal] && hasOverlap(b.prefixes, request.Prefixes) {
+			precedingLocks = append(precedingLocks, b.ended)
 		}
 	}
 	return precedingLocks
 }
 
-// findPeriodStart returns the start of the oldest period that overlaps sortedPrefixes, or now. It requires t.mutex.
-func (t *LockTable) findPeriodStart(sortedPrefixes []string, now time.Time) time.Time {
+// findPeriodStart returns the start of the oldest period that overlaps request, or now. It requires t.mutex.
+func (t *LockTable) findPeriodStart(request LockRequest, now time.Time) time.Time {
 	startTime := now
 	for lock := range t.periodMembers {
-		isCurrent := lock.releaseTime.IsZero() || now.Sub(lock.releaseTime) < cooldownDuration-cooldownSkew
-		if isCurrent && lock.periodStartTime.Before(startTime) && lock.overlapsPrefixes(sortedPrefixes) {
+		isCurrent := lock.releaseTime.IsZero() || request.Hold > maxShortHold && now.Sub(lock.releaseTime) < cooldownDuration-cooldownSkew
+		if isCurrent && lock.periodStartTime.Before(startTime) && hasOverlap(lock.Prefixes, request.Prefixes) {
 			startTime = lock.periodStartTime
 		}
 	}
@@ -49,6 +62,7 @@ func (t *LockTable) startCooldown(lock *prefixLock) {
 	endCooldown := func() {
 		delete(t.periodMembers, lock)
 		close(lock.cooldownEnded)
+		t.leaveBarriers(lock)
 	}
 	if lock.releaseTime = time.Now(); lock.releaseTime.Sub(lock.periodStartTime) < MaxHold {
 		endCooldown()
@@ -61,9 +75,10 @@ func (t *LockTable) startCooldown(lock *prefixLock) {
 	})
 }
 
-func (r *LockRequest) overlapsPrefixes(sortedPrefixes []string) bool {
-	return slices.ContainsFunc(r.Prefixes, func(prefix string) bool { return hasKeyWithPrefix(sortedPrefixes, prefix) }) ||
-		slices.ContainsFunc(sortedPrefixes, func(prefix string) bool { return hasKeyWithPrefix(r.Prefixes, prefix) })
+// hasOverlap takes two sorted lists of prefixes.
+func hasOverlap(first, second []string) bool {
+	return slices.ContainsFunc(first, func(prefix string) bool { return hasKeyWithPrefix(second, prefix) }) ||
+		slices.ContainsFunc(second, func(prefix string) bool { return hasKeyWithPrefix(first, prefix) })
 }
 
 func hasKeyWithPrefix(sortedKeys []string, prefix string) bool {

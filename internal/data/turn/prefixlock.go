@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,7 +27,8 @@ type LockRequest struct {
 	Principal string
 	// Prefixes is sorted.
 	Prefixes []string
-	Hold     time.Duration
+	// Hold above MaxLockHold only raises the priority.
+	Hold time.Duration
 	// Sequence orders the locks with an equal Hold. It is the same on all nodes.
 	Sequence uint64
 }
@@ -37,10 +39,11 @@ func (r *LockRequest) hasPriorityOver(other *LockRequest) bool {
 }
 
 // findCoveringPrefix returns a prefix of r that covers one of sortedKeys, or lies in the scope of a folder tombstone among them.
+// Only a destination key depends on tombstones, so a folder does not block them.
 func (r *LockRequest) findCoveringPrefix(sortedKeys []string) (prefix string, isFound bool) {
 	scopes := keyspace.ListTombstoneScopes(sortedKeys)
 	for _, prefix := range r.Prefixes {
-		if hasKeyWithPrefix(sortedKeys, prefix) || slices.ContainsFunc(scopes, func(scope string) bool { return keyspace.MatchesPrefix(prefix, scope) }) {
+		if hasKeyWithPrefix(sortedKeys, prefix) || !strings.HasSuffix(prefix, "/") && slices.ContainsFunc(scopes, func(scope string) bool { return keyspace.MatchesPrefix(prefix, scope) }) {
 			return prefix, true
 		}
 	}
@@ -52,6 +55,9 @@ type prefixLock struct {
 	periodStartTime, deadline, releaseTime time.Time
 	expiryTimer                            *time.Timer
 	released, cooldownEnded                chan struct{}
+	// maxDeadline is MaxLockHold after the start of its period, or of the oldest of barriers.
+	maxDeadline time.Time
+	barriers    []*barrier
 }
 
 // LockTable orders the commits of one gateway with the prefix locks of the whole cluster. A commit waits only for
@@ -62,6 +68,8 @@ type LockTable struct {
 	proposals map[*Proposal]struct{}
 	// periodMembers holds the values of locks, and the released locks during their cooldown.
 	periodMembers map[*prefixLock]struct{}
+	barriers      map[*barrier]struct{}
+	maxSequence   uint64
 }
 
 // Proposal is a commit from just before its record is proposed until its outcome is known.
@@ -86,7 +94,7 @@ func (s WaitSet) WaitForEnd(ctx context.Context) {
 }
 
 // AddLock blocks later commits under the prefixes, and returns the earlier ones. It ignores a known ticket,
-// a request that would exceed MaxLockedPrefixCount, and one whose period has lasted for MaxLockHold.
+// a request that would exceed MaxLockedPrefixCount, and one whose period or barrier has lasted for MaxLockHold.
 func (t *LockTable) AddLock(request LockRequest) (earlierProposals WaitSet, isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -100,19 +108,26 @@ func (t *LockTable) AddLock(request LockRequest) (earlierProposals WaitSet, isAd
 		return nil, false
 	}
 	now := time.Now()
-	periodStartTime := t.findPeriodStart(request.Prefixes, now)
-	request.Hold = min(max(request.Hold, time.Millisecond), MaxLockHold)
-	lease := min(request.Hold, MaxLockHold-now.Sub(periodStartTime))
+	periodStartTime := t.findPeriodStart(request, now)
+	barriers, maxLease := t.listOpenBarriers(request.Prefixes), MaxLockHold-now.Sub(periodStartTime)
+	for _, b := range barriers {
+		maxLease = min(maxLease, MaxLockHold-now.Sub(b.startTime))
+	}
+	lease := min(max(request.Hold, time.Millisecond), maxLease)
 	if lease <= 0 {
 		return nil, false
 	}
 	if t.locks == nil {
-		t.locks, t.periodMembers = map[Ticket]*prefixLock{}, map[*prefixLock]struct{}{}
+		t.locks, t.periodMembers, t.barriers = map[Ticket]*prefixLock{}, map[*prefixLock]struct{}{}, map[*barrier]struct{}{}
 	}
 	lock := &prefixLock{
 		LockRequest: request, periodStartTime: periodStartTime, deadline: now.Add(lease), released: make(chan struct{}), cooldownEnded: make(chan struct{}),
-		expiryTimer: time.AfterFunc(lease, func() { t.ReleaseLock(request.Ticket) }),
+		expiryTimer: time.AfterFunc(lease, func() { t.ReleaseLock(request.Ticket) }), maxDeadline: now.Add(maxLease),
 	}
+	for _, b := range barriers {
+		b.addMember(lock)
+	}
+	t.maxSequence = max(t.maxSequence, request.Sequence)
 	t.locks[request.Ticket], t.periodMembers[lock] = lock, struct{}{}
 	for proposal := range t.proposals {
 		if _, isCovered := request.findCoveringPrefix(proposal.sortedKeys); isCovered {
@@ -125,14 +140,12 @@ func (t *LockTable) AddLock(request LockRequest) (earlierProposals WaitSet, isAd
 	return earlierProposals, true
 }
 
-// GetNextSequence returns a LockRequest.Sequence above those of all current locks.
-func (t *LockTable) GetNextSequence() (sequence uint64) {
+// GetNextSequence returns a LockRequest.Sequence above all that t has seen or returned.
+func (t *LockTable) GetNextSequence() uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, lock := range t.locks {
-		sequence = max(sequence, lock.Sequence+1)
-	}
-	return sequence
+	t.maxSequence++
+	return t.maxSequence
 }
 
 // HasLock reports whether ticket has a lock.
@@ -147,7 +160,7 @@ func (t *LockTable) RenewLock(ticket Ticket) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if lock := t.locks[ticket]; lock != nil {
-		if lease := min(LockLease, MaxLockHold-time.Since(lock.periodStartTime)); lease > max(time.Until(lock.deadline), 0) {
+		if lease := min(LockLease, time.Until(lock.maxDeadline)); lease > max(time.Until(lock.deadline), 0) {
 			lock.deadline = time.Now().Add(lease)
 			lock.expiryTimer.Reset(lease)
 		}
@@ -162,6 +175,9 @@ func (t *LockTable) ReleaseLock(ticket Ticket) {
 		delete(t.locks, ticket)
 		lock.expiryTimer.Stop()
 		close(lock.released)
+		for _, b := range lock.barriers {
+			b.heldCount--
+		}
 		t.startCooldown(lock)
 	}
 }

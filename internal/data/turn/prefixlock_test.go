@@ -76,10 +76,10 @@ func TestOverlappingLocksShareOnePeriod(t *testing.T) {
 		if table.AddLock(request); isProposalBlocked(&table, "a/b/c", 0) {
 			t.Error("a proposal is blocked after MaxLockHold")
 		}
-		if lockCount := len(table.ListPrecedingLocks([]string{"b/"})); lockCount != 0 {
+		if lockCount := len(table.ListPrecedingLocks(LockRequest{Prefixes: []string{"b/"}, Hold: MaxLockHold})); lockCount != 0 {
 			t.Errorf("a disjoint prefix waits for %d locks", lockCount)
 		}
-		table.ListPrecedingLocks(request.Prefixes).WaitForEnd(t.Context())
+		table.ListPrecedingLocks(request).WaitForEnd(t.Context())
 		if _, isAdded := table.AddLock(request); !isAdded || time.Since(startTime) != MaxLockHold+cooldownDuration {
 			t.Errorf("isAdded is %v after %v, expected a lock at the end of the cooldown", isAdded, time.Since(startTime))
 		}

@@ -615,6 +615,59 @@ func (x *UpdateLockRequest) GetIsRelease() bool {
 	return false
 }
 
+// AddBarrierRequest has the parameters of turn.LockTable.AddBarrier.
+type AddBarrierRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	Prefixes      []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddBarrierRequest) Reset() {
+	*x = AddBarrierRequest{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddBarrierRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddBarrierRequest) ProtoMessage() {}
+
+func (x *AddBarrierRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddBarrierRequest.ProtoReflect.Descriptor instead.
+func (*AddBarrierRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AddBarrierRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *AddBarrierRequest) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 type LockResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -623,7 +676,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +688,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +701,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{9}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
@@ -699,7 +752,10 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\x11UpdateLockRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1d\n" +
 	"\n" +
-	"is_release\x18\x02 \x01(\bR\tisRelease\"\x0e\n" +
+	"is_release\x18\x02 \x01(\bR\tisRelease\"M\n" +
+	"\x11AddBarrierRequest\x12\x1c\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1a\n" +
+	"\bprefixes\x18\x02 \x03(\tR\bprefixes\"\x0e\n" +
 	"\fLockResponseB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
 
 var (
@@ -714,7 +770,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*UploadToken)(nil),         // 0: quire.internal.gateway.UploadToken
 	(*BeginWriteRequest)(nil),   // 1: quire.internal.gateway.BeginWriteRequest
@@ -725,7 +781,8 @@ var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*EndCommitResponse)(nil),   // 6: quire.internal.gateway.EndCommitResponse
 	(*AcquireLockRequest)(nil),  // 7: quire.internal.gateway.AcquireLockRequest
 	(*UpdateLockRequest)(nil),   // 8: quire.internal.gateway.UpdateLockRequest
-	(*LockResponse)(nil),        // 9: quire.internal.gateway.LockResponse
+	(*AddBarrierRequest)(nil),   // 9: quire.internal.gateway.AddBarrierRequest
+	(*LockResponse)(nil),        // 10: quire.internal.gateway.LockResponse
 }
 var file_internal_gateway_gatewaypb_gateway_proto_depIdxs = []int32{
 	1, // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
@@ -748,7 +805,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_gatewaypb_gateway_proto_rawDesc), len(file_internal_gateway_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
