@@ -37,3 +37,4 @@ A function of over 8 s still gets no lock, since the writers would time out.
 
 **Tests.** `TestPartialNameDeleteCommitsBesideDisjointLocks`, `TestMoveOfTheirParentCommitsBesideDisjointLocks` and `TestPutsCommitBesideSlowTransactionsWithoutRecursiveWrites` were expected failures.
 See also `TestSpanningWritesAndSlowTransactionsAllCommit`, `TestSlowReadersOfSubfoldersDelayNoWriteThatSpansThem` and `TestBarrierBoundsLaterLocksAndDelaysNoOtherPrincipal`.
+Both scripts pass: 238 deletes and 61 spanning puts committed, the slowest in 3 s, and 8 moves took 0.1 to 8 s. With `overlapping-locks-starve-writers`, no put failed and the workers committed 13 times.

@@ -291,6 +291,14 @@ func TestPartialNameDeleteCommitsBesideDisjointLocks(t *testing.T) {
 	commitBesideDisjointLocks(t, func(tx *quire.Tx) { tx.DeletePrefix("acme/tmp-", quire.AllowPartialName()) })
 }
 
+func TestPutsIntoAllFoldersCommitBesideDisjointLocks(t *testing.T) {
+	commitBesideDisjointLocks(t, func(tx *quire.Tx) {
+		for index := range 8 {
+			tx.Put(fmt.Sprintf("acme/team-%d/notice", index), nil)
+		}
+	})
+}
+
 func TestMoveOfTheirParentCommitsBesideDisjointLocks(t *testing.T) {
 	commitBesideDisjointLocks(t, func(tx *quire.Tx) { tx.MovePrefix("acme/", "archive/") })
 }
@@ -339,23 +347,22 @@ func TestSpanningWritesAndSlowTransactionsAllCommit(t *testing.T) {
 		}, quire.LimitRetriesToTimeout())
 		return err
 	}
-	moveParent := func(tx *quire.Tx, number int) error {
+	moveParent := func(tx *quire.Tx, number int) {
 		tx.MovePrefix("acme/", fmt.Sprint("archive/", number, "/"))
 		tx.Put("acme/a", nil)
-		return nil
 	}
 	for name, sendWrite := range map[string]func(ctx context.Context, f *fixture, number int) error{
 		"all folders": func(ctx context.Context, f *fixture, _ int) error { return putIntoFolders(ctx, f, 0, 1, 2, 3) },
 		"two folders": func(ctx context.Context, f *fixture, number int) error { return putIntoFolders(ctx, f, 0, number) },
 		"move": func(ctx context.Context, f *fixture, number int) error {
-			_, err := f.client.Transact(ctx, func(tx *quire.Tx) error { return moveParent(tx, number) }, quire.LimitRetriesToTimeout())
+			_, err := f.client.Transact(ctx, func(tx *quire.Tx) error { moveParent(tx, number); return nil }, quire.LimitRetriesToTimeout())
 			return err
 		},
 		"move from Begin": func(ctx context.Context, f *fixture, number int) error {
 			// A longer lock that begins during an attempt has priority.
 			for {
 				tx := f.client.Begin()
-				_ = moveParent(tx, number)
+				moveParent(tx, number)
 				if _, err := tx.Commit(ctx); !errors.Is(err, quire.ErrConflict) {
 					return err
 				}
