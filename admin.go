@@ -146,7 +146,7 @@ type RecoveryPlan struct {
 	// Leader is a node id, or 0.
 	Leader uint64        `json:"leader"`
 	Voters []VoterStatus `json:"voters"`
-	// MissingVoters are those that restarted voters wait for.
+	// MissingVoters are those that restarted voters wait for. A reachable one has a damaged log.
 	MissingVoters []uint64 `json:"missing_voters"`
 	// RetainedLogIndex is the end of the most recent reachable log. Commits after it would be lost.
 	RetainedLogIndex uint64 `json:"retained_log_index"`

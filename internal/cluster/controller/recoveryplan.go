@@ -85,7 +85,7 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 			newest = answer
 		}
 		if answer.WaitReason != "" {
-			plan.MissingVoters = append(plan.MissingVoters, answer.MissingVoters...)
+			plan.MissingVoters = slices.Concat(plan.MissingVoters, answer.MissingVoters, answer.DamagedVoters)
 			plan.RetainedLogIndex = max(plan.RetainedLogIndex, answer.RetainedLogIndex)
 		}
 	}
@@ -109,10 +109,16 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 	}
 	plan.retained = describeRetainedLog(last, voters, members)
 	// A member that has seen a dropped entry holds the only trace of it, and would have to be emptied.
-	divergentIDs := slices.DeleteFunc(slices.Clone(plan.memberIDs), func(id topology.NodeID) bool { return members[id].IsRetainedBy(plan.retained) })
+	divergentIDs := slices.DeleteFunc(slices.Clone(plan.memberIDs), func(id topology.NodeID) bool {
+		return members[id].IsRetainedBy(plan.retained) && topology.DecodeCommitPosition(voters[id].GetStoredCommit()).IsInLog(last.Term, last.Index)
+	})
 	if len(divergentIDs) > 0 {
+		advice := "if a voter runs on an old image, start it on its current disk"
+		if silentIDs := slices.DeleteFunc(slices.Clone(plan.MissingVoters), func(id topology.NodeID) bool { return voters[id] != nil }); len(silentIDs) > 0 {
+			advice = fmt.Sprintf("start the voters %v on their current disks", silentIDs)
+		}
 		plan.Obstacle = fmt.Sprintf("nodes %v have seen committed entries that no reachable voter has, and would give wrong answers; "+
-			"start the voters %v, or restore a backup into a new cluster", divergentIDs, plan.MissingVoters)
+			"%s, or restore a backup into a new cluster", divergentIDs, advice)
 	}
 	return plan
 }

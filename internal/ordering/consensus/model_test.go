@@ -32,6 +32,8 @@ type ruleVariant struct {
 	ignoresFloor      bool
 	// countsLostDisks takes a lost disk for an answer with an empty log.
 	countsLostDisks bool
+	// ignoresRepairBounds takes a damaged log for an answer with its intact prefix.
+	ignoresRepairBounds bool
 }
 
 type modelBounds struct {
@@ -39,6 +41,8 @@ type modelBounds struct {
 	// lostCount is the number of nodes that may lose their disks, in addition to a minority of old images.
 	// They take every step, which covers a loss at any time.
 	lostCount uint8
+	// allowsDamage lets any node lose a suffix of its log and keep its repair bound, in addition to a minority of old images.
+	allowsDamage bool
 }
 
 type modelRole uint8
@@ -63,6 +67,8 @@ type modelNode struct {
 	isFaulty uint8
 	// isLost is 1 for the nodes of modelBounds.lostCount.
 	isLost uint8
+	// repairBound is the log that the node had before damage, until it has reached its floor.
+	repairBound uint8
 	// responders is the set of nodes that gave a vote, an acknowledgement or an answer, by role.
 	responders uint8
 	// staleReaders is the set of nodes that acknowledged this leader after a later term committed.
@@ -78,7 +84,7 @@ func (n *modelNode) needsAllAnswers() bool {
 // discardAnswers starts a new round. The model has only the second of the two rounds, which fails if a
 // node restarts after the first round and before its own answer.
 func (n *modelNode) discardAnswers() {
-	n.responders, n.floor, n.heardTerm = 0, n.log, n.term
+	n.responders, n.floor, n.heardTerm = 0, max(n.log, n.repairBound), n.term
 }
 
 func (n *modelNode) adoptTerm(term uint8) {
@@ -95,7 +101,7 @@ func (n *modelNode) setLog(log uint8) {
 
 func (n *modelNode) checkFloor() {
 	if n.isAdmitted() && n.log >= n.floor {
-		n.floor, n.isFaulty = 0, 0
+		n.floor, n.isFaulty, n.repairBound = 0, 0, 0
 	}
 }
 
@@ -104,7 +110,7 @@ func (n *modelNode) getLocalKey() uint32 {
 	// Every closedTerm below term has the same effect.
 	closedTerm := max(n.closedTerm+1, n.term) - n.term
 	return uint32(n.role) | uint32(n.term)<<3 | uint32(closedTerm)<<5 | uint32(n.isLost)<<7 | uint32(n.log)<<8 |
-		uint32(n.earlierLogs)<<10 | uint32(n.floor)<<14 | uint32(n.heardTerm)<<16 | uint32(n.isFaulty)<<18
+		uint32(n.earlierLogs)<<10 | uint32(n.floor)<<14 | uint32(n.heardTerm)<<16 | uint32(n.isFaulty)<<18 | uint32(n.repairBound)<<19
 }
 
 type modelState struct {
@@ -136,7 +142,7 @@ func (s *modelState) getKey(nodeCount int) (key modelKey) {
 		node := &s.nodes[uint8(sorted)]
 		key[i] = uint32(sorted >> 40)
 		for j, other := range order[:nodeCount] {
-			key[i] |= uint32(node.responders>>uint8(other)&1)<<(19+j) | uint32(node.staleReaders>>uint8(other)&1)<<(24+j)
+			key[i] |= uint32(node.responders>>uint8(other)&1)<<(21+j) | uint32(node.staleReaders>>uint8(other)&1)<<(26+j)
 		}
 	}
 	key[maxModelNodes] = uint32(s.entries[1]) | uint32(s.entries[2])<<4 | uint32(s.entries[3])<<8 |
@@ -278,7 +284,7 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 			other.adoptTerm(node.heardTerm)
 		}
 		if node.role != roleAskingLeader {
-			node.heardTerm, node.floor = max(node.heardTerm, other.term), max(node.floor, other.log)
+			node.heardTerm, node.floor = max(node.heardTerm, other.term), max(node.floor, other.log, other.repairBound)
 		}
 		m.addAnswer(node, j)
 	})
@@ -292,6 +298,7 @@ func (m *model) addAnswer(node *modelNode, j int) {
 	}
 	node.term = max(node.term, node.heardTerm)
 	node.role, node.closedTerm, node.heardTerm, node.responders = roleFollower, node.term, 0, 0
+	node.repairBound = min(node.repairBound, node.floor)
 	if m.trustsFollowers {
 		node.closedTerm++
 	}
@@ -314,6 +321,15 @@ func (m *model) expandRestarts(state *modelState, i int) {
 		}
 	}
 	m.restartNode(state, modelStep{"restarts", i, i}, current)
+	for log := range current.log {
+		if m.allowsDamage && current.earlierLogs>>log&1 != 0 {
+			damaged := current
+			if damaged.log = log; !m.ignoresRepairBounds {
+				damaged.repairBound = max(current.log, current.repairBound)
+			}
+			m.restartNode(state, modelStep{"restarts with a damaged log", i, i}, damaged)
+		}
+	}
 	if faultyCount >= m.nodeCount/2 {
 		return
 	}
@@ -334,11 +350,11 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 	}
 	for _, role := range roles {
 		m.applyStep(state, step, func(s *modelState, node, _ *modelNode) {
-			*node = modelNode{role: role, term: image.term, log: image.log, earlierLogs: image.earlierLogs, isFaulty: image.isFaulty, isLost: node.isLost}
+			*node = modelNode{role: role, term: image.term, log: image.log, earlierLogs: image.earlierLogs, isFaulty: image.isFaulty, isLost: node.isLost, repairBound: image.repairBound}
 			if m.skipsRecovery {
 				node.role, node.closedTerm = roleFollower, image.closedTerm
 			} else {
-				node.heardTerm, node.floor = node.term, node.log
+				node.discardAnswers()
 			}
 			s.restartCount++
 			for j := range s.nodes {

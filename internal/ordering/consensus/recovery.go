@@ -67,6 +67,10 @@ type RecoveryReport struct {
 	Replicas []ReplicaState
 	// MissingVoters did not answer the latest query.
 	MissingVoters []uint64
+	// DamagedVoters have answered, but may have acknowledged entries after RetainedPosition.
+	DamagedVoters []uint64
+	// StoredCommit is what the files of this node show as committed, while its log is damaged. It is otherwise zero.
+	StoredCommit LogPosition
 	// DormantVoters do not count toward a quorum until a recovery is forced.
 	DormantVoters []uint64
 	// RetainedPosition is the most recent log among the reachable voters. A forced recovery loses the
@@ -93,7 +97,7 @@ func (n *Node) isSufficient(answers, previous answerSet) bool {
 		return true
 	}
 	isAlone := slices.Equal(answers.listRequiredVoters(), []uint64{n.config.NodeID})
-	return answers.isStableSince(previous) && !answers.hasDamagedQuorum() && (!isAlone || len(n.recovery.repairPeers) == 0) &&
+	return answers.isStableSince(previous) && len(answers.listVotersWithLostEntries(answers.listRequiredVoters())) == 0 && (!isAlone || len(n.recovery.repairPeers) == 0) &&
 		answers.findVoterWithLostCommit() == 0 && n.describeMapWait() == "" && len(n.listMissingVoters(answers)) == 0
 }
 
@@ -319,6 +323,10 @@ func (n *Node) describeWait() string {
 		return fmt.Sprintf("the damaged log of voter %d had commits that no other voter has, so one of those may run on an old image. "+
 			"Start it on its current disk, or restore a backup into a new cluster", id)
 	}
+	if ids := r.answers.listVotersWithLostEntries(requiredVoters); len(ids) > 0 && !r.isAdmitted && len(missingVoters) == 0 {
+		return fmt.Sprintf("the damaged logs of voters %v may have had entries that no other voter has. If a voter runs on an old image, start it on its current disk. "+
+			"Otherwise those entries were not committed, and `quire cluster recover` continues without them", ids)
+	}
 	if n.leaderID != 0 || len(missingVoters) == 0 {
 		return reason
 	}
@@ -336,6 +344,10 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 	report := RecoveryReport{IsRecovering: n.describeWait() != "", DormantVoters: n.listDormantVoters()}
 	if report.IsRecovering {
 		report.MissingVoters = n.listMissingVoters(r.answers)
+		report.DamagedVoters = r.answers.listVotersWithLostEntries(r.answers.listRequiredVoters())
+	}
+	if len(r.repairPeers) > 0 && !r.isAdmitted {
+		report.StoredCommit = LogPosition{n.storedCommit.Term, n.storedCommit.Index}
 	}
 	_, report.RetainedPosition = r.answers.getBounds()
 	for _, id := range slices.Sorted(maps.Keys(r.heard)) {

@@ -20,7 +20,8 @@ import (
 // node can find (Config.DescribeMapWait), and an answer from the voters of that map too.
 //
 // A voter that has lost its disk never answers, and nothing stands in for it: it and this node may have been the
-// only holders of a commit. Only an operator can rule that out (ForceRecovery).
+// only holders of a commit. Only an operator can rule that out (ForceRecovery). The same holds for a voter whose log is
+// damaged, unless another log reaches the last entry that it may have acknowledged, its repair bound.
 //
 // The node is then admitted. It adopts the highest term heard and votes only in later ones. It votes
 // only for a log at or above the floor, the most recent position heard, and campaigns only once its
@@ -75,16 +76,19 @@ func (answers answerSet) listRequiredVoters() []uint64 {
 	return slices.Compact(ids)
 }
 
-// hasDamagedQuorum reports whether the voters with known damage could have committed an
-// entry by themselves. The others then prove nothing about it. A voter whose repair bound the floor reaches does not count.
-func (answers answerSet) hasDamagedQuorum() bool {
-	voters := answers.findCommittedConfiguration().GetVoters()
+// listVotersWithLostEntries returns the damaged voters among ids whose repair bound is unknown or beyond the floor.
+func (answers answerSet) listVotersWithLostEntries(ids []uint64) []uint64 {
 	_, floor := answers.getBounds()
-	damaged := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool {
 		bound := answers[id].GetRepairBound()
 		return !answers[id].GetIsDamaged() || bound != nil && !floor.IsBefore(LogPosition{bound.Term, bound.Index})
 	})
-	return len(voters) > 1 && 2*len(damaged) > len(voters)
+}
+
+// hasDamagedQuorum reports whether the voters with lost entries could have committed one by themselves.
+func (answers answerSet) hasDamagedQuorum() bool {
+	voters := answers.findCommittedConfiguration().GetVoters()
+	return len(voters) > 1 && 2*len(answers.listVotersWithLostEntries(voters)) > len(voters)
 }
 
 // findVoterWithLostCommit returns a damaged voter whose files prove a commit beyond the floor, or 0.

@@ -15,6 +15,7 @@ func TestRecoveryRuleIsSafe(t *testing.T) {
 		{nodeCount: 3, maxTerm: 3, maxCampaigns: 3, maxRestarts: 2},
 		{nodeCount: 5, maxTerm: 2, maxCampaigns: 2, maxRestarts: 1},
 		{nodeCount: 3, maxTerm: 3, maxCampaigns: 3, maxRestarts: 2, lostCount: 1},
+		{nodeCount: 3, maxTerm: 3, maxCampaigns: 3, maxRestarts: 2, allowsDamage: true},
 	}
 	if *isModelFull {
 		allBounds = append(allBounds,
@@ -23,6 +24,7 @@ func TestRecoveryRuleIsSafe(t *testing.T) {
 			modelBounds{nodeCount: 5, maxTerm: 2, maxCampaigns: 2, maxRestarts: 2},
 			modelBounds{nodeCount: 5, maxTerm: 3, maxCampaigns: 2, maxRestarts: 1, lostCount: 1},
 			modelBounds{nodeCount: 5, maxTerm: 3, maxCampaigns: 2, maxRestarts: 1, lostCount: 2},
+			modelBounds{nodeCount: 3, maxTerm: 3, maxCampaigns: 3, maxRestarts: 3, allowsDamage: true},
 		)
 	}
 	for _, bounds := range allBounds {
@@ -43,19 +45,20 @@ func TestWeakerRecoveryRulesAreUnsafe(t *testing.T) {
 		variant ruleVariant
 		isLarge bool
 	}{
-		"no rule, 3 voters":       {bounds: modelBounds{3, 2, 2, 1, 0}, variant: ruleVariant{skipsRecovery: true}},
-		"no rule, 5 voters":       {bounds: modelBounds{5, 2, 2, 1, 0}, variant: ruleVariant{skipsRecovery: true}},
-		"no floor":                {bounds: modelBounds{3, 2, 2, 1, 0}, variant: ruleVariant{ignoresFloor: true}},
-		"acknowledges appends":    {bounds: modelBounds{3, 2, 2, 1, 0}, variant: ruleVariant{acknowledgesAppends: true}},
-		"acknowledges heartbeats": {bounds: modelBounds{3, 2, 2, 1, 0}, variant: ruleVariant{acknowledgesHeartbeats: true}},
-		"keeps stale votes":       {bounds: modelBounds{5, 2, 2, 1, 0}, variant: ruleVariant{keepsStaleVotes: true}},
+		"no rule, 3 voters":       {bounds: modelBounds{3, 2, 2, 1, 0, false}, variant: ruleVariant{skipsRecovery: true}},
+		"no rule, 5 voters":       {bounds: modelBounds{5, 2, 2, 1, 0, false}, variant: ruleVariant{skipsRecovery: true}},
+		"no floor":                {bounds: modelBounds{3, 2, 2, 1, 0, false}, variant: ruleVariant{ignoresFloor: true}},
+		"acknowledges appends":    {bounds: modelBounds{3, 2, 2, 1, 0, false}, variant: ruleVariant{acknowledgesAppends: true}},
+		"acknowledges heartbeats": {bounds: modelBounds{3, 2, 2, 1, 0, false}, variant: ruleVariant{acknowledgesHeartbeats: true}},
+		"keeps stale votes":       {bounds: modelBounds{5, 2, 2, 1, 0, false}, variant: ruleVariant{keepsStaleVotes: true}},
 		"a quorum of followers and one more closed term": {
-			bounds:  modelBounds{5, 2, 2, 1, 0},
+			bounds:  modelBounds{5, 2, 2, 1, 0, false},
 			variant: ruleVariant{trustsFollowers: true, keepsStaleVotes: true, keepsStaleAnswers: true},
 		},
-		"a lost disk counts as an answer": {bounds: modelBounds{3, 3, 2, 1, 1}, variant: ruleVariant{countsLostDisks: true}},
-		"one round of answers":            {bounds: modelBounds{5, 2, 2, 2, 0}, variant: ruleVariant{keepsStaleAnswers: true}, isLarge: true},
-		"trusts followers":                {bounds: modelBounds{5, 3, 3, 1, 0}, variant: ruleVariant{trustsFollowers: true}, isLarge: true},
+		"a lost disk counts as an answer":   {bounds: modelBounds{3, 3, 2, 1, 1, false}, variant: ruleVariant{countsLostDisks: true}},
+		"a damaged log counts as an answer": {bounds: modelBounds{3, 2, 2, 2, 0, true}, variant: ruleVariant{ignoresRepairBounds: true}},
+		"one round of answers":              {bounds: modelBounds{5, 2, 2, 2, 0, false}, variant: ruleVariant{keepsStaleAnswers: true}, isLarge: true},
+		"trusts followers":                  {bounds: modelBounds{5, 3, 3, 1, 0, false}, variant: ruleVariant{trustsFollowers: true}, isLarge: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if test.isLarge && !*isModelFull {

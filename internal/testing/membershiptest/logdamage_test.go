@@ -2,6 +2,7 @@ package membershiptest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -120,11 +120,56 @@ func TestDamagedLogAndOldImageElectNoLeader(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDamagedLastCommitAndOldImageLoseIt(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected unavailable")
+func TestDamagedLastCommitSurvivesAnOldImage(t *testing.T) {
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
-		if err := f.readAfterDamageAndOldImage(0, false); !errors.Is(err, quire.ErrUnavailable) {
-			t.Errorf("a read returned %v, expected unavailable", err)
+		if err := f.readAfterDamageAndOldImage(0, false); err != nil {
+			t.Errorf("a read returned %v, expected the object", err)
 		}
+		f.waitUntilSettled(3)
+	})
+}
+
+func TestForcedRecoveryKeepsCommitsThatADamagedLogProves(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		indexes := f.listLeaderFirst()
+		_ = f.readAfterDamageAndOldImage(5, false)
+		admin := f.Connect(indexes[2])
+		for _, expected := range []string{"start it on its current disk", "on their current disks"} {
+			plan, err := admin.PlanRecovery(t.Context())
+			f.requireNoError(err)
+			f.requireRefusal(admin.ForceRecovery(t.Context(), plan), expected)
+			f.Kill(indexes[1])
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+// The disks equal those after a commit whose other copy an old image has replaced.
+func TestForcedRecoveryDropsADamagedUncommittedEntry(t *testing.T) {
+	options := testcluster.Options{NodeCount: 6, Init: quire.InitOptions{FaultTolerance: new(1)}, ConfigureNode: assignRoles("voter", "voter", "voter", "storage", "storage", "storage")}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		leader, client := f.FindLeader(), f.Connect(3)
+		f.requireCommit(client)
+		f.Partition([]int{leader}, []int{(leader + 1) % 3, (leader + 2) % 3})
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		if _, err := client.Put(ctx, "marker-key", nil); err == nil {
+			t.Fatal("a leader without a quorum acknowledged a put")
+		}
+		// The restart closes the segment, so the damage does not look like a torn write.
+		f.CutPower(0, 1, 2)
+		f.Restart(leader)
+		time.Sleep(time.Second)
+		f.CutPower(leader)
+		f.Heal()
+		f.flipRaftLogBit(leader, "marker-key")
+		f.restartNodes(0, 1, 2)
+		f.forceRecovery(leader)
+		f.requireCommit(client)
+		f.waitUntilSettled(6)
+		f.CutPower(0, 1, 2)
+		f.restartNodes(0, 1, 2)
+		f.requireCommit(client)
+		f.requireObjects()
 	})
 }

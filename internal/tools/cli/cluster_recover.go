@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -49,7 +50,10 @@ leader or for all other voters. This command ends that wait. It says what may be
 			return &annotatedError{error: err, hint: "The recovery was forced, but there is no leader yet. The voters' logs say why.", hasManyRequests: true}
 		}
 		plan.Leader = status.Leader
-		return inv.printResult(plan, "Node %d is the leader at version %d. Replace or remove voters %v.", status.Leader, status.Version, plan.MissingVoters)
+		if silentIDs := listSilentVoters(plan); len(silentIDs) > 0 {
+			return inv.printResult(plan, "Node %d is the leader at version %d. Replace or remove voters %v.", status.Leader, status.Version, silentIDs)
+		}
+		return inv.printResult(plan, "Node %d is the leader at version %d.", status.Leader, status.Version)
 	})
 	return command
 }
@@ -60,6 +64,15 @@ func (inv *invocation) askForConfirmation(ctx context.Context) bool {
 	defer input.Close()
 	line, _ := bufio.NewReader(input).ReadString('\n') // Any failure leaves the recovery unconfirmed.
 	return strings.TrimSpace(line) == "yes"
+}
+
+// listSilentVoters returns plan.MissingVoters without those that answer, whose logs are damaged.
+func listSilentVoters(plan *quire.RecoveryPlan) []uint64 {
+	ids := slices.Clone(plan.MissingVoters)
+	for _, voter := range plan.Voters {
+		ids = slices.DeleteFunc(ids, func(id uint64) bool { return id == voter.ID && voter.IsReachable })
+	}
+	return ids
 }
 
 // describeVoters returns one line for each voter.
@@ -91,5 +104,9 @@ func explainMissingLeader(ctx context.Context, client *quire.Client, err error) 
 	if plan.Obstacle != "" {
 		return addHint(err, "`quire cluster recover` cannot help: %s.", plan.Obstacle)
 	}
-	return addHint(err, "Start voters %v, on the release that the others run. If they will not return, run `quire cluster recover`.", plan.MissingVoters)
+	silentIDs := listSilentVoters(plan)
+	if len(silentIDs) == 0 {
+		return err
+	}
+	return addHint(err, "Start voters %v, on the release that the others run. If they will not return, run `quire cluster recover`.", silentIDs)
 }

@@ -189,6 +189,10 @@ type DescribeVoterResponse struct {
 	Applied *topologypb.CommitPosition `protobuf:"bytes,8,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The voters that this one does not count toward a quorum.
 	DormantVoters []uint64 `protobuf:"varint,9,rep,packed,name=dormant_voters,json=dormantVoters,proto3" json:"dormant_voters,omitempty"`
+	// The voters whose damaged logs may have had entries that no reachable log has.
+	DamagedVoters []uint64 `protobuf:"varint,10,rep,packed,name=damaged_voters,json=damagedVoters,proto3" json:"damaged_voters,omitempty"`
+	// The term and log index that the voter's damaged log shows as committed, or zeros.
+	StoredCommit  *topologypb.CommitPosition `protobuf:"bytes,11,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +286,20 @@ func (x *DescribeVoterResponse) GetApplied() *topologypb.CommitPosition {
 func (x *DescribeVoterResponse) GetDormantVoters() []uint64 {
 	if x != nil {
 		return x.DormantVoters
+	}
+	return nil
+}
+
+func (x *DescribeVoterResponse) GetDamagedVoters() []uint64 {
+	if x != nil {
+		return x.DamagedVoters
+	}
+	return nil
+}
+
+func (x *DescribeVoterResponse) GetStoredCommit() *topologypb.CommitPosition {
+	if x != nil {
+		return x.StoredCommit
 	}
 	return nil
 }
@@ -706,7 +724,7 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x14DescribeVoterRequest\x12C\n" +
 	"\bretained\x18\x01 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12\x1f\n" +
 	"\vlost_voters\x18\x02 \x03(\x04R\n" +
-	"lostVoters\"\xf6\x02\n" +
+	"lostVoters\"\xeb\x03\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -717,7 +735,10 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x12retained_log_index\x18\x06 \x01(\x04R\x10retainedLogIndex\x12\"\n" +
 	"\rlast_log_term\x18\a \x01(\x04R\vlastLogTerm\x12A\n" +
 	"\aapplied\x18\b \x01(\v2'.quire.internal.topology.CommitPositionR\aapplied\x12%\n" +
-	"\x0edormant_voters\x18\t \x03(\x04R\rdormantVoters\"\x17\n" +
+	"\x0edormant_voters\x18\t \x03(\x04R\rdormantVoters\x12%\n" +
+	"\x0edamaged_voters\x18\n" +
+	" \x03(\x04R\rdamagedVoters\x12L\n" +
+	"\rstored_commit\x18\v \x01(\v2'.quire.internal.topology.CommitPositionR\fstoredCommit\"\x17\n" +
 	"\x15DescribeMemberRequest\"\xb1\x01\n" +
 	"\x16DescribeMemberResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
@@ -779,12 +800,13 @@ var file_internal_cluster_controller_controllerpb_controller_proto_depIdxs = []i
 	13, // 2: quire.internal.controller.AdmitResponse.position:type_name -> quire.internal.topology.CommitPosition
 	13, // 3: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
 	13, // 4: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
-	13, // 5: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 5: quire.internal.controller.DescribeVoterResponse.stored_commit:type_name -> quire.internal.topology.CommitPosition
+	13, // 6: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_controller_controllerpb_controller_proto_init() }

@@ -302,6 +302,94 @@ func (x *Position) GetIndex() uint64 {
 	return 0
 }
 
+// TailMarker is the stored description of a log's end.
+type TailMarker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each write.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The last entry that the node may have acknowledged, and the location of its record.
+	LastEntry *Position `protobuf:"bytes,2,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	Segment   uint64    `protobuf:"varint,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	Offset    uint32    `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// If set, records has a copy of each entry after this one.
+	PreviousEntry *Position `protobuf:"bytes,5,opt,name=previous_entry,json=previousEntry,proto3" json:"previous_entry,omitempty"`
+	Records       [][]byte  `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TailMarker) Reset() {
+	*x = TailMarker{}
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailMarker) ProtoMessage() {}
+
+func (x *TailMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailMarker.ProtoReflect.Descriptor instead.
+func (*TailMarker) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TailMarker) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *TailMarker) GetLastEntry() *Position {
+	if x != nil {
+		return x.LastEntry
+	}
+	return nil
+}
+
+func (x *TailMarker) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *TailMarker) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *TailMarker) GetPreviousEntry() *Position {
+	if x != nil {
+		return x.PreviousEntry
+	}
+	return nil
+}
+
+func (x *TailMarker) GetRecords() [][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // Entry is a log entry of a RaftMessage. Its index follows from its position in the message.
 type Entry struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -314,7 +402,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +414,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +427,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -389,7 +477,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +489,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +502,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -516,7 +604,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +616,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +629,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 type QueryRequest struct {
@@ -556,7 +644,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +656,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +669,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QueryRequest) GetShouldConfirmLeadership() bool {
@@ -627,7 +715,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +727,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +740,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QueryResponse) GetIncarnation() uint64 {
@@ -755,7 +843,7 @@ type SnapshotPiece struct {
 
 func (x *SnapshotPiece) Reset() {
 	*x = SnapshotPiece{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +855,7 @@ func (x *SnapshotPiece) String() string {
 func (*SnapshotPiece) ProtoMessage() {}
 
 func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +868,7 @@ func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPiece.ProtoReflect.Descriptor instead.
 func (*SnapshotPiece) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotPiece) GetTransferId() uint64 {
@@ -842,7 +930,7 @@ type SnapshotPieceResponse struct {
 
 func (x *SnapshotPieceResponse) Reset() {
 	*x = SnapshotPieceResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +942,7 @@ func (x *SnapshotPieceResponse) String() string {
 func (*SnapshotPieceResponse) ProtoMessage() {}
 
 func (x *SnapshotPieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +955,7 @@ func (x *SnapshotPieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPieceResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotPieceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotPieceResponse) GetIsComplete() bool {
@@ -889,7 +977,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +989,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1002,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadEntriesRequest) GetFirstIndex() uint64 {
@@ -948,7 +1036,7 @@ type ReadEntriesResponse struct {
 
 func (x *ReadEntriesResponse) Reset() {
 	*x = ReadEntriesResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1048,7 @@ func (x *ReadEntriesResponse) String() string {
 func (*ReadEntriesResponse) ProtoMessage() {}
 
 func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1061,7 @@ func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadEntriesResponse) GetEntries() []*Entry {
@@ -1007,7 +1095,16 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\frepair_bound\x18\a \x01(\v2\".quire.internal.consensus.PositionR\vrepairBound\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"Z\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x82\x02\n" +
+	"\n" +
+	"TailMarker\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12A\n" +
+	"\n" +
+	"last_entry\x18\x02 \x01(\v2\".quire.internal.consensus.PositionR\tlastEntry\x12\x18\n" +
+	"\asegment\x18\x03 \x01(\x04R\asegment\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\rR\x06offset\x12I\n" +
+	"\x0eprevious_entry\x18\x05 \x01(\v2\".quire.internal.consensus.PositionR\rpreviousEntry\x12\x18\n" +
+	"\arecords\x18\x06 \x03(\fR\arecords\"Z\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10is_configuration\x18\x02 \x01(\bR\x0fisConfiguration\x12\x12\n" +
@@ -1082,37 +1179,40 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP() 
 	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_ordering_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Configuration)(nil),         // 0: quire.internal.consensus.Configuration
 	(*Base)(nil),                  // 1: quire.internal.consensus.Base
 	(*LogMetadata)(nil),           // 2: quire.internal.consensus.LogMetadata
 	(*Position)(nil),              // 3: quire.internal.consensus.Position
-	(*Entry)(nil),                 // 4: quire.internal.consensus.Entry
-	(*RaftMessage)(nil),           // 5: quire.internal.consensus.RaftMessage
-	(*Empty)(nil),                 // 6: quire.internal.consensus.Empty
-	(*QueryRequest)(nil),          // 7: quire.internal.consensus.QueryRequest
-	(*QueryResponse)(nil),         // 8: quire.internal.consensus.QueryResponse
-	(*SnapshotPiece)(nil),         // 9: quire.internal.consensus.SnapshotPiece
-	(*SnapshotPieceResponse)(nil), // 10: quire.internal.consensus.SnapshotPieceResponse
-	(*ReadEntriesRequest)(nil),    // 11: quire.internal.consensus.ReadEntriesRequest
-	(*ReadEntriesResponse)(nil),   // 12: quire.internal.consensus.ReadEntriesResponse
+	(*TailMarker)(nil),            // 4: quire.internal.consensus.TailMarker
+	(*Entry)(nil),                 // 5: quire.internal.consensus.Entry
+	(*RaftMessage)(nil),           // 6: quire.internal.consensus.RaftMessage
+	(*Empty)(nil),                 // 7: quire.internal.consensus.Empty
+	(*QueryRequest)(nil),          // 8: quire.internal.consensus.QueryRequest
+	(*QueryResponse)(nil),         // 9: quire.internal.consensus.QueryResponse
+	(*SnapshotPiece)(nil),         // 10: quire.internal.consensus.SnapshotPiece
+	(*SnapshotPieceResponse)(nil), // 11: quire.internal.consensus.SnapshotPieceResponse
+	(*ReadEntriesRequest)(nil),    // 12: quire.internal.consensus.ReadEntriesRequest
+	(*ReadEntriesResponse)(nil),   // 13: quire.internal.consensus.ReadEntriesResponse
 }
 var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int32{
-	0, // 0: quire.internal.consensus.Base.configuration:type_name -> quire.internal.consensus.Configuration
-	1, // 1: quire.internal.consensus.LogMetadata.base:type_name -> quire.internal.consensus.Base
-	3, // 2: quire.internal.consensus.LogMetadata.repair_bound:type_name -> quire.internal.consensus.Position
-	4, // 3: quire.internal.consensus.RaftMessage.entries:type_name -> quire.internal.consensus.Entry
-	0, // 4: quire.internal.consensus.QueryResponse.configurations:type_name -> quire.internal.consensus.Configuration
-	3, // 5: quire.internal.consensus.QueryResponse.repair_bound:type_name -> quire.internal.consensus.Position
-	3, // 6: quire.internal.consensus.QueryResponse.stored_commit:type_name -> quire.internal.consensus.Position
-	1, // 7: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
-	4, // 8: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: quire.internal.consensus.Base.configuration:type_name -> quire.internal.consensus.Configuration
+	1,  // 1: quire.internal.consensus.LogMetadata.base:type_name -> quire.internal.consensus.Base
+	3,  // 2: quire.internal.consensus.LogMetadata.repair_bound:type_name -> quire.internal.consensus.Position
+	3,  // 3: quire.internal.consensus.TailMarker.last_entry:type_name -> quire.internal.consensus.Position
+	3,  // 4: quire.internal.consensus.TailMarker.previous_entry:type_name -> quire.internal.consensus.Position
+	5,  // 5: quire.internal.consensus.RaftMessage.entries:type_name -> quire.internal.consensus.Entry
+	0,  // 6: quire.internal.consensus.QueryResponse.configurations:type_name -> quire.internal.consensus.Configuration
+	3,  // 7: quire.internal.consensus.QueryResponse.repair_bound:type_name -> quire.internal.consensus.Position
+	3,  // 8: quire.internal.consensus.QueryResponse.stored_commit:type_name -> quire.internal.consensus.Position
+	1,  // 9: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
+	5,  // 10: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_consensus_consensuspb_consensus_proto_init() }
@@ -1126,7 +1226,7 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

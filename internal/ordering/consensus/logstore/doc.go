@@ -10,5 +10,6 @@
 //   - A record's commit index never exceeds the last index of the log up to that record, so every
 //     prefix of the records is a state that the node once had.
 //   - The metadata file is replaced before any segment that it no longer needs is removed.
+//   - A tail marker beside the directory covers every entry that is reported as synced.
 //   - A damaged log stays on the disk until the first write, because the damage may be transient.
 package logstore

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -42,6 +43,7 @@ type Files struct {
 	metadataLock chan struct{}
 	metadata     *consensuspb.LogMetadata
 	headers      []byte
+	tail         tailFiles
 	// isSoleCopy is set if the node may commit an entry by itself.
 	isSoleCopy atomic.Bool
 	// retainedDamage is set while metadata names the copy of a damaged log, and the metadata file does not.
@@ -71,7 +73,7 @@ func (f *Files) WriteBatch(batch *Batch) error {
 	if err := f.appendWrites(writes); err != nil {
 		return err
 	}
-	return f.wal.Sync()
+	return f.syncWrites(writes)
 }
 
 func (f *Files) appendWrites(writes []Write) error {
@@ -184,4 +186,4 @@ func (f *Files) ReadData(position wal.Position) ([]byte, error) {
 }
 
 // Close closes the files.
-func (f *Files) Close() error { return f.wal.Close() }
+func (f *Files) Close() error { return errors.Join(f.wal.Close(), f.tail.closeFiles()) }

@@ -64,6 +64,10 @@ type replayer struct {
 	damage error
 	// lastPosition is that of the last entry in any intact record, or nil if damage may hide a later one.
 	lastPosition *consensuspb.Position
+	// lastRecord locates the last intact record with an entry, or else the start of the log.
+	lastRecord wal.Position
+	// tailMarker is the stored one, or nil.
+	tailMarker *consensuspb.TailMarker
 	// termStarts has the first entry of each run of intact records with one term.
 	termStarts []*consensuspb.Position
 	// newestVoters are the voters of the last configuration in any intact record.
@@ -84,9 +88,13 @@ func Open(options Options) (*Store, error) {
 	}
 	files := &Files{
 		fs: options.FS, metadataPath: options.FS.PathJoin(options.Directory, "metadata"), metadataLock: make(chan struct{}, 1),
+		tail: tailFiles{fs: options.FS, logDirectory: options.Directory},
 	}
 	r, isNew, err := newReplayer(options, files.metadataPath)
 	if err != nil {
+		return nil, err
+	}
+	if r.tailMarker, err = files.tail.readMarker(); err != nil {
 		return nil, err
 	}
 	files.metadata = r.metadata
@@ -104,7 +112,10 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.finishOpen(options, files); err != nil {
+	if err = r.finishOpen(options, files); err == nil {
+		err = r.updateTailMarker(files)
+	}
+	if err != nil {
 		return nil, errors.Join(err, files.Close())
 	}
 	files.observeConfiguration(r.log.GetConfiguration(r.log.lastIndex))
@@ -143,7 +154,7 @@ func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool,
 		}
 		r.metadata, r.isMetadataIntact = stored, true
 	}
-	r.log = newLog(r.metadata.Base)
+	r.log, r.lastRecord = newLog(r.metadata.Base), wal.Position{Segment: r.metadata.StartSegment, Offset: r.metadata.StartOffset}
 	r.mergeVote(HardState{Term: r.metadata.Term, Vote: r.metadata.Vote})
 	return r, isNew, nil
 }
@@ -183,7 +194,7 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 		r.newestVoters = configuration.Voters
 	}
 	if decoded.hasEntry() {
-		r.lastPosition = &consensuspb.Position{Term: decoded.term, Index: decoded.index}
+		r.lastPosition, r.lastRecord = &consensuspb.Position{Term: decoded.term, Index: decoded.index}, position
 		if count := len(r.termStarts); count == 0 || r.termStarts[count-1].Term != decoded.term {
 			r.termStarts = append(r.termStarts, r.lastPosition)
 		}
@@ -219,6 +230,9 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 
 func (r *replayer) finishOpen(options Options, files *Files) error {
 	if err := r.removeUnusedCopy(files); err != nil {
+		return err
+	}
+	if err := r.applyTailMarker(files); err != nil {
 		return err
 	}
 	if r.isInterrupted() {
@@ -269,6 +283,7 @@ func (r *replayer) removeUnusedCopy(files *Files) error {
 			return err
 		}
 	}
+	r.unusedCopySegment = 0
 	return nil
 }
 

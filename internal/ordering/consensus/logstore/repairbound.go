@@ -12,13 +12,17 @@ func comparePositions(a, b *consensuspb.Position) int {
 
 // computeRepairBound returns LogMetadata.RepairBound for the damage that the replay has found, and for any earlier unrepaired one.
 func (r *replayer) computeRepairBound() *consensuspb.Position {
-	if !r.isMetadataIntact || r.lastPosition == nil || r.commitIndex > r.lastPosition.Index {
+	bound := r.tailMarker.GetLastEntry()
+	if bound == nil && (!r.isMetadataIntact || r.lastPosition == nil || r.commitIndex > r.lastPosition.Index) {
 		return nil
 	}
-	if stored := r.metadata.RepairBound; len(r.metadata.RepairPeers) > 0 && (stored == nil || comparePositions(stored, r.lastPosition) > 0) {
+	if bound == nil || r.lastPosition != nil && comparePositions(r.lastPosition, bound) > 0 {
+		bound = r.lastPosition
+	}
+	if stored := r.metadata.RepairBound; len(r.metadata.RepairPeers) > 0 && (stored == nil || comparePositions(stored, bound) > 0) {
 		return stored
 	}
-	return r.lastPosition
+	return bound
 }
 
 // findCommitPosition returns Store.Commit. An entry that was replaced counts too, since only a later term can have committed its index.
