@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	passInterval = time.Second
-	passTimeout  = 5 * time.Second
+	passInterval          = time.Second
+	passTimeout           = 5 * time.Second
+	suspicionPollInterval = 50 * time.Millisecond
 	// settleDelay is the wait after a voter has regained a majority of the members. The others may be
 	// about to report too, and their silence was no fault of theirs.
 	settleDelay = 3 * time.Second
@@ -56,6 +57,8 @@ type Controller struct {
 	// nextPlanTime is the earliest time of the next call of the planner. It belongs to the passes.
 	nextPlanTime time.Time
 	lag          lagMonitor
+	// hasSuspect belongs to waitForNextPass.
+	hasSuspect bool
 }
 
 // Start registers the controller's calls and starts its passes.
@@ -77,16 +80,44 @@ func Start(config Config) *Controller {
 	c.tasks.Start(c.serveMarkRequests)
 	c.tasks.Start(c.runHandovers)
 	c.tasks.StartPeriodic(heartbeat.ProbeInterval, config.Heartbeats.ProbeMembers)
-	c.tasks.StartPeriodic(passInterval, func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, passTimeout)
-		defer cancel()
-		if err := c.runPass(ctx); errcode.Has(err, errcode.InvalidArgument) {
-			config.Logger.Error("the planned map change is unsafe", "error", err)
-		} else if err != nil {
-			config.Logger.Debug("controller pass failed", "error", err)
-		}
-	})
+	c.tasks.Start(c.runPasses)
 	return c
+}
+
+func (c *Controller) runPasses(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = c.waitForNextPass(ctx) {
+		passContext, cancel := context.WithTimeout(ctx, passTimeout)
+		if err := c.runPass(passContext); errcode.Has(err, errcode.InvalidArgument) {
+			c.config.Logger.Error("the planned map change is unsafe", "error", err)
+		} else if err != nil {
+			c.config.Logger.Debug("controller pass failed", "error", err)
+		}
+		cancel()
+	}
+}
+
+// waitForNextPass returns after passInterval, or once a leader has begun to suspect a member. It returns false if ctx has ended.
+func (c *Controller) waitForNextPass(ctx context.Context) bool {
+	for range passInterval / suspicionPollInterval {
+		if !lifetime.Sleep(ctx, suspicionPollInterval) {
+			return false
+		}
+		hadSuspect := c.hasSuspect
+		if c.hasSuspect = c.config.Log.IsLeader() && c.isAnyMemberSuspected(); c.hasSuspect && !hadSuspect {
+			break
+		}
+	}
+	return true
+}
+
+func (c *Controller) isAnyMemberSuspected() bool {
+	clusterMap := c.config.Machine.GetMap()
+	for id, observation := range c.config.Heartbeats.ObserveMembers(clusterMap) {
+		if placement.IsSuspected(clusterMap, id, placement.NodeHealth{IsUp: observation.IsUp(), Silence: observation.Silence}) {
+			return true
+		}
+	}
+	return false
 }
 
 // Close stops the passes.

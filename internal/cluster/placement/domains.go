@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -155,6 +156,23 @@ func IsInEveryRaisedQuorum(clusterMap *topologypb.ClusterMap, address string) bo
 		return len(subtractItems(group.Members, clusterMap.Nodes[index].Id)) < int(group.WriteQuorum)
 	}) && slices.ContainsFunc(groups, func(group *topologypb.BlobGroup) bool {
 		return int(group.WriteQuorum) > GetWriteQuorum(clusterMap.FaultTolerance, len(group.Members))
+	})
+}
+
+// A heartbeat is overdue after minSuspicionDelay, plus suspicionDelayPerMember for each member, since the interval grows with them.
+const (
+	minSuspicionDelay       = 400 * time.Millisecond
+	suspicionDelayPerMember = 2 * time.Millisecond
+)
+
+// IsSuspected reports whether the member id is up with an overdue heartbeat, and a blob group needs it only because
+// other members share a failure domain. Writers cannot avoid it, so the planner does not wait until it is down.
+func IsSuspected(clusterMap *topologypb.ClusterMap, id topology.NodeID, health NodeHealth) bool {
+	isOverdue := health.IsUp && health.Silence >= minSuspicionDelay+time.Duration(len(clusterMap.Nodes))*suspicionDelayPerMember
+	// Each suspicion may add a group.
+	return isOverdue && len(clusterMap.BlobGroups) < 2*blobGroupsPerNode*len(clusterMap.Nodes) && slices.ContainsFunc(clusterMap.BlobGroups, func(group *topologypb.BlobGroup) bool {
+		quorum := int(group.WriteQuorum)
+		return quorum == len(group.Members) && quorum > GetWriteQuorum(clusterMap.FaultTolerance, quorum) && slices.Contains(group.Members, id)
 	})
 }
 

@@ -43,6 +43,8 @@ type member struct {
 	isStarting bool
 	// isFull means that the node has only reserved disk space, and receives no data.
 	isFull bool
+	// isSuspected is the result of IsSuspected.
+	isSuspected bool
 }
 
 // isResponsive reports whether the member is up, or has been silent for less than abortDelay.
@@ -51,7 +53,7 @@ func (m *member) isResponsive() bool { return !m.isFailed && m.Silence < abortDe
 func (m *member) isUp() bool { return m.IsUp }
 
 func (m *member) acceptsData() bool {
-	return !m.isFull && !m.Report.GetIsDiskStalled() && !m.Report.GetIsStopping()
+	return !m.isFull && !m.Report.GetIsDiskStalled() && !m.Report.GetIsStopping() && !m.isSuspected
 }
 
 // isMember is false for a retired id.
@@ -139,9 +141,10 @@ func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 		usage := vfs.DiskUsage{AvailBytes: health.Report.GetDiskFreeBytes(), TotalBytes: health.Report.GetDiskTotalBytes()}
 		m := &member{
 			Node: node, NodeHealth: health, index: index, host: internName(hostIndexes, node.Host), zone: internName(p.zoneIndexes, node.Zone),
-			isFailed:   !health.IsUp && health.Silence >= repairDelay,
-			isStarting: health.Report == nil && health.Silence < min(startupTimeout, repairDelay),
-			isFull:     disk.GetSpaceLevel(usage) != disk.SpaceAvailable,
+			isFailed:    !health.IsUp && health.Silence >= repairDelay,
+			isStarting:  health.Report == nil && health.Silence < min(startupTimeout, repairDelay),
+			isSuspected: IsSuspected(next, node.Id, health),
+			isFull:      disk.GetSpaceLevel(usage) != disk.SpaceAvailable,
 		}
 		p.members, p.membersByID[node.Id] = append(p.members, m), m
 		p.zoneSizes[m.zone]++

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -14,8 +13,7 @@ func TestStopInASharedZoneDelaysNoWrite(t *testing.T) {
 	checkWriteLatencyInASharedZone(t, func(f *fixture) { f.Stop(0) })
 }
 
-func TestKnownIssueCrashInASharedZoneDelaysWrites(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected at most 1s")
+func TestCrashInASharedZoneDelaysWritesBriefly(t *testing.T) {
 	checkWriteLatencyInASharedZone(t, func(f *fixture) { f.Kill(0) })
 }
 
