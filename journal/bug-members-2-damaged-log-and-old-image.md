@@ -43,5 +43,5 @@ So the voters wait, and `cluster recover` continues. If both the last batch and 
 
 ## Evidence and cost
 
-`TestDamagedLastCommitSurvivesAnOldImage`, `TestLossOfTheLastSyncedEntryIsRepairedOrReported`, `TestForcedRecoveryKeepsCommitsThatADamagedLogProves` and `TestForcedRecoveryDropsADamagedUncommittedEntry`.
+`TestDamagedLastCommitAndOldImageGiveNoWrongAnswer`, `TestLossOfTheLastSyncedEntryIsRepairedOrReported`, `TestForcedRecoveryKeepsCommitsThatADamagedLogProves` and `TestForcedRecoveryDropsADamagedUncommittedEntry`.
 A voter writes small batches twice, with two concurrent syncs. A log of an earlier release gets its marker at its first start.
