@@ -32,13 +32,26 @@ Removing a canceled document at once raises the floor above the checkpoints that
 
 **Tests.** `TestDeletingTheLastKeyCancelsRunningAndQueuedExtractions` failed before, with 32 extractions for 1. See also `TestCanceledDocumentIsIndexedWhenAKeyBindsItAgain` and `TestScopeAdvancesWhileOverwritesOutpaceExtraction`.
 
-## Cancellation blocked a rebuild
+## Overwrites blocked a rebuild
 
-A model-made test of the index then saw that `index rebuild` did not finish while documents were overwritten. The new index takes over at a complete checkpoint,
-and every checkpoint lacked a canceled document. It now cancels nothing until it serves. The cost is that a rebuild extracts the bodies that lose their keys meanwhile.
-`TestRebuildCancelsNoExtraction` failed before. In two runs of the reproduction script `canceled-extractions-block-rebuild`, the rebuild ended within 20 and 50 s.
-A first test bounded the duration of a rebuild under overwrites, and was replaced: with one extraction slot, its writes outpaced the extraction, and it failed with the fix too. It also failed 3 of 6 runs with 16 cores, which that does not explain. A form with slower overwrites remains.
+A model-made test of the index then saw that `index rebuild` did not finish while documents were overwritten. The new index took over only at a complete checkpoint,
+and every checkpoint lacked a canceled document. A first fix canceled nothing during a rebuild. Its test, with a write every 8 s and extractions of 10 s, still failed with up to 16 cores, and was eased to 15 s.
 
-The same tester saw that a postponed cancellation was not retried before the next commit. It is now due again after 5 s.
-The reproduction script `postponed-cancellation-is-not-retried` passes, but the fix is partial. In a trial test with 32 remaining documents, the extractions fell from
-at least 62 to at most 33 with 2, 8 and 32 cores. With 16 cores there were still 62, for an unknown cause. `TestKnownIssuePostponedCancellationExtractsDeletedDocuments` shows that.
+**Cause.** The old and the new index share a tenant's extraction slots: one below 16 cores, and two with 16. So the new index had one slot at best, and had to extract every overwritten body with it.
+
+**Fix.** A rebuild cancels like any index. It takes over, and any recovery ends, once each document that it had at the target version is indexed or canceled.
+
+**Cost.** After the switch, a scope whose overwrites outpace the extraction may get an older answer until the new index reaches a version for it.
+
+**Tests.** `TestRebuildFinishesWhileDocumentsAreOverwritten` writes every 8 s again, with one, two and four slots. `TestRebuildDoesNotWaitForDeletedDocuments` replaces
+`TestRebuildCancelsNoExtraction`, which asserted the mechanism of the first fix.
+
+## A postponed cancellation extracted deleted documents
+
+The same tester saw that a postponed cancellation was not retried before the next commit. It is now due again after 5 s, but with 16 cores there were still 62 extractions for 32 documents.
+
+**Cause.** The documents were so small that one batch held all the older ones. A second worker therefore took the newer, deleted ones, while the first kept the cancellation postponed.
+
+**Fix.** A postponement now protects only the documents of the version that the tenant awaits. Newer ones without a key are dropped when they next leave the queue.
+
+**Test.** `TestPostponedCancellationExtractsNoNewerDeletedDocuments`, with one, two and four slots.

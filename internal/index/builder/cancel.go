@@ -28,8 +28,7 @@ type runningBatch struct {
 func (l *lineage) cancelUnboundJobsIfDue() {
 	l.mutex.Lock()
 	d, newest := &l.deferred, l.tracker.GetNewestCheckpoint()
-	// A replacement waits for a complete checkpoint, which canceled documents prevent.
-	isDue := l.isServing && len(d.queues) > 0 && d.cancelCheckChangeCount != l.changeCount && time.Since(d.cancelCheckTime) >= cancelCheckInterval
+	isDue := len(d.queues) > 0 && d.cancelCheckChangeCount != l.changeCount && time.Since(d.cancelCheckTime) >= cancelCheckInterval
 	if isDue {
 		d.cancelCheckTime, d.cancelCheckChangeCount = time.Now(), l.changeCount
 	}
@@ -47,6 +46,9 @@ func (l *lineage) cancelUnboundJobsIfDue() {
 		}
 		if queue.isCancellationPostponed(required) {
 			d.cancelCheckChangeCount = 0 // The next check is due even without a change.
+			// A second worker would begin the newer jobs meanwhile. No running batch is canceled, since it may have an older one.
+			unbound.RemoveRange(0, uint64(max(queue.lastRequiredDocument+1, queue.awaited.GetNextDocument())))
+			d.unbound.Or(unbound)
 			continue
 		}
 		if d.unbound.Or(unbound); !required.IsEmpty() {
@@ -79,6 +81,11 @@ func (l *lineage) dropUnboundJobsLocked(queue *tenantQueue, jobs []tokenizerJob)
 		}
 		return isUnbound
 	})
+}
+
+// hasFinishedDocumentsLocked reports whether each document below nextDocument is indexed or canceled.
+func (l *lineage) hasFinishedDocumentsLocked(nextDocument uint32) bool {
+	return l.tracker.HasDocumentsBelow(nextDocument, roaring.Or(l.deferred.unbound, l.deferred.canceled))
 }
 
 // revokeCancellation records that a key binds document again, and reports whether it needs a new job.

@@ -10,7 +10,6 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -87,30 +86,8 @@ func TestScopeAdvancesWhileOverwritesOutpaceExtraction(t *testing.T) {
 	})
 }
 
-// A canceled document would keep the replacement from reaching a complete checkpoint.
-func TestRebuildCancelsNoExtraction(t *testing.T) {
-	runClusterTest(t, slowSpillOptions, func(f *fixture) {
-		f.putSlowDocuments(1)
-		time.Sleep(2 * longTextDuration)
-		f.requireNoError(f.client.RebuildIndexes(f.t.Context()))
-		time.Sleep(longTextDuration / 2)
-		f.commit(func(tx *quire.Tx) { tx.Put("acme/deleted", buildSlowDocument(1)) })
-		time.Sleep(time.Second)
-		version := f.commit(func(tx *quire.Tx) { tx.Delete("acme/deleted") })
-		time.Sleep(6 * longTextDuration)
-		f.expectBudgetCount("", version, 1)
-		if count := f.waitUntilFollowing(0).TokenizedCount; count < 3 {
-			f.t.Errorf("%d bodies were tokenized, expected 1 before the rebuild and 2 by it", count)
-		}
-	})
-}
-
-func TestKnownIssuePostponedCancellationExtractsDeletedDocuments(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected the cancellation of deleted ones")
-	// The number of extraction slots follows from this setting.
-	previousCount := runtime.GOMAXPROCS(16)
-	t.Cleanup(func() { runtime.GOMAXPROCS(previousCount) })
-	runClusterTest(t, slowSpillOptions, func(f *fixture) {
+func TestPostponedCancellationExtractsNoNewerDeletedDocuments(t *testing.T) {
+	runWithEachSlotCount(t, func(f *fixture) {
 		const initialCount = slowDocumentCount
 		f.putSlowDocuments(initialCount)
 		f.commit(func(tx *quire.Tx) { tx.Delete("acme/17") })
@@ -130,4 +107,15 @@ func TestKnownIssuePostponedCancellationExtractsDeletedDocuments(t *testing.T) {
 			f.t.Errorf("%d bodies were tokenized for %d objects, expected the cancellation of deleted ones", count, initialCount)
 		}
 	})
+}
+
+// runWithEachSlotCount runs test with slowSpillOptions and 1, 2 and 4 extraction slots for a tenant.
+// It is not parallel, since those follow from GOMAXPROCS.
+func runWithEachSlotCount(t *testing.T, test func(f *fixture)) {
+	for _, processorCount := range []int{8, 16, 32} {
+		t.Run(fmt.Sprint("GOMAXPROCS=", processorCount), func(t *testing.T) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
+			runSerialClusterTest(t, slowSpillOptions, test)
+		})
+	}
 }

@@ -51,6 +51,10 @@ type fixture struct {
 // runClusterTest runs test on three nodes with short windows. options may add to the defaults.
 func runClusterTest(t *testing.T, options testcluster.Options, test func(f *fixture)) {
 	t.Parallel()
+	runSerialClusterTest(t, options, test)
+}
+
+func runSerialClusterTest(t *testing.T, options testcluster.Options, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		options.NodeCount, options.LogLevel = 3, slog.LevelWarn
 		options.Init = quire.InitOptions{

@@ -191,11 +191,21 @@ func (l *lineage) needsReplacement() bool {
 	return l.rebuildCount < l.host.config.View.GetState().Map.IndexRebuildCount
 }
 
-func (l *lineage) hasTextThrough(version uint64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	checkpoint, isFound := l.tracker.FindCompleteCheckpoint()
-	return isFound && checkpoint.Through >= version
+// waitForText waits until the lineage has reached version, and has indexed or canceled the documents that it then had.
+// A complete checkpoint may never exist while overwrites outpace the extraction. It returns false if ctx ends first.
+func (l *lineage) waitForText(ctx context.Context, version uint64) bool {
+	var nextDocument uint32
+	for {
+		l.mutex.Lock()
+		if newest := l.tracker.GetNewestCheckpoint(); nextDocument == 0 && newest.Through >= version {
+			nextDocument = newest.GetNextDocument()
+		}
+		isFinished := nextDocument != 0 && l.hasFinishedDocumentsLocked(nextDocument)
+		l.mutex.Unlock()
+		if isFinished || !lifetime.Sleep(ctx, replacementPollInterval) {
+			return isFinished
+		}
+	}
 }
 
 // finishRoundLocked makes set, which has changeCount more changes, the newest state.
@@ -216,16 +226,12 @@ func (l *lineage) publishPathLocked() {
 // publishTextLocked publishes the newest complete checkpoint if it is new, or in any case if isForced.
 func (l *lineage) publishTextLocked(isForced bool) {
 	defer l.publishPartialTextLocked()
-	checkpoint, isFound := l.tracker.FindCompleteCheckpoint()
-	if !isFound {
-		return
-	}
-	if l.progress.isActive && !l.progress.isScanning && checkpoint.Round >= l.progress.finalRound {
-		l.isPersistUrgent = l.isPersistUrgent || l.progress.finalRound > 0
+	if l.progress.nextDocument != 0 && l.hasFinishedDocumentsLocked(l.progress.nextDocument) {
+		l.isPersistUrgent = l.isPersistUrgent || l.progress.hasScanned
 		l.progress = recoveryProgress{}
 		l.diskSignal.Send()
 	}
-	if isForced || checkpoint.Round != l.published[generation.KindText].round {
+	if checkpoint, isFound := l.tracker.FindCompleteCheckpoint(); isFound && (isForced || checkpoint.Round != l.published[generation.KindText].round) {
 		l.publishLocked(generation.KindText, checkpoint, unwrapSegments(l.segments))
 	}
 }

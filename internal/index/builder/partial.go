@@ -16,7 +16,7 @@ func (l *lineage) publishPartialTextLocked() {
 	}
 	// After a scan, the deferred documents include those that a predecessor has indexed.
 	tolerated := l.deferred.documents
-	if l.progress.finalRound > 0 {
+	if l.progress.hasScanned {
 		tolerated = l.deferred.failed
 	}
 	if isSettled && settled.Through > l.settledThrough && l.tracker.LacksOnlyDocuments(settled, tolerated) {

@@ -151,10 +151,8 @@ func (p *partition) replaceLineage(ctx context.Context) {
 	replacement.start()
 	// The first wait is for the bulk of the work, and the second for the commits that arrived meanwhile.
 	for range 2 {
-		for target := current.getThrough(); !replacement.hasTextThrough(target); {
-			if !lifetime.Sleep(ctx, replacementPollInterval) {
-				return
-			}
+		if !replacement.waitForText(ctx, current.getThrough()) {
+			return
 		}
 	}
 	current.close(false)

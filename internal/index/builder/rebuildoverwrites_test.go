@@ -1,6 +1,7 @@
 package builder_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,18 +9,42 @@ import (
 )
 
 func TestRebuildFinishesWhileDocumentsAreOverwritten(t *testing.T) {
-	runClusterTest(t, slowSpillOptions, func(f *fixture) {
+	runWithEachSlotCount(t, func(f *fixture) {
 		f.putSlowDocuments(1)
 		f.waitUntilFollowing(0)
 		f.requireNoError(f.client.RebuildIndexes(f.t.Context()))
-		// overwriteInterval exceeds the duration of an extraction, so one extraction slot accumulates no backlog.
-		const revisionCount, overwriteInterval = 10, longTextDuration * 3 / 2
+		const revisionCount, overwriteInterval = 10, longTextDuration * 4 / 5
 		for revision := range revisionCount {
 			time.Sleep(overwriteInterval)
 			f.commit(func(tx *quire.Tx) { tx.Put("acme/0", buildSlowDocument(1+revision)) })
 		}
 		if status := f.getStatus()[0]; status.State != "following" {
 			f.t.Errorf("status %+v after %d overwrites, expected the state following", status, revisionCount)
+		}
+		f.expectBudgetCount("acme/", 0, 1)
+		version := f.commit(func(tx *quire.Tx) { tx.Put("acme/restored", buildSlowDocument(1)) })
+		time.Sleep(5 * longTextDuration)
+		f.expectBudgetCount("", version, 2)
+	})
+}
+
+func TestRebuildDoesNotWaitForDeletedDocuments(t *testing.T) {
+	runWithEachSlotCount(t, func(f *fixture) {
+		f.putSlowDocuments(1)
+		time.Sleep(2 * longTextDuration)
+		f.requireNoError(f.client.RebuildIndexes(f.t.Context()))
+		time.Sleep(longTextDuration / 2)
+		f.commit(func(tx *quire.Tx) {
+			for index := range slowDocumentCount {
+				tx.Put(fmt.Sprint("acme/deleted/", index), buildSlowDocument(1+index))
+			}
+		})
+		time.Sleep(time.Second)
+		version := f.commit(func(tx *quire.Tx) { tx.DeletePrefix("acme/deleted/") })
+		time.Sleep(6 * longTextDuration)
+		f.expectBudgetCount("", version, 1)
+		if status := f.getStatus()[0]; status.State != "following" || status.TokenizedCount != 2 || status.Text.Through < version {
+			f.t.Errorf("status %+v, expected the state following, acme/0 tokenized twice, and complete text through version %d", status, version)
 		}
 	})
 }

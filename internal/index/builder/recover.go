@@ -190,6 +190,7 @@ func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manife
 	l.tracker, l.manifest, l.rebuildCount, l.recovery = tracker, manifest, manifest.RebuildCount, recoveryJournal
 	if set != nil {
 		l.tracker.FinishRound(set, nil)
+		l.progress.nextDocument = tracker.GetNextDocument()
 	}
 	return nil
 }

@@ -68,7 +68,7 @@ func (l *lineage) scanSnapshot(ctx context.Context) error {
 	scan.charge.release()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.progress.isScanning, l.progress.finalRound = false, l.tracker.GetNewestCheckpoint().Round+1
+	l.progress.isScanning, l.progress.hasScanned, l.progress.nextDocument = false, true, l.tracker.GetNextDocument()
 	l.finishRoundLocked(set, nil, scan.keyCount+1)
 	l.backfillSignal.Send()
 	return nil

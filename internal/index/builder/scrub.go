@@ -65,7 +65,7 @@ func (l *lineage) repairSegment(ctx context.Context, entry *textSegment, hasLost
 	l.partition.logger.Warn("discarding a damaged text segment; its documents are tokenized again", "error", err)
 	l.tracker.MarkLost(entry.GetDocuments())
 	if !l.progress.isActive {
-		l.progress = recoveryProgress{isActive: true}
+		l.progress = recoveryProgress{isActive: true, nextDocument: l.tracker.GetNextDocument()}
 	}
 	l.replaceSegmentsLocked([]*textSegment{entry}, nil)
 	l.backfillSignal.Send()

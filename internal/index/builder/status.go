@@ -32,9 +32,9 @@ const (
 
 // recoveryProgress tracks a lineage until its text is complete again.
 type recoveryProgress struct {
-	isActive, isScanning bool
-	// finalRound is the round that ended the scan. Text through it completes the recovery.
-	finalRound uint32
+	isActive, isScanning, hasScanned bool
+	// The documents below nextDocument complete the recovery. It is 0 until the bindings are loaded or scanned.
+	nextDocument uint32
 	// expectedCount is the number of keys that the range last had, or 0.
 	scannedCount, expectedCount      uint64
 	backfilledCount                  uint64

@@ -33,6 +33,9 @@ type Checkpoint struct {
 // MayBind reports whether document is old enough to be in Bindings.
 func (c Checkpoint) MayBind(document uint32) bool { return document < c.nextDocument }
 
+// GetNextDocument returns the lowest document for which MayBind is false.
+func (c Checkpoint) GetNextDocument() uint32 { return c.nextDocument }
+
 // Tracker is the text state of one lineage. It is not safe for concurrent use.
 type Tracker struct {
 	table        *contenttable.Table
@@ -84,6 +87,9 @@ func DecodeTracker(encoded []byte, indexed, bound *roaring.Bitmap) (*Tracker, er
 	t.missing, t.deferred = t.unindexed.Clone(), t.unindexed.Clone()
 	return t, nil
 }
+
+// GetNextDocument returns the id of the next new document.
+func (t *Tracker) GetNextDocument() uint32 { return t.nextDocument }
 
 // GetRemainingIDCount returns how many more documents BindContent may create.
 func (t *Tracker) GetRemainingIDCount() uint32 { return math.MaxUint32 - t.nextDocument }
@@ -186,6 +192,12 @@ func (t *Tracker) isComplete(checkpoint Checkpoint) bool {
 // and has not been removed.
 func (t *Tracker) HasAllDocuments(checkpoint Checkpoint) bool {
 	return checkpoint.Through >= t.floor && t.isComplete(checkpoint)
+}
+
+// HasDocumentsBelow reports whether every queued or missing document below nextDocument is in ignored.
+func (t *Tracker) HasDocumentsBelow(nextDocument uint32, ignored *roaring.Bitmap) bool {
+	required := roaring.AndNot(t.unindexed, ignored)
+	return required.IsEmpty() || required.Minimum() >= nextDocument
 }
 
 // FindCompleteCheckpoint returns the newest checkpoint whose documents are all indexed, with From
