@@ -9,12 +9,17 @@ The node held each whole body and its whole text: 347 MiB for one HTML file of 6
 **Fix.** Bodies stream to the child, and their text streams into the tokenizer; the node then used 146 MiB. The child admits bodies by their bytes, has a soft heap limit, and copies less.
 The node kills it shortly before the kernel's limit, since a cgroup may kill its whole group. That was tested only with an injected limit.
 
-A limit for one document that follows `--memory-mib` was rejected: nodes would give it different statuses, and compiling PDFium alone took 364 MiB. So one document within its stated
-limits can still take more than a small node has, and then delays its own scopes. In `TestKnownIssueLargePDFExceedsTheSmallestNode`, a file of 120 MiB took 1,027 MiB.
+A limit for one document that follows `--memory-mib` was rejected, since nodes would give it different statuses. A PDF file of 120 MiB then still took 1,027 MiB, and any PDF file 345 MiB.
 
-**Cost.** On a small node, a large document waits for another one, also of another tenant.
+**Second fix.** Bodies, the decoded copies of mail and PDFium's memory map unlinked files once they exceed an eighth of the node's memory. Most of the compiler's memory went to one function of 350 KB,
+which only the exports that save a file can reach, and which names the tables of a font. It is taken to plan font subsets, which Quire never requests, and is replaced by a trap. Removing all code of those exports
+was tried first, but the check of encrypted files needs one. The child's peaks fell to 303 MiB for the large file and 134 MiB for a small one. Bodies of about 120 MiB took 137 and 359 MiB as HTML, 249 MiB as RTF, and 371 MiB as a mail with a PDF file.
+These figures include reclaimable pages. No run had a cgroup limit.
 
-**Tests.** `TestNestedMailFitsTheSmallestNode` failed before. See also `TestLargeBodiesEnterTheChildOneAtATime`, `TestChildIsKilledBeforeTheHardMemoryLimit` and `TestWaitingSnippetHoldsOnlyTheHeadOfADocument`.
+**Cost.** On a small node, a large document waits for another one, also of another tenant, and may write up to about 1 GiB to the disk. That was not timed. Nothing spills on a nearly full disk, or outside Linux.
+
+**Tests.** `TestNestedMailFitsTheSmallestNode` and `TestLargePDFFitsTheSmallestNode` failed before. See also `TestMailWhoseLevelsAllDifferFitsTheSmallestNode`, `TestCompilingPDFiumLeavesHalfOfTheSmallestNode`,
+`TestLargeBodiesEnterTheChildOneAtATime`, `TestChildIsKilledBeforeTheHardMemoryLimit` and `TestWaitingSnippetHoldsOnlyTheHeadOfADocument`.
 
 ## Keys and recovery
 

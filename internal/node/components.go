@@ -134,7 +134,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 
 	leader := sequencer.NewClient(routingEnv)
 	n.deferClose(leader.Close)
-	extractor := subprocess.NewExtractor(n.config.ExtractorCommand)
+	extractor := subprocess.NewExtractor(n.config.ExtractorCommand, n.config.DataDirectory)
 	n.closers = append(n.closers, extractor.Close)
 	indexes, err := n.startIndexes(env, shards, blobs, leader, extractor)
 	if err != nil {

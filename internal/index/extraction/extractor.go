@@ -121,8 +121,8 @@ func (e *extractor) writeString(text string) {
 
 // writeDecodedText is writeBytes of decodeText, without a copy of the text. That may have three times the bytes of body.
 func (e *extractor) writeDecodedText(body []byte, charset string) {
-	byteCount, _ := io.Copy(io.Discard, analysis.NewDecodingReader(bytes.NewReader(body), charset))
-	if e.chargeBytes(&e.budget.textBytes, int(byteCount)) {
+	byteCount := countDecodedBytes(body, charset)
+	if e.chargeBytes(&e.budget.textBytes, byteCount) {
 		// The anonymous struct hides ReadFrom, which would bypass the buffer.
 		_, e.err = io.CopyBuffer(struct{ io.Writer }{e.getWriter()}, analysis.NewDecodingReader(bytes.NewReader(body), charset), make([]byte, min(byteCount+1, 32<<10)))
 	}
@@ -152,9 +152,19 @@ func (e *extractor) writeBreak() { e.writeString("\n") }
 
 // decodeText converts body to UTF-8. An empty or unknown charset means UTF-8.
 func decodeText(body []byte, charset string) []byte {
+	return decodeTextInto(make([]byte, countDecodedBytes(body, charset)), body, charset)
+}
+
+// decodeTextInto is decodeText with a buffer whose length is countDecodedBytes.
+func decodeTextInto(buffer, body []byte, charset string) []byte {
+	_, _ = io.ReadFull(analysis.NewDecodingReader(bytes.NewReader(body), charset), buffer)
+	return buffer
+}
+
+func countDecodedBytes(body []byte, charset string) int {
 	// A bytes.Reader does not fail, and the decoders substitute U+FFFD for invalid input.
-	text, _ := io.ReadAll(analysis.NewDecodingReader(bytes.NewReader(body), charset))
-	return text
+	byteCount, _ := io.Copy(io.Discard, analysis.NewDecodingReader(bytes.NewReader(body), charset))
+	return int(byteCount)
 }
 
 // applyByteOrderMark returns body in an encoding that extends ASCII, without a byte order mark and leading

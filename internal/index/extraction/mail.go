@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/index/analysis"
+	"github.com/palisade-docs/quire/internal/index/extraction/spillmemory"
 )
 
 const (
@@ -39,12 +40,23 @@ var mailProgramFields = []string{"Message-Id", "Mime-Version", "Content-Type", "
 // extractMessage applies charset to the header fields, and to the text parts that declare none.
 // hasEnvelope is set if an mbox separator precedes encoded.
 func (e *extractor) extractMessage(encoded []byte, charset string, hasEnvelope bool) SkipReason {
-	if header, body, isValid := cutHeader(normalizeMessage(encoded)); isValid {
+	buffer, release := spillmemory.AllocateBytes(e.ctx, len(encoded)+1)
+	defer release()
+	normalized := normalizeMessage(encoded, buffer)
+	releaseIfUnused(normalized, buffer, release)
+	if header, body, isValid := cutHeader(normalized); isValid {
 		e.writeHeader(header, charset, hasEnvelope || slices.ContainsFunc(mailProgramFields, header.Has))
 		return e.extractEntity(header, body, charset)
 	}
 	e.writeUnparsedMail(encoded, charset) // The header is malformed, or the body is plain text that only starts like one.
 	return ""
+}
+
+// releaseIfUnused calls release unless result starts in buffer. Each level of nesting would otherwise retain a copy.
+func releaseIfUnused(result, buffer []byte, release func()) {
+	if len(result) == 0 || &result[0] != &buffer[0] {
+		release()
+	}
 }
 
 func (e *extractor) writeHeader(header message.Header, charset string, omitsTransportFields bool) {
@@ -89,13 +101,19 @@ func (e *extractor) extractEntity(header message.Header, body []byte, charset st
 	content, encoding := body, getTransferEncoding(header)
 	var err error
 	if encoding == "base64" || encoding == "quoted-printable" {
-		content, err = decodeTransferEncoding(body, encoding)
+		// No encoding is shorter than its content, so the buffer never grows.
+		buffer, release := spillmemory.AllocateBytes(e.ctx, len(body)+bytes.MinRead)
+		defer release()
+		content, err = decodeTransferEncoding(body, encoding, buffer)
+		releaseIfUnused(content, buffer, release)
 		charset = "" // It describes the stored bytes, not the decoded ones.
 	}
 	variant := Variant{Charset: charset, IsText: strings.HasPrefix(mediaType, "text/"), IsHTML: mediaType == "text/html"}
 	if declared := strings.ToLower(parameters["charset"]); variant.IsText && declared != "" {
 		if declared != "us-ascii" && declared != analysis.DefaultCharset && !isTranscoded(content, charset) {
-			content = decodeText(content, declared)
+			buffer, release := spillmemory.AllocateBytes(e.ctx, countDecodedBytes(content, declared))
+			defer release()
+			content = decodeTextInto(buffer, content, declared)
 		}
 		variant.Charset = analysis.DefaultCharset
 	}

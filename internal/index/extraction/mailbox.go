@@ -70,12 +70,12 @@ func isEnvelopeLine(line []byte) bool {
 
 // normalizeMessage undoes what editors and clipboards do to the syntax of a message: it ends each line with LF, and
 // replaces the non-breaking spaces that fold a field or occur in a Content field. A message with a NUL may
-// have a binary part, and is returned unchanged.
-func normalizeMessage(encoded []byte) []byte {
+// have a binary part, and is returned unchanged. The result may use buffer.
+func normalizeMessage(encoded, buffer []byte) []byte {
 	if bytes.IndexByte(encoded, 0) >= 0 {
 		return encoded
 	}
-	original, normalized := encoded, make([]byte, 0, len(encoded)+1)
+	original, normalized := encoded, buffer[:0]
 	var line []byte
 	for isField, isContentField := false, false; len(encoded) > 0; {
 		line, encoded = contenttype.CutLine(encoded)

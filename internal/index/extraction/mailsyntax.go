@@ -105,16 +105,15 @@ func getTransferEncoding(header message.Header) string {
 	return strings.ToLower(header.Get("Content-Transfer-Encoding"))
 }
 
-// decodeTransferEncoding returns the content up to the first error.
-func decodeTransferEncoding(body []byte, encoding string) ([]byte, error) {
+// decodeTransferEncoding returns the content up to the first error. It may use buffer.
+func decodeTransferEncoding(body []byte, encoding string, buffer []byte) ([]byte, error) {
 	var header message.Header
 	header.Set("Content-Transfer-Encoding", encoding)
 	entity, err := message.New(header, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	// No encoding is shorter than its content, so the buffer never grows.
-	content := bytes.NewBuffer(make([]byte, 0, len(body)+bytes.MinRead))
+	content := bytes.NewBuffer(buffer[:0])
 	if _, err = content.ReadFrom(entity.Body); bytes.HasPrefix(body, content.Bytes()) {
 		return body[:content.Len()], err // Each level of nesting would retain its copy.
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	_ "unsafe" // For go:linkname.
 
@@ -25,6 +26,8 @@ const (
 	probeName = "FPDF_GetLastError"
 	// coresPerCompiler leaves cores to the other formats.
 	coresPerCompiler = 2
+	// bytesPerCompiler is the part of the soft heap limit that one compiler needs.
+	bytesPerCompiler = 128 << 20
 )
 
 type engine struct {
@@ -34,11 +37,13 @@ type engine struct {
 
 // loadEngine compiles the module once for the process.
 var loadEngine = sync.OnceValues(func() (*engine, error) {
+	defer debug.FreeOSMemory() // The compiler's heap would otherwise stay resident during the first document.
 	metered, err := addMetering(embeddedModule, probeName)
 	if err != nil {
 		return nil, err
 	}
-	ctx := experimental.WithCompilationWorkers(context.Background(), max(1, runtime.GOMAXPROCS(0)/coresPerCompiler))
+	compilerCount := max(1, min(int64(runtime.GOMAXPROCS(0)/coresPerCompiler), debug.SetMemoryLimit(-1)/bytesPerCompiler))
+	ctx := experimental.WithCompilationWorkers(context.Background(), int(compilerCount))
 	e := &engine{runtime: wazero.NewRuntimeWithConfig(ctx, newRuntimeConfig().WithCoreFeatures(api.CoreFeaturesV2|experimental.CoreFeaturesExceptionHandling))}
 	if _, err = wasi_snapshot_preview1.Instantiate(ctx, e.runtime); err != nil {
 		return nil, err
@@ -93,7 +98,7 @@ func startInstance(ctx context.Context, budget *Budget) (*instance, error) {
 		return nil, fmt.Errorf("compile PDFium: %w", err)
 	}
 	i := &instance{budget: budget, functions: map[string]api.Function{}}
-	if i.memory, err = newLinearMemory(budget.MemoryBytes); err != nil {
+	if i.memory, err = newLinearMemory(ctx, budget.MemoryBytes); err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for PDFium: %w", budget.MemoryBytes, err)
 	}
 	i.ctx = context.WithValue(ctx, instanceKey{}, i)

@@ -1,18 +1,23 @@
 package pdfium
 
-import "slices"
+import (
+	"context"
+
+	"github.com/palisade-docs/quire/internal/index/extraction/spillmemory"
+)
 
 // linearMemory is the memory of an instance. It implements experimental.LinearMemory.
 type linearMemory struct {
+	buffer   *spillmemory.Buffer
 	data     []byte
 	maxBytes uint64
 	// isExhausted is set once a growth past maxBytes has been refused.
 	isExhausted bool
 }
 
-func newLinearMemory(maxBytes int) (*linearMemory, error) {
-	reserved, err := reserveMemory(maxBytes)
-	return &linearMemory{data: reserved[:0], maxBytes: uint64(maxBytes)}, err
+func newLinearMemory(ctx context.Context, maxBytes int) (*linearMemory, error) {
+	buffer, err := spillmemory.ReserveBuffer(ctx, maxBytes)
+	return &linearMemory{buffer: buffer, maxBytes: uint64(maxBytes)}, err
 }
 
 func (m *linearMemory) Reallocate(byteCount uint64) []byte {
@@ -20,11 +25,8 @@ func (m *linearMemory) Reallocate(byteCount uint64) []byte {
 		m.isExhausted = true
 		return nil
 	}
-	m.data = slices.Grow(m.data, int(byteCount)-len(m.data))[:byteCount]
+	m.data = m.buffer.GrowTo(int(byteCount))
 	return m.data
 }
 
-func (m *linearMemory) Free() {
-	releaseMemory(m.data[:cap(m.data)])
-	m.data = nil
-}
+func (m *linearMemory) Free() { m.buffer.Close() }

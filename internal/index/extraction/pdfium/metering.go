@@ -94,7 +94,7 @@ func insertLoopPrologues(section *codec.Reader, prologue []byte) []byte {
 	output := binary.AppendUvarint(nil, functionCount)
 	var rewritten []byte
 	for range functionCount {
-		uncopied := section.ReadBytes()
+		uncopied := removeFontSubsetter(section.ReadBytes())
 		body := codec.NewReader(uncopied)
 		skipIntegers(&body, 2*body.ReadUvarint()) // The count and the type of each group of locals.
 		for rewritten = rewritten[:0]; len(body.GetRemaining()) > 0 && body.Err() == nil; {

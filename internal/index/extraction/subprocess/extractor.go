@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/index/extraction"
+	"github.com/palisade-docs/quire/internal/index/extraction/spillmemory"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
@@ -30,6 +31,8 @@ const runningExecutablePath = "/proc/self/exe"
 
 // Extractor is the parent's side. It is safe for concurrent use. A nil Extractor extracts in this process.
 type Extractor struct {
+	// spillDirectory is the Directory of the child's spillmemory.Policy.
+	spillDirectory string
 	// executablePath is arguments[0], or runningExecutablePath if that is the same file.
 	executablePath string
 	arguments      []string
@@ -47,12 +50,12 @@ type Extractor struct {
 }
 
 // NewExtractor returns an Extractor whose child runs the command line arguments, which must call Serve.
-// It returns nil if arguments is empty.
-func NewExtractor(arguments []string) *Extractor {
+// The child keeps unnamed files in spillDirectory. The result is nil if arguments is empty.
+func NewExtractor(arguments []string, spillDirectory string) *Extractor {
 	if len(arguments) == 0 {
 		return nil
 	}
-	e := &Extractor{executablePath: arguments[0], arguments: arguments, largeWaiter: semaphore.NewWeighted(1)}
+	e := &Extractor{spillDirectory: spillDirectory, executablePath: arguments[0], arguments: arguments, largeWaiter: semaphore.NewWeighted(1)}
 	e.bodies.Capacity, e.maxResidentBytes = heapsize.GetMemoryLimit()/bodyMemoryDivisor, heapsize.GetHardMemoryLimit()/16*15
 	named, namedError := os.Stat(arguments[0])
 	if running, err := os.Stat(runningExecutablePath); err == nil && namedError == nil && os.SameFile(named, running) {
@@ -71,7 +74,8 @@ type Document struct {
 }
 
 func (d Document) writeText(ctx context.Context, output io.Writer) error {
-	body := make([]byte, d.Size)
+	body, release := spillmemory.AllocateBytes(ctx, int(d.Size))
+	defer release()
 	if _, err := io.ReadFull(d.Body, body); err != nil {
 		return err
 	}
@@ -171,6 +175,7 @@ func (e *Extractor) startChildLocked() error {
 	child.Args[0] = e.arguments[0]
 	child.Env, child.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/coresPerThread))), os.Stderr
 	child.Env = append(child.Env, fmt.Sprint("GOMEMLIMIT=", max(minHeapBytes, heapsize.GetMemoryLimit()/heapMemoryDivisor)))
+	child.Env = append(child.Env, spillDirectoryVariable+"="+e.spillDirectory, fmt.Sprint(spillThresholdVariable, "=", heapsize.GetMemoryLimit()/bufferMemoryDivisor))
 	requests, err := child.StdinPipe()
 	if err != nil {
 		return err

@@ -37,7 +37,7 @@ type writerFunc func([]byte) (int, error)
 func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
 
 func TestChildExtractsAndIsReplacedAfterACrash(t *testing.T) {
-	extractor := NewExtractor([]string{os.Args[0], childArgument})
+	extractor := NewExtractor([]string{os.Args[0], childArgument}, t.TempDir())
 	defer extractor.Close()
 	variant := extraction.Variant{IsHTML: true, Charset: "windows-1252"}
 	for range 2 {
@@ -69,7 +69,7 @@ func TestChildStartsAfterItsPathIsRemoved(t *testing.T) {
 	if err = errors.Join(err, os.Symlink(executable, link)); err != nil {
 		t.Fatal(err)
 	}
-	extractor := NewExtractor([]string{link, childArgument})
+	extractor := NewExtractor([]string{link, childArgument}, t.TempDir())
 	defer extractor.Close()
 	if err := errors.Join(os.Remove(link), extractor.WriteText(t.Context(), io.Discard, newDocument("<html>", extraction.PlainVariant))); err != nil {
 		t.Fatal(err)
@@ -77,7 +77,7 @@ func TestChildStartsAfterItsPathIsRemoved(t *testing.T) {
 }
 
 func TestUnreadableBodyIsATransientError(t *testing.T) {
-	extractor := NewExtractor([]string{os.Args[0], childArgument})
+	extractor := NewExtractor([]string{os.Args[0], childArgument}, t.TempDir())
 	defer extractor.Close()
 	for _, candidate := range []*Extractor{extractor, nil} {
 		document := Document{Body: io.MultiReader(strings.NewReader("PK\x03\x04"), iotest.ErrReader(os.ErrNotExist)), Size: 100}
@@ -88,7 +88,7 @@ func TestUnreadableBodyIsATransientError(t *testing.T) {
 }
 
 func TestLargeBodiesEnterTheChildOneAtATime(t *testing.T) {
-	extractor := NewExtractor([]string{os.Args[0], childArgument})
+	extractor := NewExtractor([]string{os.Args[0], childArgument}, t.TempDir())
 	defer extractor.Close()
 	extractor.bodies.Capacity = 1000
 	largeBody, secondResult := strings.Repeat("word ", 200), make(chan error, 1)
@@ -116,7 +116,7 @@ func TestLargeBodiesEnterTheChildOneAtATime(t *testing.T) {
 
 func TestLargeBodyIsAdmittedBeforeLaterSmallerOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		extractor := NewExtractor([]string{os.Args[0], childArgument})
+		extractor := NewExtractor([]string{os.Args[0], childArgument}, t.TempDir())
 		extractor.bodies.Capacity = 32 << 20
 		var admittedCount atomic.Int64
 		var workers sync.WaitGroup

@@ -1,17 +1,21 @@
 package subprocess
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/index/extraction/spillmemory"
 )
 
 // No limit of a document follows the node's memory, since nodes would then give it different statuses.
-// The memory determines how many run at a time, and how much garbage the child keeps.
+// The memory determines how many run at a time, how much of them spills to files, and how much garbage the child keeps.
 const (
 	// The bodies in the child total at most the node's memory divided by bodyMemoryDivisor, apart from one larger body.
 	bodyMemoryDivisor = 16
@@ -19,10 +23,35 @@ const (
 	largeBodyDivisor = 32
 	// The child's soft heap limit is the node's memory divided by heapMemoryDivisor. Compiling PDFium needs minHeapBytes.
 	heapMemoryDivisor = 4
-	minHeapBytes      = 320 << 20
+	minHeapBytes      = 128 << 20
+	// Bodies, their decoded copies and PDFium's memory spill above the node's memory divided by bufferMemoryDivisor.
+	bufferMemoryDivisor = 8
 
 	memoryPollInterval = 20 * time.Millisecond
 )
+
+// The parent passes the child's spillmemory.Policy in these environment variables.
+const (
+	spillDirectoryVariable = "EXTRACTION_SPILL_DIRECTORY"
+	spillThresholdVariable = "EXTRACTION_SPILL_THRESHOLD"
+)
+
+func getSpillPolicy() spillmemory.Policy {
+	thresholdBytes, _ := strconv.ParseInt(os.Getenv(spillThresholdVariable), 10, 64) // Without a directory it is unused.
+	return spillmemory.Policy{Directory: os.Getenv(spillDirectoryVariable), MaxAnonymousBytes: thresholdBytes}
+}
+
+// copyingWriter passes only copies to output. A canceled HTTP/2 stream may read its last write after its buffer is unmapped.
+type copyingWriter struct {
+	output io.Writer
+	buffer [32 << 10]byte
+}
+
+func (w *copyingWriter) Write(data []byte) (int, error) {
+	// The anonymous structs hide WriteTo and ReadFrom, which would bypass the buffer.
+	byteCount, err := io.CopyBuffer(struct{ io.Writer }{w.output}, struct{ io.Reader }{bytes.NewReader(data)}, w.buffer[:])
+	return int(byteCount), err
+}
 
 // getAnonymousBytes returns the resident memory that the kernel cannot drop. It returns 0 on a system without procfs.
 func getAnonymousBytes(processID int) int64 {

@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/index/extraction"
+	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
 )
 
 // readChildFile extracts body in a new child, and returns the child's file of that name in /proc.
 func readChildFile(t *testing.T, body, name string) string {
-	extractor := NewExtractor([]string{os.Args[0], childArgument})
+	extractor := NewExtractor([]string{os.Args[0], childArgument}, t.TempDir())
 	defer extractor.Close()
 	if err := extractor.WriteText(t.Context(), io.Discard, newDocument(body, extraction.PlainVariant)); err != nil {
 		t.Fatal(err)
@@ -43,13 +45,43 @@ func TestNestedMailFitsTheSmallestNode(t *testing.T) {
 	expectPeakWithinSmallestNode(t, "From: a\n"+part)
 }
 
-func expectPeakWithinSmallestNode(t *testing.T, body string) {
-	const minNodeKiB = 512 << 10
+func TestLargePDFFitsTheSmallestNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test needs 1 GiB of memory")
+	}
+	content := "BT /F1 12 Tf (word) Tj ET" + strings.Repeat(" ", 120<<20)
+	expectPeakWithinSmallestNode(t, string(extractiontest.BuildPDFFromStream(content, "", "")))
+}
+
+func TestMailWhoseLevelsAllDifferFitsTheSmallestNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test needs 1 GiB of memory")
+	}
+	// Each level decodes one "3D", and so needs its own copy.
+	part := "Content-Type: text/html\n\n<html>=3D3D3D3D\n" + strings.Repeat("<"+strings.Repeat("a", 61)+">\n", 127<<14)
+	expectPeakWithinSmallestNode(t, "From: a\r\n"+strings.Repeat("Content-Type: message/rfc822\nContent-Transfer-Encoding: quoted-printable\n\n", 3)+part)
+}
+
+func TestCompilingPDFiumLeavesHalfOfTheSmallestNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector multiplies the memory")
+	}
+	expectPeakWithin(t, string(extractiontest.BuildPDF("word")), minNodeKiB/2)
+}
+
+const minNodeKiB = 512 << 10
+
+func expectPeakWithinSmallestNode(t *testing.T, body string) { expectPeakWithin(t, body, minNodeKiB) }
+
+// expectPeakWithin extracts body with the smallest --memory-mib.
+func expectPeakWithin(t *testing.T, body string, maxKiB int) {
+	heapsize.SetMemoryLimit(minNodeKiB << 10)
+	defer heapsize.SetMemoryLimit(0)
 	status := readChildFile(t, body, "status")
 	_, peakField, _ := strings.Cut(status, "VmHWM:")
 	var peakKiB int
-	if _, err := fmt.Sscan(peakField, &peakKiB); err != nil || peakKiB > minNodeKiB {
-		t.Errorf("the child used %d KiB (parse error %v), expected at most the smallest --memory-mib, %d KiB", peakKiB, err, minNodeKiB)
+	if _, err := fmt.Sscan(peakField, &peakKiB); err != nil || peakKiB > maxKiB {
+		t.Errorf("the child used %d KiB (parse error %v), expected at most %d KiB", peakKiB, err, maxKiB)
 	}
 }
 
@@ -57,7 +89,7 @@ func TestChildIsKilledBeforeTheHardMemoryLimit(t *testing.T) {
 	if getAnonymousBytes(os.Getpid()) == 0 {
 		t.Skip("the kernel does not report RssAnon")
 	}
-	extractor := NewExtractor([]string{os.Args[0], childArgument})
+	extractor := NewExtractor([]string{os.Args[0], childArgument}, t.TempDir())
 	defer extractor.Close()
 	extractor.maxResidentBytes = 1
 	waitForExit := writerFunc(func(data []byte) (int, error) {

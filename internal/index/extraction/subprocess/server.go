@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/palisade-docs/quire/internal/index/extraction"
+	"github.com/palisade-docs/quire/internal/index/extraction/spillmemory"
 )
 
 const (
@@ -47,7 +48,8 @@ func extractRequest(output io.Writer, request *http.Request) error {
 	if err := json.Unmarshal([]byte(request.Header.Get(variantHeader)), &variant); err != nil {
 		return err
 	}
-	return Document{Body: request.Body, Size: uint64(max(0, request.ContentLength)), Variant: variant}.writeText(request.Context(), output)
+	ctx := spillmemory.WithPolicy(request.Context(), getSpillPolicy())
+	return Document{Body: request.Body, Size: uint64(max(0, request.ContentLength)), Variant: variant}.writeText(ctx, &copyingWriter{output: output})
 }
 
 // streamConn is a connection over two streams. The embedded Conn only supplies the other methods.

@@ -1,0 +1,18 @@
+package spillmemory
+
+import "context"
+
+// Policy decides which bytes spill to files. With the zero Policy none do.
+type Policy struct {
+	// Directory selects the file system. Each file is unlinked at once.
+	Directory string
+	// MaxAnonymousBytes is the size of the process's buffers above which their growth spills.
+	MaxAnonymousBytes int64
+}
+
+type policyKey struct{}
+
+// WithPolicy returns a context whose buffers follow policy.
+func WithPolicy(ctx context.Context, policy Policy) context.Context {
+	return context.WithValue(ctx, policyKey{}, policy)
+}
