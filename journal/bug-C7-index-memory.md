@@ -35,9 +35,19 @@ Rebuilding at once with one lineage was tried and rejected: the outage would las
 Folder moves also evicted a partition at half of the limit, which counted the pages that a round had already discarded. Only the newest tree counts now; `TestFolderMovesEvictNoPartitionWhoseKeysFit` failed before. The reproduction scripts `rebuild-evicts-serving-index` and `folder-moves-evict-index` pass.
 
 **Cost.** An evicted partition refuses the searches of all its tenants. A node whose `--memory-mib` is far below its real memory may need a higher value.
-**Open:** a split without memory for both copies evicts the serving partition, which failed searches for under 1 s in one run. See `TestKnownIssueSplitEvictsTheServingPartition`.
 
 **Tests.** `TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted`, `TestRebuildWithoutMemoryForTwoLineagesKeepsAnswering` and `TestRebuildSplitsABatchOfLargeDescriptors`.
+
+## Splits
+
+The same tester saw a split evict the serving partition, since its parts loaded a second copy of the keys. The Go test for it had another cause as well: the spare capacity of the pages put the partition over the limit before it split.
+
+**Fix.** A successor on the same node shares its predecessor's pages. Near the limit, each round packs as many pages as it needs. If writes still exhaust the memory, the predecessor is evicted first, and a search
+that it fails asks the successors. Exempting the second copy from the limit was rejected, since that is the node's whole memory.
+
+**Cost.** Within a sixteenth of the limit, a round passes over all leaves; this was not timed. A successor's content table is exempt until the predecessor stops. A restart during the handover loads separate copies.
+
+**Tests.** `TestSplitWithoutMemoryForTwoCopiesKeepsAnswering` failed before. See also `TestSuccessorsAnswerForAnEvictedPredecessor`, `TestClippedSetAndItsSourceAdvanceIndependently` and `TestCompactionFreesMemoryAndKeepsEveryVersion`.
 
 ## Text queries
 

@@ -23,3 +23,15 @@ extraction slots, which on large machines are fewer than the bulk workers. A sco
 The reproduction scripts `split-during-import-refuses-other-tenants`, `small-document-import-stalls-other-tenants`, `unwritable-index-stalls-on-large-text`, `removed-executable-stalls-text-index`,
 `moved-documents-delay-old-scope` and `unreadable-body-stops-text-search` pass. The drain of the first one's `--drain` variant is now refused on three nodes, since it would lower the fault tolerance. A copy with four nodes
 drained, and no search was refused.
+
+## A fifth importing tenant did not advance
+
+A tenant that keeps adding documents becomes searchable at a checkpoint that its queue retains. Each may grow to a copy of the partition's keys, so a large partition kept four, and further tenants got none.
+By reading, a checkpoint was also discarded if it took over two minutes and any body of the partition had been removed meanwhile.
+
+**Fix.** Beyond the four, a queue retains only its tenant's keys, which total at most one more copy. Top-level keys and the shared queues of over 256 tenants get one further whole checkpoint.
+Removed documents count as pending in such a generation, so they exclude only the scopes that had them.
+
+**Cost.** Up to two more copies of the keys, if all of them are rewritten during a backlog. Such a generation answers only inside its tenant's prefix.
+
+**Tests.** `TestTenantBeyondTheCheckpointLimitAdvances`, `TestTopLevelKeysBeyondTheCheckpointLimitAdvance` and `TestTenantReachesACheckpointThatIsOlderThanASweep`.

@@ -63,6 +63,14 @@ func (p *packer) addLeaf(leaf *node) {
 	}
 }
 
+// shareLeaf is addLeaf without a copy. leaf is immutable and not empty.
+func (p *packer) shareLeaf(leaf *node) {
+	if len(p.scratch.records) > 0 {
+		p.finishLeaf()
+	}
+	p.leaves = append(p.leaves, leaf)
+}
+
 func (p *packer) finishLeaf() {
 	data, records := p.scratch.data, p.scratch.records
 	spareBytes, spareRecordCount := 0, 0
@@ -84,7 +92,9 @@ func (p *packer) finishLeaf() {
 
 // takeLeaves returns at least one leaf and the separators between the leaves, and resets p.
 func (p *packer) takeLeaves() branch {
-	p.finishLeaf()
+	if len(p.scratch.records) > 0 || len(p.leaves) == 0 {
+		p.finishLeaf()
+	}
 	packed := branch{children: p.leaves}
 	p.leaves = nil
 	var lastKey, firstKey []byte

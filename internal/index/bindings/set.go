@@ -91,10 +91,7 @@ func (l *Loader) Finish() *Set {
 // on its first put.
 func (s *Set) Apply(changes []Change, through uint64) *Set {
 	s.checkVersionOrder(changes, through)
-	next := &Set{from: s.through, through: through, baseRoot: s.root, lineageID: s.lineageID}
-	if s.hasSuccessor.Swap(true) {
-		next.lineageID = lastID.Add(1)
-	}
+	next := &Set{from: s.through, through: through, baseRoot: s.root, lineageID: s.inheritLineage()}
 	if len(s.log) == 0 {
 		next.from = s.from
 	}
@@ -105,6 +102,14 @@ func (s *Set) Apply(changes []Change, through uint64) *Set {
 	next.intervalBytes = int64(cap(next.log)) + max(treeEditor.allocatedBytes-treeEditor.grownBytes, 0)
 	next.lineageBytes = s.lineageBytes + next.intervalBytes
 	return next
+}
+
+// inheritLineage returns the lineage id of a new successor of s.
+func (s *Set) inheritLineage() uint64 {
+	if s.hasSuccessor.Swap(true) {
+		return lastID.Add(1)
+	}
+	return s.lineageID
 }
 
 func (s *Set) checkVersionOrder(changes []Change, through uint64) {

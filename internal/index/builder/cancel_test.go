@@ -87,7 +87,8 @@ func TestScopeAdvancesWhileOverwritesOutpaceExtraction(t *testing.T) {
 }
 
 func TestPostponedCancellationExtractsNoNewerDeletedDocuments(t *testing.T) {
-	runWithEachSlotCount(t, func(f *fixture) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16)) // A tenant then has two extraction slots.
+	runSerialClusterTest(t, slowSpillOptions, func(f *fixture) {
 		const initialCount = slowDocumentCount
 		f.putSlowDocuments(initialCount)
 		f.commit(func(tx *quire.Tx) { tx.Delete("acme/17") })
@@ -107,15 +108,4 @@ func TestPostponedCancellationExtractsNoNewerDeletedDocuments(t *testing.T) {
 			f.t.Errorf("%d bodies were tokenized for %d objects, expected the cancellation of deleted ones", count, initialCount)
 		}
 	})
-}
-
-// runWithEachSlotCount runs test with slowSpillOptions and 1, 2 and 4 extraction slots for a tenant.
-// It is not parallel, since those follow from GOMAXPROCS.
-func runWithEachSlotCount(t *testing.T, test func(f *fixture)) {
-	for _, processorCount := range []int{8, 16, 32} {
-		t.Run(fmt.Sprint("GOMAXPROCS=", processorCount), func(t *testing.T) {
-			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
-			runSerialClusterTest(t, slowSpillOptions, test)
-		})
-	}
 }

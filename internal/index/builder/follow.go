@@ -108,9 +108,12 @@ func (l *lineage) applyPage(buffer []bindings.Change, set *bindings.Set, page sh
 		return nil, err
 	}
 	set = set.Apply(changes, page.Through)
+	l.host.growthMutex.Lock()
+	set = l.compactNearLimit(set)
 	l.mutex.Lock()
 	l.finishRoundLocked(set, page.SourceNodes, len(changes))
 	l.mutex.Unlock()
+	l.host.growthMutex.Unlock()
 	l.host.metrics.applySeconds.Observe(time.Since(startTime).Seconds())
 	clear(changes)
 	return changes[:0], nil

@@ -53,7 +53,8 @@ func (l *lineage) advanceHandover(state handoverState) {
 // prepareHandover makes one attempt at the final persist. If it fails, the previous manifest is final.
 func (l *lineage) prepareHandover(ctx context.Context) error {
 	defer l.advanceHandover(handoverReady)
-	if !l.hasUnpersistedState() {
+	if set := l.getCheckpoint().Bindings; !l.hasUnpersistedState() {
+		l.retainHandoverBindings(set)
 		return nil
 	}
 	return l.persistGeneration(ctx, l.host.config.Background, false)

@@ -77,7 +77,9 @@ type Host struct {
 	deferredSlots *tenantSlots
 	writers       writerCache
 	discardSignal lifetime.Signal
-	// evictionMutex precedes all other mutexes.
+	// growthMutex keeps two rounds from relying on the same free memory.
+	growthMutex sync.Mutex
+	// evictionMutex precedes all mutexes but growthMutex.
 	evictionMutex sync.Mutex
 
 	// workers, unassignedSince and retireTimes belong to the goroutine of followView.

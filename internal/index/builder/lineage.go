@@ -93,6 +93,9 @@ type lineage struct {
 	persistedStateBytes int64
 	isPersistUrgent     bool
 	handover            handoverState
+	// handoverBindings is the state in the final manifest, or nil without a successor on this node.
+	handoverBindings *bindings.Set
+	shared           sharedBindings
 }
 
 func newLineage(owner *partition, directory *generationstore.Directory) *lineage {

@@ -3,6 +3,7 @@ package builder
 import (
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 	"github.com/palisade-docs/quire/internal/index/generation"
 )
@@ -25,18 +26,18 @@ func (l *lineage) publishPartialTextLocked() {
 	}
 	newest, pending := l.tracker.FindPartialCheckpoint()
 	if isSettled && settled.Round < newest.Round {
-		l.publishPartialCheckpointLocked(settled, pending)
+		l.publishPartialCheckpointLocked(settled, l.keyRange, pending)
 	}
-	l.newestPartial = l.publishPartialCheckpointLocked(newest, pending)
+	l.newestPartial = l.publishPartialCheckpointLocked(newest, l.keyRange, pending)
 }
 
 // publishPartialCheckpointLocked returns nil if pending is nil or a complete generation has reached checkpoint.
-func (l *lineage) publishPartialCheckpointLocked(checkpoint coverage.Checkpoint, pending *roaring.Bitmap) *generation.Generation {
+func (l *lineage) publishPartialCheckpointLocked(checkpoint coverage.Checkpoint, keyRange keyspace.Range, pending *roaring.Bitmap) *generation.Generation {
 	if pending == nil || checkpoint.Through <= l.published[generation.KindText].through {
 		return nil
 	}
 	partial := &generation.Generation{
-		Range: l.keyRange, From: checkpoint.From, Through: checkpoint.Through,
+		Range: keyRange, From: checkpoint.From, Through: checkpoint.Through,
 		Bindings: checkpoint.Bindings, Segments: unwrapSegments(l.segments), Pending: pending,
 	}
 	l.host.config.Catalog.Publish(l.partition.id, generation.KindText, partial)

@@ -145,7 +145,8 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 	var stateBytes int64
 	var encodeBindings func(io.Writer) error
 	var encodedTable []byte
-	err := l.flushSegments(ctx, limiter, func() (checkpoint coverage.Checkpoint) {
+	var checkpoint coverage.Checkpoint
+	err := l.flushSegments(ctx, limiter, func() coverage.Checkpoint {
 		checkpoint, changeCount = l.selectCheckpointLocked(isPeriodic)
 		stateBytes = l.getStateBytesLocked(checkpoint.Bindings)
 		manifest.Through, manifest.ObjectCount, manifest.IsReplacement = checkpoint.Through, checkpoint.Bindings.GetCount(), !l.isServing
@@ -185,6 +186,9 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 	// A replacement that took over meanwhile must be persisted again as the serving lineage.
 	l.isPersistUrgent = manifest.IsReplacement && l.isServing
 	l.mutex.Unlock()
+	if !isPeriodic && l.getHandoverState() == handoverRequested {
+		l.retainHandoverBindings(checkpoint.Bindings)
+	}
 	l.removeUnusedFiles()
 	if !manifest.IsReplacement {
 		l.removeOtherLineages()

@@ -2,6 +2,7 @@ package builder_test
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -47,4 +48,15 @@ func TestRebuildDoesNotWaitForDeletedDocuments(t *testing.T) {
 			f.t.Errorf("status %+v, expected the state following, acme/0 tokenized twice, and complete text through version %d", status, version)
 		}
 	})
+}
+
+// runWithEachSlotCount runs test with slowSpillOptions and 1, 2 and 4 extraction slots for a tenant.
+// It is not parallel, since those follow from GOMAXPROCS.
+func runWithEachSlotCount(t *testing.T, test func(f *fixture)) {
+	for _, processorCount := range []int{8, 16, 32} {
+		t.Run(fmt.Sprint("GOMAXPROCS=", processorCount), func(t *testing.T) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
+			runSerialClusterTest(t, slowSpillOptions, test)
+		})
+	}
 }

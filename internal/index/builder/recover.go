@@ -206,6 +206,9 @@ func (l *lineage) loadBindings(ctx context.Context, manifest *builderpb.Manifest
 	if err := l.directory.ReadFile(ctx, nil, manifest.Bindings, io.Discard); err != nil {
 		return nil, err
 	}
+	if shared := l.shareBindings(manifest); shared != nil {
+		return shared, nil
+	}
 	file, err := l.host.config.FS.Open(l.directory.GetPath(manifest.Bindings.GetName()))
 	if err != nil {
 		return nil, err

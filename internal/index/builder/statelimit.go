@@ -1,11 +1,13 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/index/bindings"
 )
 
 // Bindings and content tables are in memory, and grow with the keys that clients store. While those of a node exceed
@@ -17,6 +19,8 @@ const (
 	stateMemoryDivisor = 2
 	minStateLimitBytes = 4 << 20
 	evictionDuration   = 20 * time.Second
+	// Within the limit divided by compactionMarginDivisor of it, the pages of the bindings lose their spare capacity.
+	compactionMarginDivisor = 16
 )
 
 var errEvicted = errors.New("the partition was evicted from memory")
@@ -36,12 +40,13 @@ func (l *lineage) getStateBytes() int64 {
 	return l.tracker.GetMemoryBytes() + l.tracker.GetNewestCheckpoint().Bindings.GetTreeBytes()
 }
 
-// enforceStateLimit suspends the largest rebuild, or else evicts the largest partition, if the limit is exceeded.
+// enforceStateLimit suspends the largest rebuild, or else evicts a predecessor whose successor has loaded, or else the
+// largest partition, if the limit is exceeded.
 // It returns the limit minus the bytes in use.
 func (h *Host) enforceStateLimit() (freeBytes int64) {
 	h.evictionMutex.Lock()
 	defer h.evictionMutex.Unlock()
-	var largest, largestRebuilding *partition
+	var largest, largestRebuilding, superseded *partition
 	var totalBytes, largestBytes, largestRebuildBytes int64
 	for _, running := range h.listPartitions() {
 		if running.isEvicted.Load() {
@@ -55,6 +60,9 @@ func (h *Host) enforceStateLimit() (freeBytes int64) {
 			largestRebuilding, largestRebuildBytes = running, addedBytes
 		}
 		byteCount := current.getStateBytes() + addedBytes
+		if predecessor, countedBytes := current.findSharingPredecessor(); predecessor != nil {
+			superseded, byteCount = predecessor, byteCount-countedBytes
+		}
 		if totalBytes += byteCount; byteCount > largestBytes {
 			largest, largestBytes = running, byteCount
 		}
@@ -66,12 +74,23 @@ func (h *Host) enforceStateLimit() (freeBytes int64) {
 		largestRebuilding.isRebuildSuspended.Store(true)
 		largestRebuilding.cancelRebuild()
 	} else if totalBytes > limitBytes {
-		largest.logger.Warn("the node's indexes exceed half of its memory, so this partition stops answering; add memory or nodes, or delete objects",
-			"partition_bytes", largestBytes, "total_bytes", totalBytes, "limit_bytes", limitBytes)
-		largest.isEvicted.Store(true)
-		largest.cancelLineages(errEvicted)
+		evicted := cmp.Or(superseded, largest)
+		evicted.logger.Warn("the node's indexes exceed half of its memory, so this partition stops answering; add memory or nodes, or delete objects",
+			"largest_partition_bytes", largestBytes, "total_bytes", totalBytes, "limit_bytes", limitBytes)
+		evicted.isEvicted.Store(true)
+		evicted.cancelLineages(errEvicted)
 	}
 	return limitBytes - totalBytes
+}
+
+// compactNearLimit returns next, the successor of the lineage's bindings, or a compacted equivalent.
+// The caller holds the host's growthMutex until it has finished the round.
+func (l *lineage) compactNearLimit(next *bindings.Set) *bindings.Set {
+	grownBytes := next.GetTreeBytes() - l.getCheckpoint().Bindings.GetTreeBytes()
+	if excessBytes := grownBytes + l.host.getStateLimitBytes()/compactionMarginDivisor - l.host.enforceStateLimit(); excessBytes > 0 {
+		return next.Compact(excessBytes)
+	}
+	return next
 }
 
 func (p *partition) setRebuildCancellation(cancel context.CancelFunc) {

@@ -5,12 +5,14 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 	"github.com/palisade-docs/quire/internal/index/generation"
 )
 
 // Each Set of bindings that the queues of a lineage retain may grow to a full copy. They retain minAwaitedCheckpointCount,
-// or as many as fit in the node's memory divided by awaitedMemoryDivisor.
+// or as many as fit in the node's memory divided by awaitedMemoryDivisor. Further queues retain only the keys of their tenants,
+// which total at most one more copy.
 const (
 	minAwaitedCheckpointCount = 4
 	awaitedMemoryDivisor      = 32
@@ -23,7 +25,9 @@ type tenantQueue struct {
 	documents roaring.Bitmap
 	// awaited is published once it binds none of documents. Its Round is 0 if there is none.
 	// Without it, a tenant that keeps adding documents would advance only when all tenants do.
-	awaited        coverage.Checkpoint
+	awaited coverage.Checkpoint
+	// awaitedRange is the part of the lineage's range that awaited has.
+	awaitedRange   keyspace.Range
 	runningBatches []*runningBatch
 	// lastRequiredDocument is the highest of documents that the last cancellation left.
 	lastRequiredDocument uint32
@@ -33,20 +37,29 @@ func (q *tenantQueue) hasDocumentOf(checkpoint coverage.Checkpoint) bool {
 	return !q.documents.IsEmpty() && checkpoint.MayBind(q.documents.Minimum())
 }
 
-// assignCheckpointLocked makes the queues without a checkpoint await newest, if there is memory for it.
+// assignCheckpointLocked makes the queues without a checkpoint await newest, or their part of it.
 func (l *lineage) assignCheckpointLocked(newest coverage.Checkpoint) {
 	d, rounds := &l.deferred, []uint32{newest.Round}
 	for _, queue := range d.queues {
-		if round := queue.awaited.Round; round != 0 && !slices.Contains(rounds, round) {
+		if round := queue.awaited.Round; round != 0 && queue.awaitedRange == l.keyRange && !slices.Contains(rounds, round) {
 			rounds = append(rounds, round)
 		}
 	}
-	if len(rounds) > minAwaitedCheckpointCount && int64(len(rounds))*newest.Bindings.GetMemoryBytes() > l.host.config.GetMemoryBytes()/awaitedMemoryDivisor {
-		return
+	hasMemory := len(rounds) <= minAwaitedCheckpointCount || int64(len(rounds))*newest.Bindings.GetMemoryBytes() <= l.host.config.GetMemoryBytes()/awaitedMemoryDivisor
+	// The queues without a prefix need the whole range, and share one checkpoint beyond the limit.
+	hasPrefix := func(name string) bool { return getTenant(name) != "" }
+	isExtraCheckpointUsed := false
+	for name, queue := range d.queues {
+		isExtraCheckpointUsed = isExtraCheckpointUsed || !hasPrefix(name) && queue.awaited.Round != 0
 	}
-	for _, queue := range d.queues {
-		if queue.awaited.Round == 0 && queue.hasDocumentOf(newest) {
-			queue.awaited = newest
+	for name, queue := range d.queues {
+		switch {
+		case queue.awaited.Round != 0 || !queue.hasDocumentOf(newest):
+		case hasMemory || !hasPrefix(name) && !isExtraCheckpointUsed:
+			queue.awaited, queue.awaitedRange = newest, l.keyRange
+		case hasPrefix(name):
+			queue.awaited, queue.awaitedRange = newest, keyspace.NewPrefixRange(name).Intersect(l.keyRange)
+			queue.awaited.From, queue.awaited.Bindings = newest.Through, newest.Bindings.Clip(queue.awaitedRange)
 		}
 	}
 }
@@ -56,7 +69,7 @@ func (l *lineage) finishDeferredJobsLocked(queue *tenantQueue, attempted []token
 	for _, job := range attempted {
 		queue.documents.Remove(job.document)
 	}
-	checkpoint := queue.awaited
+	checkpoint, keyRange := queue.awaited, queue.awaitedRange
 	if checkpoint.Round == 0 || queue.hasDocumentOf(checkpoint) {
 		return
 	}
@@ -66,10 +79,14 @@ func (l *lineage) finishDeferredJobsLocked(queue *tenantQueue, attempted []token
 	}
 	newest, pending := l.tracker.FindPartialCheckpoint()
 	l.assignCheckpointLocked(newest)
-	if checkpoint.From = max(checkpoint.From, l.tracker.GetFloor()); !l.isServing || checkpoint.From > checkpoint.Through {
+	if !l.isServing || pending == nil {
 		return
 	}
-	if published := l.publishPartialCheckpointLocked(checkpoint, pending); published != nil {
+	if checkpoint.From < l.tracker.GetFloor() {
+		// The documents that were removed meanwhile matter only to the ranges that bind them.
+		pending.Or(l.tracker.ListRemovedDocuments())
+	}
+	if published := l.publishPartialCheckpointLocked(checkpoint, keyRange, pending); published != nil {
 		l.holdGeneration(queue, published)
 	}
 }

@@ -65,3 +65,56 @@ func TestVersionBeforeTheFirstPendingBodyOfATenantStaysSearchable(t *testing.T) 
 		f.expectBudgetCount("acorn/", version, 1)
 	})
 }
+
+func expectProgressBeyondTheCheckpointLimit(t *testing.T, scope string) {
+	options := testcluster.Options{ConfigureNode: func(index int, config *node.Config) {
+		configureSmallMemory(index, config)
+		config.FS = slowSpillFS{config.FS}
+	}}
+	runClusterTest(t, options, func(f *fixture) {
+		f.putLongKeys(1)
+		const backlogCount = 40
+		for tenantIndex := range 4 { // Each backlog retains another checkpoint.
+			f.commit(func(tx *quire.Tx) {
+				for index := range backlogCount {
+					tx.Put(fmt.Sprint("bulk", tenantIndex, "/", index), buildSlowDocument((tenantIndex+1)*1000+index))
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		var versions []quire.Version
+		for index := range 40 {
+			versions = append(versions, f.commit(func(tx *quire.Tx) { tx.Put(fmt.Sprint(scope, index), buildSlowDocument(index)) }))
+			time.Sleep(longTextDuration / 4)
+		}
+		if _, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope(scope), quire.WithMinVersion(versions[0]), quire.WithMaxWait(time.Second)); err != nil {
+			f.t.Errorf("%s did not reach the version of its first document: %v", scope, err)
+		}
+	})
+}
+
+func TestTenantBeyondTheCheckpointLimitAdvances(t *testing.T) {
+	expectProgressBeyondTheCheckpointLimit(t, "acorn/")
+}
+
+func TestTopLevelKeysBeyondTheCheckpointLimitAdvance(t *testing.T) {
+	expectProgressBeyondTheCheckpointLimit(t, "acorn")
+}
+
+func TestTenantReachesACheckpointThatIsOlderThanASweep(t *testing.T) {
+	getReleased := sync.OnceValue(func() chan struct{} { return make(chan struct{}) })
+	options := testcluster.Options{ConfigureNode: func(_ int, config *node.Config) { config.FS = spillBlockingFS{config.FS, getReleased()} }}
+	runClusterTest(t, options, func(f *fixture) {
+		defer close(getReleased())
+		f.expectBudgetCount("", f.commit(func(tx *quire.Tx) { tx.Put("acme/note", []byte("budget")) }), 1)
+		version := f.commit(func(tx *quire.Tx) { tx.Put("acorn/first", longText) })
+		time.Sleep(time.Second)
+		f.commit(func(tx *quire.Tx) {
+			tx.Put("acorn/later", fmt.Appendf(nil, "%s later", longText))
+			tx.Delete("acme/note")
+		})
+		time.Sleep(5 * time.Minute) // A sweep removes the document of acme/note.
+		getReleased() <- struct{}{}
+		f.expectBudgetCount("acorn/", version, 1)
+	})
+}

@@ -44,7 +44,7 @@ type entry struct {
 	leaseExpiries [priorityRecent]time.Time
 	// holders are those of Hold.
 	holders []any
-	// unsharedBytes is the memory that generation adds to the next entry, whose generation is successor.
+	// unsharedBytes is the memory that generation adds to successor, the next generation of the whole range.
 	unsharedBytes int64
 	successor     *Generation
 }
@@ -140,10 +140,15 @@ func (c *Catalog) enforceRetention() (removed []*entry) {
 func (c *Catalog) exceedsMemoryBound() bool {
 	availableBytes := c.retainedByteLimit
 	for _, history := range c.histories {
-		availableBytes += history[len(history)-1].generation.Bindings.GetMemoryBytes()
-		for index, successor := range history[1:] {
-			if !history[index].isCurrent() {
-				availableBytes -= history[index].getUnsharedBytes(successor.generation)
+		successor := history[len(history)-1].generation
+		availableBytes += successor.Bindings.GetMemoryBytes()
+		for _, earlier := range slices.Backward(history[:len(history)-1]) {
+			if !earlier.isCurrent() {
+				availableBytes -= earlier.getUnsharedBytes(successor)
+			}
+			// A generation of a smaller range lacks most of the memory that its neighbors share.
+			if earlier.generation.Range.Covers(successor.Range) {
+				successor = earlier.generation
 			}
 		}
 	}

@@ -95,15 +95,11 @@ func (c *Coordinator) Search(ctx context.Context, request *quirev1.SearchRequest
 			return nil, err
 		}
 	}
-	s, err := newSearch(c.env, p)
+	hits, state, err := runSearch(ctx, c.env, p)
 	if err != nil {
 		return nil, err
 	}
-	hits, err := s.collectPage(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if response, err = buildResponse(p, s.state, hits); err == nil && request.WithSnippets && p.textQuery != nil {
+	if response, err = buildResponse(p, state, hits); err == nil && request.WithSnippets && p.textQuery != nil {
 		c.snippets.addSnippets(ctx, flow, p.textQuery, response)
 	}
 	return response, err

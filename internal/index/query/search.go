@@ -1,7 +1,9 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -33,26 +35,29 @@ type search struct {
 	state *querypb.PageToken
 	// hasLostVersion is set if a partition dropped the version that it had offered for a first page.
 	hasLostVersion atomic.Bool
+	// hasPredecessorFailed is set if a predecessor was unavailable.
+	hasPredecessorFailed atomic.Bool
 }
 
 // part is the part of a search that lies in one partition.
 type part struct {
-	partitionID uint64
-	builder     topology.NodeID
-	keyRange    keyspace.Range
+	partitionID   uint64
+	builder       topology.NodeID
+	keyRange      keyspace.Range
+	isPredecessor bool
 	// limit is the hit limit of the next call, and response the result of the last.
 	limit    int
 	response *querypb.PartitionResponse
 }
 
 // newSearch splits the plan's range over the partitions, in key order.
-func newSearch(env environment.Environment, p *plan) (*search, error) {
+func newSearch(env environment.Environment, p *plan, usesPredecessors bool) (*search, error) {
 	s := &search{env: env, plan: p, state: p.token}
 	if p.token == nil {
 		s.state = &querypb.PageToken{}
 	}
 	coveredEnd := p.keyRange.Start
-	for _, serving := range listServingParts(env.View.GetState().Map, p.keyRange) {
+	for _, serving := range listServingParts(env.View.GetState().Map, p.keyRange, usesPredecessors) {
 		if serving.keyRange.Start != coveredEnd {
 			break
 		}
@@ -67,25 +72,43 @@ func newSearch(env environment.Environment, p *plan) (*search, error) {
 	return s, nil
 }
 
-// listServingParts divides keyRange over the partitions that answer for it, in key order. The
-// predecessors of a partition answer instead of it.
-func listServingParts(clusterMap *topology.Map, keyRange keyspace.Range) []*part {
+// listServingParts divides keyRange over the partitions that answer for it, in key order. If
+// usesPredecessors, those of a partition answer instead of it.
+func listServingParts(clusterMap *topology.Map, keyRange keyspace.Range, usesPredecessors bool) []*part {
 	var parts []*part
 	for _, partition := range clusterMap.IndexPartitions {
 		overlap := topology.DecodeRange(partition.Range).Intersect(keyRange)
 		if overlap.IsEmpty() {
 			continue
 		}
-		if len(partition.Predecessors) == 0 {
+		if len(partition.Predecessors) == 0 || !usesPredecessors {
 			parts = append(parts, &part{partitionID: partition.Id, builder: partition.Builder, keyRange: overlap})
+			continue
 		}
 		for _, predecessor := range partition.Predecessors {
 			if inherited := topology.DecodeRange(predecessor.Range).Intersect(overlap); !inherited.IsEmpty() {
-				parts = append(parts, &part{partitionID: predecessor.Id, builder: predecessor.Builder, keyRange: inherited})
+				parts = append(parts, &part{partitionID: predecessor.Id, builder: predecessor.Builder, keyRange: inherited, isPredecessor: true})
 			}
 		}
 	}
 	return parts
+}
+
+// runSearch returns the hits of one page and the state of the answer. A predecessor may be evicted before the map
+// drops it, so its successors are asked next, without another wait.
+func runSearch(ctx context.Context, env environment.Environment, p *plan) (hits []*querypb.Hit, state *querypb.PageToken, firstError error) {
+	for usesPredecessors := true; ; usesPredecessors, p.maxWaitMs = false, 1 {
+		s, err := newSearch(env, p, usesPredecessors)
+		if err != nil {
+			return nil, nil, err
+		}
+		if hits, err = s.collectPage(ctx); err == nil {
+			return hits, s.state, nil
+		}
+		if firstError = cmp.Or(firstError, err); !s.hasPredecessorFailed.Load() {
+			return nil, nil, firstError
+		}
+	}
 }
 
 func (s *search) collectPage(ctx context.Context) ([]*querypb.Hit, error) {
@@ -224,6 +247,9 @@ func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) 
 	default:
 		if cause.Code == errcode.SnapshotTooOld {
 			s.hasLostVersion.Store(true)
+		}
+		if target.isPredecessor && !errors.Is(ctx.Err(), context.Canceled) {
+			s.hasPredecessorFailed.Store(true)
 		}
 		return errcode.New(errcode.IndexUnavailable, "%s: %s", target, cause.Message)
 	}

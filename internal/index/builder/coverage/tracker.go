@@ -111,6 +111,11 @@ func (t *Tracker) SelectLiveDocuments(documents *roaring.Bitmap) *roaring.Bitmap
 	return roaring.And(t.live, documents)
 }
 
+// ListRemovedDocuments returns the documents that have left the table.
+func (t *Tracker) ListRemovedDocuments() *roaring.Bitmap {
+	return roaring.Flip(t.live, 1, uint64(t.nextDocument))
+}
+
 // CopyMissingDocuments returns the documents that a backfill must find.
 func (t *Tracker) CopyMissingDocuments() *roaring.Bitmap { return t.missing.Clone() }
 

@@ -1,0 +1,78 @@
+package builder
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
+)
+
+// A successor on the node of its predecessor shares the pages of that one's bindings, so that a split needs
+// no memory for a second copy of the keys.
+
+// sharedBindings describes what a lineage got from its predecessor. It is constant once the lineage has loaded.
+type sharedBindings struct {
+	// predecessorID is 0 if the lineage shares nothing.
+	predecessorID uint64
+	treeBytes     int64
+}
+
+// retainHandoverBindings keeps set for the successors on this node, if it is the state in the final manifest.
+func (l *lineage) retainHandoverBindings(set *bindings.Set) {
+	hasLocalSuccessor := slices.ContainsFunc(l.host.config.View.GetState().Map.IndexPartitions, func(entry *topologypb.IndexPartition) bool {
+		return entry.Builder == l.host.config.NodeID &&
+			slices.ContainsFunc(entry.Predecessors, func(predecessor *topologypb.IndexPartition) bool { return predecessor.Id == l.partition.id })
+	})
+	if set == nil || !hasLocalSuccessor {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, through := set.GetInterval(); through == l.manifest.GetThrough() {
+		l.handoverBindings = set
+	}
+}
+
+// getHandoverBindings returns the retained Set or nil, and the lineage's manifest. l may be nil.
+func (l *lineage) getHandoverBindings() (*bindings.Set, *builderpb.Manifest) {
+	if l == nil {
+		return nil, nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.handoverBindings, l.manifest
+}
+
+// shareBindings returns the lineage's part of the bindings in manifest, or nil unless a local predecessor has retained them.
+func (l *lineage) shareBindings(manifest *builderpb.Manifest) *bindings.Set {
+	for _, predecessor := range l.host.listPartitions() {
+		if set, final := predecessor.getCurrent().getHandoverBindings(); set != nil && proto.Equal(final, manifest) {
+			set = set.Clip(l.keyRange)
+			l.shared = sharedBindings{predecessorID: predecessor.id, treeBytes: set.GetTreeBytes()}
+			return set
+		}
+	}
+	return nil
+}
+
+// findSharingPredecessor returns the resident predecessor with which l shares pages, or nil, and the part of
+// getStateBytes that it already counts toward the limit. l may be nil.
+func (l *lineage) findSharingPredecessor() (predecessor *partition, countedBytes int64) {
+	if l == nil {
+		return nil, 0
+	}
+	predecessor = l.host.findPartition(l.shared.predecessorID)
+	source := predecessor.getCurrent()
+	final, _ := source.getHandoverBindings()
+	if final == nil || predecessor.isEvicted.Load() {
+		return nil, 0
+	}
+	replacedBytes := source.getCheckpoint().Bindings.GetReplacedBytes() - final.GetReplacedBytes() + l.getCheckpoint().Bindings.GetReplacedBytes()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// The content table is a copy. It is exempt during the handover, which would otherwise fail near the limit.
+	return predecessor, max(0, l.shared.treeBytes-replacedBytes) + l.tracker.GetMemoryBytes()
+}
