@@ -8,6 +8,4 @@
 
 **Test.** `TestPutWithADelayedBodyUndoesNoPartialNameDeleteOfAToken` failed before. The reproduction script `stalled-body-misses-partial-name-delete` passes.
 
-**Still open.** If that read fails, the write proceeds as before: otherwise one unavailable shard would refuse every slow upload.
-By its code, the S3 gateway has the same gap. Its check of the journal waits 2 s for changes, which every stalled put would spend under its key's lock.
-A commit in flight is not covered either: `TestKnownIssueLateCommitUndoesAPartialNameDelete`.
+A failure of that read, the S3 gateway and a commit in flight were [covered later](bug-L13-commits-without-an-id.md#partial-names).

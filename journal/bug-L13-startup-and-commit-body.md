@@ -18,10 +18,4 @@ Cost: a write that waits for over a second at a starting node gets 503 even if n
 By the code, a read-only token's S3 put joined the write group of its key, which then waited for a commit that the node refused.
 The gateway now refuses it before the body (`TestReadOnlyPutIsRefusedBeforeItJoinsAWriteGroup`), and does not queue such a delete. The delay was not measured.
 
-## What stays open
-
-| Test | Why there is no small fix |
-|---|---|
-| `TestKnownIssueStalledRecursiveCommitUndoesANewerWrite` | The snapshot follows the wait for the prefix lock. Counting that as a stall could refuse every delete of a busy prefix |
-| `TestKnownIssueStalledRetryOfACommitUndoesANewerWrite` | With dependencies, commits that share a key queue until all have stalled |
-| `TestKnownIssueLateCommitUndoesAPartialNameDelete` | The folder's tombstone would let one tenant abort the commits of others |
+Recursive commits, retries and partial names were [fixed later](bug-L13-commits-without-an-id.md).

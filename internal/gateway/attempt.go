@@ -21,7 +21,8 @@ type commitAttempt struct {
 	// deadline is zero for a commit that is not small.
 	deadline   time.Time
 	turnTicket turn.Ticket
-	// group is nil for most commits.
+	// group and guard are nil for most commits.
+	guard *WriteGuard
 	group *quirev1.WriteGroup
 	// isContended reports that transactions queue for a folder or key that the commit writes.
 	isContended bool

@@ -48,6 +48,9 @@ type batchItem struct {
 	putBytes int
 	// deadline is zero for a commit that is not small.
 	deadline time.Time
+	// appendDeadline is that of sequencer.Client.Certify. isUrgent marks one that is far earlier than those of other commits.
+	appendDeadline time.Time
+	isUrgent       bool
 	// registrations are sent while the bundle is stored. If one is then pending, or hasOtherChecks is set,
 	// the record is late: it is proposed in a later entry, once finishChecks has returned nil.
 	registrations  []registration
@@ -74,8 +77,8 @@ type commitBatch struct {
 	storeErr error
 	// openLateEntry still accepts records, or is nil. The batcher's mutex guards it.
 	openLateEntry *lateEntry
-	// deadline is the earliest of its items, or zero.
-	deadline time.Time
+	// deadline and appendDeadline are the earliest of its items, or zero.
+	deadline, appendDeadline time.Time
 
 	// result is set when done is closed.
 	done   chan struct{}
@@ -127,8 +130,9 @@ type batcher struct {
 	meanDuration atomic.Int64
 
 	mutex sync.Mutex
-	// Records without a bundle have their own batches, which need no blob holder.
-	withBundles, withoutBundles batchQueue
+	// Records without a bundle have their own batches, which need no blob holder. So have
+	// urgent ones, whose append deadline would fail the others.
+	withBundles, withoutBundles, urgent batchQueue
 }
 
 func newBatcher(config Config, metrics *metrics) *batcher {
@@ -137,6 +141,7 @@ func newBatcher(config Config, metrics *metrics) *batcher {
 		bulkSlot:       make(chan struct{}, 1),
 		lateSlots:      make(chan struct{}, maxLateEntryCount),
 		withBundles:    batchQueue{slots: make(chan struct{}, maxPendingBatches)},
+		urgent:         batchQueue{slots: make(chan struct{}, maxPendingBatches)},
 		withoutBundles: batchQueue{slots: make(chan struct{}, maxPendingBatches)},
 	}
 }
@@ -161,6 +166,9 @@ func (b *batcher) submitChain(item batchItem) (entryResult, int) {
 	if err := item.finishChecks(); err != nil {
 		return entryResult{err: err}, index
 	}
+	if !item.appendDeadline.IsZero() && time.Now().After(item.appendDeadline) {
+		return entryResult{err: sequencer.ErrAppendRefused}, index
+	}
 	return b.proposeLateRecord(batch, index), index
 }
 
@@ -172,6 +180,8 @@ func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 	}
 	if item.bundle == nil {
 		queue = &b.withoutBundles
+	} else if item.isUrgent {
+		queue = &b.urgent
 	}
 	if certifier.EncodedRecord(item.record).IsBulk() {
 		byteCount = max(byteCount, maxBatchBytes+1)
@@ -206,6 +216,7 @@ func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 	batch.bundles.PutBytes += item.putBytes
 	batch.byteCount += byteCount
 	batch.deadline = selectEarlierDeadline(batch.deadline, item.deadline)
+	batch.appendDeadline = selectEarlierDeadline(batch.appendDeadline, item.appendDeadline)
 	b.mutex.Unlock()
 
 	if isOwner {
@@ -240,7 +251,7 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 		return
 	}
 	b.metrics.batchRecords.Observe(float64(readyCount))
-	batch.result = b.proposeRecords(batch, records, batch.deadline)
+	batch.result = b.proposeRecords(batch, records, batch.deadline, batch.appendDeadline)
 	for index, item := range batch.items {
 		if records[index] != nil && item.isLate != nil {
 			item.isLate <- false
@@ -280,7 +291,7 @@ func (b *batcher) collectRecords(batch *commitBatch) (records [][]byte, readyCou
 }
 
 // proposeRecords appends one log entry, whose records have the indexes of their bundles in the stored batch.
-func (b *batcher) proposeRecords(batch *commitBatch, records [][]byte, deadline time.Time) (result entryResult) {
+func (b *batcher) proposeRecords(batch *commitBatch, records [][]byte, deadline, appendDeadline time.Time) (result entryResult) {
 	if batch.storeErr != nil {
 		return entryResult{err: batch.storeErr}
 	}
@@ -291,7 +302,7 @@ func (b *batcher) proposeRecords(batch *commitBatch, records [][]byte, deadline 
 		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 	}
-	result.outcomes, result.version, result.err = b.sequencer.Certify(ctx, certifier.EncodeBatch(batch.ref, records))
+	result.outcomes, result.version, result.err = b.sequencer.Certify(ctx, certifier.EncodeBatch(batch.ref, records), appendDeadline)
 	return result
 }
 

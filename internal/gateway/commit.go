@@ -18,7 +18,7 @@ import (
 // Commit decides a transaction.
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	startTime := time.Now()
-	attempt := &commitAttempt{id: request.Id, group: request.WriteGroup, turnTicket: turn.Ticket(request.TurnTicket)}
+	attempt := &commitAttempt{id: request.Id, group: request.WriteGroup, guard: GetWriteGuard(ctx), turnTicket: turn.Ticket(request.TurnTicket)}
 	response, err := g.decideRequest(ctx, request, attempt)
 	g.endOwnTurn(attempt)
 	// After these refusals the caller resends its ticket, and a hedge may be in progress elsewhere.
@@ -112,6 +112,11 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if record.Snapshot, err = g.chooseCommitSnapshot(ctx, snapshot, writes); err != nil {
 		return err
 	}
+	if attempt.guard != nil {
+		if err := attempt.guard.CheckSnapshot(ctx, record.Snapshot); err != nil {
+			return err
+		}
+	}
 	if attempt.id == "" {
 		attempt.id = keyspace.FormatGeneratedID(record.Snapshot, rand.Uint32(), rand.Uint64())
 	}
@@ -137,7 +142,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 		return err
 	}
 	item.deadline = attempt.deadline
-	err = g.submitCommit(ctx, attempt, item)
+	err = g.submitGuardedCommit(ctx, attempt, item)
 	if attempt.outcome.Status == certifier.StatusCommitted {
 		noteGarbage(g.config.Garbage, writes, attempt.outcome.Version)
 	} else if errcode.Has(err, errcode.OutcomeUnknown) {

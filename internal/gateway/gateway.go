@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/data/turn"
@@ -24,6 +26,8 @@ type Config struct {
 	Turns     *turn.Table
 	Blobs     *blob.Client
 	Garbage   GarbageHints
+	// GetTokens returns the newest access tokens that the node knows, and the epoch of their map.
+	GetTokens func() (epoch uint64, tokens []*topologypb.AccessToken)
 	// IsBusy reports whether the node's processors may be saturated.
 	IsBusy func() bool
 	// TokenSecret authenticates upload tokens and sealed descriptors. It is the same on every node.
@@ -44,6 +48,8 @@ type Gateway struct {
 	sealer descriptorSealer
 	probe  quorumProbe
 	locks  turn.LockTable
+
+	tokenScopes atomic.Pointer[tokenScopes]
 }
 
 // New returns a Gateway and registers the calls of other gateways. It starts no goroutine that outlives a call.

@@ -13,8 +13,8 @@ const maxLateEntryCount = 32
 
 // lateEntry is the late records of one batch that share a log entry.
 type lateEntry struct {
-	records  [][]byte
-	deadline time.Time
+	records                  [][]byte
+	deadline, appendDeadline time.Time
 	// result is set when done is closed.
 	done   chan struct{}
 	result entryResult
@@ -30,6 +30,7 @@ func (b *batcher) proposeLateRecord(batch *commitBatch, index int) entryResult {
 		batch.openLateEntry = entry
 	}
 	entry.records[index], entry.deadline = batch.items[index].record, selectEarlierDeadline(entry.deadline, batch.items[index].deadline)
+	entry.appendDeadline = selectEarlierDeadline(entry.appendDeadline, batch.items[index].appendDeadline)
 	for offset, follower := range batch.items[index].followers {
 		entry.records[index+1+offset] = follower.record
 	}
@@ -50,7 +51,7 @@ func (b *batcher) runLateEntry(batch *commitBatch, entry *lateEntry) {
 	batch.openLateEntry = nil
 	b.mutex.Unlock()
 	if entry.result.err == nil {
-		entry.result = b.proposeRecords(batch, entry.records, entry.deadline)
+		entry.result = b.proposeRecords(batch, entry.records, entry.deadline, entry.appendDeadline)
 		<-b.lateSlots
 	}
 }

@@ -70,7 +70,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if err := reads.expandListings(ctx, p.shards, p.snapshot, p.chargeBytes); err != nil {
 		return nil, err
 	}
-	p.dependOnTombstones()
+	tombstones := p.listTombstoneReads(g.getTokenScopes(), attempt.guard.needsDependencies())
 	timer.stop()
 
 	written := slices.DeleteFunc(p.states, func(state keyState) bool { return !state.isWritten })
@@ -81,6 +81,15 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	}
 	if err := checkSpace(g.config.View.GetState(), written); err != nil {
 		return nil, err
+	}
+	if len(tombstones.keys) > 0 {
+		record.ReadKeys = sortDistinct(append(record.ReadKeys, tombstones.keys...))
+		record.ReadRanges = keyspace.NewRangeSet(append(record.ReadRanges, tombstones.ranges...)...)
+	}
+	if attempt.guard.needsDependencies() {
+		if err := attempt.guard.addDependencies(ctx, record, written); err != nil {
+			return nil, err
+		}
 	}
 	written = addTombstones(ctx, written, writes)
 	record.WriteKeys = make([]string, 0, len(written))

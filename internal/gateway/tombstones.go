@@ -21,9 +21,10 @@ func addTombstones(ctx context.Context, written []keyState, writes []write) []ke
 			tombstones = append(tombstones, keyspace.FormatPrefixTombstone(w.key))
 			// A token must not abort the transactions outside its prefix.
 			scope := keyspace.GetTombstoneScope(w.key)
-			if principal, _ := auth.GetPrincipal(ctx); strings.HasPrefix(scope, principal.Prefix) {
-				tombstones = append(tombstones, keyspace.FolderTombstonePrefix+scope)
+			if principal, _ := auth.GetPrincipal(ctx); !strings.HasPrefix(scope, principal.Prefix) {
+				scope = keyspace.TruncateTombstoneScope(principal.Prefix)
 			}
+			tombstones = append(tombstones, keyspace.FolderTombstonePrefix+scope)
 		}
 	}
 	for _, key := range sortDistinct(tombstones) {
@@ -34,15 +35,13 @@ func addTombstones(ctx context.Context, written []keyState, writes []write) []ke
 	return written
 }
 
-// dependOnTombstones adds the tombstones of the folders above each key that the plan writes, and on which it
-// depends as a range of one key.
-func (p *planner) dependOnTombstones() {
+// listTombstoneReads returns the tombstones of the scopes around each key that the plan writes, and on which it
+// depends as a range of one key. With includesAllPuts, it also does so for each key that gets a value.
+func (p *planner) listTombstoneReads(scopes *tokenScopes, includesAllPuts bool) (reads readSet) {
 	tombstones, commonPrefix := map[string]bool{}, ""
-	for _, readRange := range p.reads.ranges {
-		key := readRange.Start
-		if index, isKnown := p.findIndex(key); !isKnown || !p.states[index].isWritten ||
-			readRange.End != keyspace.GetSuccessor(key) || keyspace.IsHidden(key) {
-			continue
+	addKey := func(key string) {
+		if keyspace.IsHidden(key) {
+			return
 		}
 		if len(tombstones) == 0 {
 			commonPrefix = key
@@ -50,14 +49,26 @@ func (p *planner) dependOnTombstones() {
 		commonPrefix = key[:keyspace.GetCommonPrefixLength(commonPrefix, key)]
 		if len(tombstones) <= maxTombstoneReadCount {
 			addAncestorTombstones(tombstones, key)
+			scopes.addTombstones(tombstones, key)
+		}
+	}
+	for _, readRange := range p.reads.ranges {
+		if index, isKnown := p.findIndex(readRange.Start); isKnown && p.states[index].isWritten && readRange.End == keyspace.GetSuccessor(readRange.Start) {
+			addKey(readRange.Start)
+		}
+	}
+	for index := 0; includesAllPuts && index < len(p.states); index++ {
+		if state := &p.states[index]; state.isWritten && state.exists() {
+			addKey(state.key)
 		}
 	}
 	if len(tombstones) > maxTombstoneReadCount {
 		clear(tombstones)
-		addAncestorTombstones(tombstones, commonPrefix)
-		p.reads.ranges = append(p.reads.ranges, keyspace.NewPrefixRange(keyspace.FormatFolderTombstone(commonPrefix)))
+		addKey(commonPrefix)
+		reads.ranges = []keyspace.Range{keyspace.NewPrefixRange(keyspace.FormatFolderTombstone(commonPrefix))}
 	}
-	p.reads.keys = slices.AppendSeq(p.reads.keys, maps.Keys(tombstones))
+	reads.keys = slices.Collect(maps.Keys(tombstones))
+	return reads
 }
 
 func addAncestorTombstones(tombstones map[string]bool, key string) {
@@ -69,4 +80,40 @@ func addAncestorTombstones(tombstones map[string]bool, key string) {
 			tombstone = tombstone[:len(keyspace.FolderTombstonePrefix)+len(parentScope)]
 		}
 	}
+}
+
+// tokenScopes holds the token prefixes that are longer than their keyspace.GetTombstoneScope. The recursive
+// deletes of such a token write the folder tombstone of its prefix. It is immutable.
+type tokenScopes struct {
+	// The epochs are those of the view's map and of Config.GetTokens, which may be ahead of it.
+	mapEpoch, tokenEpoch uint64
+	scopes     map[string]bool
+	// lengths holds the distinct lengths of scopes.
+	lengths []int
+}
+
+func (s *tokenScopes) addTombstones(tombstones map[string]bool, key string) {
+	for _, length := range s.lengths {
+		if length <= len(key) && s.scopes[key[:length]] {
+			tombstones[keyspace.FolderTombstonePrefix+key[:length]] = true
+		}
+	}
+}
+
+func (g *Gateway) getTokenScopes() *tokenScopes {
+	clusterMap := g.config.View.GetState().Map
+	tokenEpoch, tokens := g.config.GetTokens()
+	if latest := g.tokenScopes.Load(); latest != nil && latest.mapEpoch == clusterMap.Epoch && latest.tokenEpoch == tokenEpoch {
+		return latest
+	}
+	result := &tokenScopes{mapEpoch: clusterMap.Epoch, tokenEpoch: tokenEpoch, scopes: map[string]bool{}}
+	for _, token := range slices.Concat(tokens, clusterMap.AccessTokens, clusterMap.FormerTokens) {
+		if scope := keyspace.TruncateTombstoneScope(token.Prefix); scope != keyspace.GetTombstoneScope(scope) {
+			if result.scopes[scope] = true; !slices.Contains(result.lengths, len(scope)) {
+				result.lengths = append(result.lengths, len(scope))
+			}
+		}
+	}
+	g.tokenScopes.Store(result)
+	return result
 }

@@ -144,6 +144,11 @@ func (g *Gateway) submitFollower(attempt *commitAttempt, item batchItem) (certif
 	if g.groups.addMember(attempt.group, member) != nil && <-member.decided {
 		return member.result.getOutcome(member.entryIndex)
 	}
+	return g.resolveAttempt(attempt)
+}
+
+// resolveAttempt logs an abort for attempt, unless it has a decision.
+func (g *Gateway) resolveAttempt(attempt *commitAttempt) (certifier.Outcome, keyspace.Version, error) {
 	record := certifier.Record{ID: attempt.record.ID, Snapshot: attempt.record.Snapshot, IsResolve: true}
-	return g.batcher.submit(batchItem{record: certifier.AppendRecord(nil, &record), deadline: item.deadline})
+	return g.batcher.submit(batchItem{record: certifier.AppendRecord(nil, &record), deadline: attempt.deadline})
 }

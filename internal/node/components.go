@@ -166,9 +166,9 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	if isBusy == nil {
 		isBusy = heartbeats.IsBusy
 	}
-	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: routingEnv, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, TokenSecret: n.deriveSecret(env, "upload tokens")})
 	tokens := tokenregistry.Start(routingEnv.View, env.Clock, leader, n.deriveSecret(env, "access tokens"), n.config.Logger)
 	n.deferClose(tokens.Close)
+	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: routingEnv, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, GetTokens: tokens.GetKnownTokens, TokenSecret: n.deriveSecret(env, "upload tokens")})
 	aggregator := statistics.Start(env, &commitGateway.Statistics)
 	n.deferClose(aggregator.Close)
 	n.aggregator.Store(aggregator)

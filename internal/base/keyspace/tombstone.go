@@ -27,10 +27,15 @@ func FormatFolderTombstone(key string) string {
 	return FolderTombstonePrefix + GetFolder(key[:min(len(key), MaxKeyBytes-len(FolderTombstonePrefix))])
 }
 
+// TruncateTombstoneScope returns the longest part of prefix whose folder tombstone fits MaxKeyBytes.
+func TruncateTombstoneScope(prefix string) string {
+	return strings.ToValidUTF8(prefix[:min(len(prefix), MaxKeyBytes-len(FolderTombstonePrefix))], "")
+}
+
 // GetTombstoneScope returns the folder of prefix with the first character of its partial name, if it has one.
 // A key thus lies in only two scopes for each folder above it. A prefix is first truncated so that its tombstone fits MaxKeyBytes.
 func GetTombstoneScope(prefix string) string {
-	prefix = strings.ToValidUTF8(prefix[:min(len(prefix), MaxKeyBytes-len(FolderTombstonePrefix))], "")
+	prefix = TruncateTombstoneScope(prefix)
 	folder := GetFolder(prefix)
 	_, characterBytes := utf8.DecodeRuneInString(prefix[len(folder):])
 	return prefix[:len(folder)+characterBytes]
@@ -45,8 +50,13 @@ func ListTombstoneScopes(sortedKeys []string) (scopes []string) {
 	return scopes
 }
 
-// IsAffectedByChange reports whether changedKey, from the change journal, is key or the tombstone of a prefix of key.
-func IsAffectedByChange(key, changedKey string) bool {
+// FindAffectedKey returns the first of sortedKeys that is changedKey, from the change journal, or lies under the prefix
+// whose tombstone that is. It returns "" if there is none.
+func FindAffectedKey(sortedKeys []string, changedKey string) string {
 	prefix, isTombstone := strings.CutPrefix(changedKey, PrefixTombstonePrefix)
-	return changedKey == key || isTombstone && !IsHidden(key) && strings.HasPrefix(key, prefix)
+	index, isEqual := slices.BinarySearch(sortedKeys, prefix)
+	if isEqual || isTombstone && index < len(sortedKeys) && !IsHidden(sortedKeys[index]) && strings.HasPrefix(sortedKeys[index], prefix) {
+		return sortedKeys[index]
+	}
+	return ""
 }

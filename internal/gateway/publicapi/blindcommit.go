@@ -6,16 +6,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/gateway"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const (
-	// maxGuardedKeyCount bounds the keys on which a commit without an id depends. A repeated request writes those too.
-	maxGuardedKeyCount = 16
-	// rpcWaitTimeout bounds its wait for earlier writes, and that for a snapshot.
+	// rpcWaitTimeout bounds the wait of a commit without an id for earlier writes, and that for a snapshot.
 	rpcWaitTimeout = 2 * time.Second
-	// freshVersionDelay is the age at which a commit whose body is incomplete reads a fresh version.
+	// freshVersionDelay is the age at which a commit reads a fresh version.
 	freshVersionDelay = 100 * time.Millisecond
 )
 
@@ -27,7 +28,7 @@ type commitGuard struct {
 	freshVersion atomic.Uint64
 }
 
-// startCommitGuard reads a fresh version in the background if the body is slow, since the node's known
+// startCommitGuard reads a fresh version in the background if the call is slow, since the node's known
 // version may lack a write that another node acknowledged before the request. The caller stops versionTimer.
 func (s *Server) startCommitGuard(ctx context.Context) *commitGuard {
 	guard := &commitGuard{Guard: s.objects.newGuard(ctx)}
@@ -44,45 +45,58 @@ func (s *Server) startCommitGuard(ctx context.Context) *commitGuard {
 	return guard
 }
 
-// serveCommit guards a request without an id, a snapshot or reads like an HTTP write, because a caller that
-// times out cannot resolve it.
+// serveCommit guards each write without an id like an HTTP write, because a caller that times out cannot resolve it.
 func (s *Server) serveCommit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	backend, err := s.getBackend()
 	if err != nil {
 		return nil, err
 	}
-	if request.Id == "" && request.Snapshot == 0 && len(request.Reads) == 0 && request.TurnTicket == 0 {
-		if keys := listBlindKeys(request.Writes); len(keys) > 0 {
-			write := &objectWrite{key: keys[0], otherKeys: keys[1:], isRPC: true, writes: request.Writes, guard: s.getCommitGuard(ctx)}
-			return s.objects.commitWrite(ctx, nil, write)
-		}
+	if request.Id != "" || len(request.Writes) == 0 || gateway.GetWriteGuard(ctx) != nil {
+		return recordLoad((*Backend).commitRequest)(backend, ctx, request)
 	}
-	return recordLoad((*Backend).commitRequest)(backend, ctx, request)
-}
-
-// getCommitGuard returns the guard that began with the header of a gRPC or JSON call, or a new one for a framed call.
-func (s *Server) getCommitGuard(ctx context.Context) *latewrite.Guard {
+	var guard *commitGuard
 	if call, isRPC := ctx.Value(rpcCallKey{}).(*rpcCall); isRPC {
-		guard := call.body.guard
-		guard.ConfirmVersion(guard.freshVersion.Load())
-		return guard.Guard
+		guard = call.body.guard
+	} else {
+		guard = s.startCommitGuard(ctx)
+		defer guard.versionTimer.Stop()
 	}
-	return s.objects.newGuard(ctx)
+	key := cmp.Or(request.Writes[0].GetPut().GetKey(), request.Writes[0].GetDelete().GetKey())
+	if len(request.Writes) > 1 || key == "" || request.Writes[0].GetDelete().GetRecursive() || request.Snapshot != 0 || len(request.Reads) > 0 || request.TurnTicket != 0 {
+		return s.runGuardedAttempts(ctx, request, guard)
+	}
+	guard.ConfirmVersion(guard.freshVersion.Load())
+	return s.objects.commitWrite(ctx, nil, &objectWrite{key: key, isRPC: true, writes: request.Writes, guard: guard.Guard})
 }
 
-// listBlindKeys returns the first keys that writes replace or remove. It returns nil if one of writes
-// is recursive, since the gateway must then choose the snapshot under its prefix lock.
-func listBlindKeys(writes []*quirev1.Write) (keys []string) {
-	for _, write := range writes {
-		transfer := cmp.Or(write.GetMove(), write.GetCopy())
-		if write.GetDelete().GetRecursive() || transfer.GetRecursive() {
-			return nil
+// runGuardedAttempts commits request under a gateway.WriteGuard. Commits that share a key would abort each other
+// until all have stalled, so after a conflict the stall deadline replaces the dependencies. It does so at once
+// for a stated snapshot, which may be far older than the request.
+func (s *Server) runGuardedAttempts(ctx context.Context, request *quirev1.CommitRequest, guard *commitGuard) (*quirev1.CommitResponse, error) {
+	s.objects.waitForCancellations(ctx)
+	checkSnapshot := func(ctx context.Context, snapshot uint64) error {
+		guard.ConfirmVersion(max(guard.freshVersion.Load(), request.Snapshot))
+		return guard.CheckAttempt(ctx, snapshot)
+	}
+	checkKeys := func(ctx context.Context, snapshot uint64, keys []string) error {
+		return s.objects.checkJournal(ctx, guard.Guard, keys, snapshot)
+	}
+	// Each retry is admitted as a call of its own, so that the memory of the plans does not add up.
+	commit, prefersDeadline := handlerFunc[quirev1.CommitRequest, quirev1.CommitResponse](s.serveCommit), request.Snapshot != 0
+	for deadline := time.Now().Add(retryTimeout); ; commit, prefersDeadline = s.objects.commit, true {
+		attempt := &gateway.WriteGuard{CheckSnapshot: checkSnapshot, CheckKeys: checkKeys}
+		if prefersDeadline && !guard.HasStalled() {
+			attempt.AppendDeadline = guard.GetStallDeadline()
 		}
-		for _, key := range []string{write.GetPut().GetKey(), write.GetDelete().GetKey(), transfer.GetTo(), write.GetMove().GetFrom()} {
-			if key != "" && len(keys) < maxGuardedKeyCount {
-				keys = append(keys, key)
-			}
+		response, err := commit(gateway.WithWriteGuard(ctx, attempt), request)
+		reason := response.GetOutcome().GetReason()
+		hasMissedDeadline := !attempt.AppendDeadline.IsZero() && reason == certifier.ReasonResolved.String()
+		hasChangedOperand := request.Snapshot == 0 && reason == certifier.ReasonConflict.String() && !guard.HasStalled()
+		if err != nil || !attempt.HasConflict && !hasMissedDeadline && !hasChangedOperand {
+			return response, err
+		}
+		if attempt.HasConflict && request.Snapshot != 0 || time.Now().After(deadline) {
+			return nil, errcode.New(errcode.Unavailable, "the delayed transaction was not committed, because a newer write may have overtaken it; send it again, or give it an id")
 		}
 	}
-	return keys
 }

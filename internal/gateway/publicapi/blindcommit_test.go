@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -92,17 +92,73 @@ func TestCommitWithAStalledBodyIsRefusedOnlyForANewerWrite(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStalledRecursiveCommitUndoesANewerWrite(t *testing.T) {
-	knownissue.ExpectFailure(t, "does not have the expected")
-	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
-		f.commitAfterStall(`{"writes": [{"delete": {"key": "acme/", "recursive": true}}]}`, func() { f.putText("acme/a", "new") })
+func TestStalledCommitIsRefusedOnlyForANewerWriteOfItsKeys(t *testing.T) {
+	var manyCopies strings.Builder
+	for index := range 20 {
+		fmt.Fprintf(&manyCopies, `{"copy": {"from": "source/a", "to": "acme/%d", "overwrite": true}},`, index)
+	}
+	for name, format := range map[string]string{
+		"recursive delete": `{"writes": [{"delete": {"key": "acme/", "recursive": true}}]}`,
+		"recursive copy":   `{"writes": [{"copy": {"from": "source/", "to": "acme/", "recursive": true, "overwrite": true}}]}`,
+		"recursive move":   `{"writes": [{"move": {"from": "acme/", "to": "moved/", "recursive": true}}]}`,
+		"last of 21 keys":  `{"writes": [` + manyCopies.String() + `{"put": {"key": "acme/a"}}]}`,
+		"stated snapshot":  `{"snapshot": SNAPSHOT, "reads": [{"key": "source/a"}], "writes": [{"put": {"key": "acme/a"}}]}`,
+	} {
+		runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+			for _, newerKey := range []string{"acme/a", "other/a"} {
+				result, err := f.root.Put(f.Context(), "source/a", nil)
+				f.requireNoError(err)
+				time.Sleep(2 * time.Second)
+				status := f.commitAfterStall(strings.Replace(format, "SNAPSHOT", fmt.Sprint(result.Version), 1), func() { f.putText(newerKey, "new") })
+				if f.expectStored(newerKey, "new"); (status == http.StatusOK) != (newerKey == "other/a") {
+					f.Errorf("%s: the status after a put of %q is %d", name, newerKey, status)
+				}
+			}
+		})
+	}
+}
+
+// Node 0 is partitioned at each stage of the commit.
+func TestCommitThatStallsInFlightUndoesNoNewerWrite(t *testing.T) {
+	for _, format := range []string{
+		`{"writes": [{"copy": {"from": "source/", "to": "acme/", "recursive": true, "overwrite": true}}]}`,
+		`{"snapshot": SNAPSHOT, "writes": [{"put": {"key": "acme/a"}}]}`,
+	} {
+		runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+			f.root = f.cluster.Connect(1, 2)
+			f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+			for delay := time.Millisecond; delay < 32*time.Millisecond && !f.Failed(); delay += 3 * time.Millisecond {
+				f.cluster.WaitUntilHealthy(time.Minute)
+				result, err := f.root.Put(f.Context(), "source/a", nil)
+				f.requireNoError(err)
+				var request sync.WaitGroup
+				request.Go(func() {
+					f.sendRequest(f.newWriteRequest(http.MethodPost, strings.Replace(format, "SNAPSHOT", fmt.Sprint(result.Version), 1)))
+				})
+				time.Sleep(delay)
+				f.cluster.Partition([]int{0}, []int{1, 2})
+				time.Sleep(1100 * time.Millisecond)
+				f.putText("acme/a", "new")
+				f.cluster.Heal()
+				request.Wait()
+				f.expectStored("acme/a", "new")
+			}
+		})
+	}
+}
+
+func TestUnreadKeyOfACommitWithAStatedSnapshotCausesNoConflict(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		result, err := f.root.Put(f.Context(), "acme/b", nil)
+		f.requireNoError(err)
+		f.putText("acme/a", "old")
+		f.sendRequest(f.newWriteRequest(http.MethodPost, fmt.Sprintf(`{"snapshot": %d, "writes": [{"put": {"key": "acme/a", "body": "bmV3"}}]}`, result.Version)))
 		f.expectStored("acme/a", "new")
 	})
 }
 
 // A put of "acme/b" aborts the first attempt, and node 0 is partitioned at each stage of the second.
-func TestKnownIssueStalledRetryOfACommitUndoesANewerWrite(t *testing.T) {
-	knownissue.ExpectFailure(t, "does not have the expected")
+func TestStalledRetryOfACommitUndoesNoNewerWrite(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 		f.root = f.cluster.Connect(1, 2)
 		f.cluster.Network.SetDelay(2*time.Millisecond, 0)

@@ -396,8 +396,24 @@ func TestKnownIssueBurstOfConditionalPutsThroughSeveralNodes(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLateCommitUndoesAPartialNameDelete(t *testing.T) {
-	knownissue.ExpectFailure(t, "the late commit returned")
+func TestKnownIssuePutInFlightUndoesAPartialNameDeleteOfANewToken(t *testing.T) {
+	knownissue.ExpectFailure(t, "the read after the delete returned")
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		// The commit of the put waits for this turn.
+		f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/TakeTurn", `{"name": "acme/ab/", "hold_ms": 2000}`, "Content-Type: application/json")
+		var request sync.WaitGroup
+		request.Go(func() { f.sendRequest(f.newRequest(http.MethodPut, objects+"acme/ab/key", strings.NewReader("late"))) })
+		time.Sleep(1100 * time.Millisecond)
+		tenant := f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: "acme/ab", AllowPartialName: true}))
+		_, err := tenant.DeletePrefix(f.Context(), "acme/ab", quire.AllowPartialName())
+		request.Wait()
+		f.requireNoError(err)
+		_, err = f.root.Get(f.Context(), "acme/ab/key")
+		f.expectError("the read after the delete", err, quire.ErrNotFound)
+	})
+}
+
+func TestLateCommitUndoesNoPartialNameDelete(t *testing.T) {
 	checkLateCommitAfterPartialNameDelete(t, "acme/ab")
 }
 

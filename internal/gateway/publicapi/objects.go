@@ -46,6 +46,7 @@ type objectServer struct {
 	uploadPart    handlerFunc[quirev1.UploadPartRequest, quirev1.UploadPartResponse]
 	finishUpload  handlerFunc[quirev1.FinishUploadRequest, quirev1.FinishUploadResponse]
 	renewUpload   handlerFunc[quirev1.RenewUploadRequest, quirev1.RenewUploadResponse]
+	readJournal   handlerFunc[quirev1.WatchRequest, quirev1.WatchResponse]
 	commit        handlerFunc[quirev1.CommitRequest, quirev1.CommitResponse]
 	pinSnapshot   handlerFunc[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse]
 	unpinSnapshot handlerFunc[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse]

@@ -120,6 +120,10 @@ func NewServer(config Config) *Server {
 	s.objects.unpinSnapshot = routeMethod(s, api.UnpinSnapshot, (*Backend).UnpinSnapshot)
 	routeMethod(s, api.Search, recordLoad((*Backend).Search))
 	routeMethod(s, api.Watch, (*Backend).Watch)
+	// This has no access rule, because the tombstones are outside the prefix of the caller's token.
+	s.objects.readJournal = admitEachCall(s, api.Watch.GetName(), func(ctx context.Context, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
+		return s.backend.Load().Watch(ctx, request)
+	})
 	routeMethod(s, api.GetIndexStatus, (*Backend).GetIndexStatus)
 	routeMethod(s, api.DropIndexes, (*Backend).DropIndexes)
 	routeMethod(s, api.RebuildIndexes, (*Backend).RebuildIndexes)

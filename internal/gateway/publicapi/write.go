@@ -1,7 +1,6 @@
 package publicapi
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -27,11 +26,9 @@ const maxEmbeddedBodyBytes = 256 << 10
 // turnHoldMs bounds how long the turn of a write that has lost a conflict delays the others.
 const turnHoldMs = 350
 
-// objectWrite is a transaction whose caller has no id to resolve.
+// objectWrite is a put or delete of one key, whose caller has no id to resolve.
 type objectWrite struct {
-	// The transaction depends on key and otherKeys.
-	key       string
-	otherKeys []string
+	key string
 	// isRPC is set for a call of Commit, which reports a failure without retries.
 	isRPC    bool
 	expected conditions
@@ -39,7 +36,6 @@ type objectWrite struct {
 	guard    *latewrite.Guard
 	// hasTriedKnownVersion is set once an attempt has used the known version of guard as its snapshot.
 	hasTriedKnownVersion bool
-	hasLostConflict      bool
 }
 
 // getKnownVersion returns 0 on a node that is starting.
@@ -105,7 +101,7 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 		checkCtx, cancel := context.WithTimeout(ctx, periodicCheckTimeout)
 		defer cancel()
 		// After a failure the known version stays behind, so commitWrite repeats the check.
-		_ = o.checkJournal(checkCtx, write, o.getKnownVersion())
+		_ = o.advanceKnownVersion(checkCtx, write, o.getKnownVersion())
 	}}
 	renewals := lifetime.NewGroup()
 	defer renewals.Stop()
@@ -180,29 +176,11 @@ func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) 
 	return response.Snapshot, write.expected.checkWrite(write.key, current)
 }
 
-func (w *objectWrite) isSingleKey() bool {
-	return len(w.writes) == 1 && cmp.Or(w.writes[0].GetMove(), w.writes[0].GetCopy()) == nil
-}
-
-func (w *objectWrite) getKeys() []string { return append([]string{w.key}, w.otherKeys...) }
-
-// isBlindRetry reports that a write of several keys has lost a conflict without having stalled. Such writes form
-// no groups, so those that share a key would otherwise wait for each other until all have stalled.
-func (w *objectWrite) isBlindRetry() bool {
-	return w.hasLostConflict && !w.hasTriedKnownVersion && !w.isSingleKey()
-}
-
-// buildDependencies returns a range of each key, which also conflicts with a recursive delete. Only a
+// buildDependencies returns a range of the key, which also conflicts with a recursive delete. Only a
 // conditional write has read the key, whose body is then taken for a manifest and stored inline.
 func (w *objectWrite) buildDependencies() []*quirev1.ReadDependency {
-	if w.isBlindRetry() {
-		return nil
-	}
-	var reads []*quirev1.ReadDependency
-	for _, key := range w.getKeys() {
-		keyRange := &quirev1.KeyRange{Start: []byte(key), End: []byte(keyspace.GetSuccessor(key))}
-		reads = append(reads, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Range{Range: keyRange}})
-	}
+	keyRange := &quirev1.KeyRange{Start: []byte(w.key), End: []byte(keyspace.GetSuccessor(w.key))}
+	reads := []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Range{Range: keyRange}}}
 	if w.expected.isEmpty() {
 		return reads
 	}
@@ -212,12 +190,7 @@ func (w *objectWrite) buildDependencies() []*quirev1.ReadDependency {
 // commitWrite commits write if its conditions hold at the commit, and evaluates them again after a
 // conflict. It names the last attempt in header, so that the caller can resolve an unknown outcome.
 func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (decision *quirev1.CommitResponse, err error) {
-	if delay := o.pauses.GetCancellationDelay(); delay > 0 {
-		lifetime.Sleep(ctx, delay)
-	}
-	if !write.isSingleKey() {
-		return o.runAttempts(ctx, header, write)
-	}
+	o.waitForCancellations(ctx)
 	var groupErr error
 	if write.expected.isEmpty() {
 		write.guard.JoinGroup = func(invitation latewrite.Invitation) bool {
@@ -281,18 +254,15 @@ func (o *objectServer) runAttempts(ctx context.Context, header http.Header, writ
 		outcome := response.GetOutcome()
 		turnTicket = 0
 		switch {
-		case snapshot < freshSnapshot && (errcode.Has(err, errcode.NotFound) || errcode.Has(err, errcode.AlreadyExists)):
-			// The operand of a move or copy may have changed since the known version.
 		case err != nil || outcome.Committed || write.isRPC && (outcome.Reason == string(errcode.UploadExpired) || time.Now().After(deadline)):
 			return response, err
 		case outcome.Reason == string(errcode.UploadExpired):
 			return nil, errcode.New(errcode.UploadExpired, "the lease of the body expired before the commit; send it again")
 		case time.Now().After(deadline):
 			return nil, errcode.New(errcode.Aborted, "every attempt within %v was aborted, the last with the reason %s", retryTimeout, outcome.Reason)
-		case response.Contention != nil && (write.isSingleKey() || write.hasLostConflict):
+		case response.Contention != nil:
 			waitForTurn(response.Contention.Name)
 		}
-		write.hasLostConflict = true
 	}
 }
 

@@ -83,6 +83,12 @@ func Start(view *topology.View, wallClock clock.Clock, leader *sequencer.Client,
 // Close stops the refreshes.
 func (r *Registry) Close() { r.tasks.Stop() }
 
+// GetKnownTokens returns the valid tokens and the epoch of their map, without a call.
+func (r *Registry) GetKnownTokens() (epoch uint64, tokens []*topologypb.AccessToken) {
+	current := r.table.Load()
+	return current.epoch, current.tokens
+}
+
 // Authenticate returns the principal of a token's secret. Its errors are those of CheckToken.
 func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Principal, error) {
 	accessKeyID, err := r.signingKey.VerifyTokenSecret(secret)

@@ -38,11 +38,12 @@ type Client struct {
 	// RecentWrites covers every version that a read round has returned.
 	RecentWrites recency.Table
 
-	nodeID     topology.NodeID
-	clock      clock.Clock
-	leader     *leaderTracker
-	tasks      *lifetime.Group
-	roundSlots chan struct{}
+	nodeID      topology.NodeID
+	clock       clock.Clock
+	leader      *leaderTracker
+	leaderClock leaderClock
+	tasks       *lifetime.Group
+	roundSlots  chan struct{}
 	// proposedBytes is charged each batch's size times the number of gateways.
 	proposedBytes     *semaphore.Weighted
 	isAwaitingSummary atomic.Bool
@@ -78,8 +79,8 @@ func NewClient(env environment.Environment) *Client {
 func (c *Client) Close() { c.tasks.Stop() }
 
 // Certify appends an encoded record batch to the log. It returns one outcome for each record, and
-// the version after the batch.
-func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome, keyspace.Version, error) {
+// the version after the batch. No leader appends the batch after appendDeadline, unless that is the zero time.
+func (c *Client) Certify(ctx context.Context, batch []byte, appendDeadline time.Time) ([]certifier.Outcome, keyspace.Version, error) {
 	weight := min(int64(len(batch))*int64(c.leader.getCallerCount()), maxProposedBytes)
 	if !c.proposedBytes.TryAcquire(weight) {
 		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
@@ -89,18 +90,26 @@ func (c *Client) Certify(ctx context.Context, batch []byte) ([]certifier.Outcome
 		}
 	}
 	defer c.proposedBytes.Release(weight)
-	request, startedAt := &sequencerpb.ProposeRequest{Body: batch}, c.clock.ReadInstant()
+	var summaryAfter keyspace.Version
+	startedAt, mayBeAppended := c.clock.ReadInstant(), false
 	// Every call in flight would get nearly the same summary, so one at a time carries it, or frequent read rounds.
 	needsSummary := !c.hasFrequentRounds() && !c.isAwaitingSummary.Swap(true)
 	if needsSummary {
 		defer c.isAwaitingSummary.Store(false)
-		request.SummaryAfter = c.getSummaryAfter()
+		summaryAfter = c.getSummaryAfter()
 	}
 	response, err := CallLeader(ctx, c, true, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
-		return certifyMethod.Call(ctx, peer, request)
+		response, err := c.sendBatch(ctx, peer, batch, summaryAfter, appendDeadline)
+		mayBeAppended = mayBeAppended || err != nil && isAmbiguousError(err)
+		return response, err
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, 0, err
+	case response.RefusalTime != nil && mayBeAppended:
+		return nil, 0, ErrResendRefused
+	case response.RefusalTime != nil:
+		return nil, 0, ErrAppendRefused
 	}
 	if needsSummary {
 		c.applySummary(response.Position)
@@ -205,6 +214,7 @@ func (c *Client) applySummary(position *sequencerpb.Position) {
 }
 
 func (c *Client) recordPosition(position *sequencerpb.Position, startedAt clock.Instant) {
+	c.leaderClock.addSample(position.GetLeaderTime())
 	c.leader.view.Observed.Observe(topology.CommitPosition{Version: position.GetVersion(), Term: position.GetCommitTerm(), LogIndex: position.GetCommitIndex()})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -161,7 +161,7 @@ func CallLeader[Response any](ctx context.Context, client *Client, hasEffect boo
 			return response, nil
 		}
 		code := errcode.From(err).Code
-		isAmbiguous := errors.Is(err, transport.ErrNoReply) || code == errcode.OutcomeUnknown || code == errcode.Internal
+		isAmbiguous := isAmbiguousError(err)
 		isUnknown = isUnknown || hasEffect && isAmbiguous
 		isTransient := isAmbiguous || code == errcode.NotLeader || code == errcode.Unavailable || code == errcode.UnknownEndpoint
 		if !isTransient && !isUnknown {
@@ -183,6 +183,12 @@ func CallLeader[Response any](ctx context.Context, client *Client, hasEffect boo
 		refusal.IsLasting = tracker.isOutageLasting()
 		return response, refusal
 	}
+}
+
+// isAmbiguousError reports whether the call that failed with err may have had an effect.
+func isAmbiguousError(err error) bool {
+	code := errcode.From(err).Code
+	return errors.Is(err, transport.ErrNoReply) || code == errcode.OutcomeUnknown || code == errcode.Internal
 }
 
 func attemptCall[Response any](ctx context.Context, tracker *leaderTracker, leader leadership, deadline time.Time, call func(context.Context, *transport.Peer) (Response, error)) (Response, error) {

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -26,6 +27,9 @@ type Server struct {
 	checkMembership func() error
 	checkVersions   func() error
 	tasks           *lifetime.Group
+	// clockID and startTime define the clock of append deadlines.
+	clockID   uint64
+	startTime time.Time
 
 	clockMutex sync.Mutex
 	// clockTime is the instant up to which the leader of clockTerm has added time to the log.
@@ -38,6 +42,7 @@ type Server struct {
 // returns one while it must not report its version or an outcome either.
 func NewServer(env environment.Environment, log *consensus.Node, machine *certifier.Machine, feedServer *feed.Server, checkMembership, checkVersions func() error) *Server {
 	s := &Server{log: log, machine: machine, feed: feedServer, checkMembership: checkMembership, checkVersions: checkVersions, tasks: lifetime.NewGroup()}
+	s.clockID, s.startTime = rand.Uint64(), time.Now()
 	certifyMethod.Handle(env.Server, s.certify)
 	commandMethod.Handle(env.Server, s.propose)
 	readPositionMethod.Handle(env.Server, s.readPosition)
@@ -66,6 +71,10 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 	}
 	var response *sequencerpb.ProposeResponse
 	err := s.machine.PrecheckBatch(ctx, request.Body, func(body []byte) (err error) {
+		if deadline, now := request.AppendDeadline, s.readLeaderTime(); deadline != nil && (deadline.ClockId != now.ClockId || deadline.ElapsedMs < now.ElapsedMs) {
+			response = &sequencerpb.ProposeResponse{RefusalTime: now}
+			return nil
+		}
 		response, err = s.propose(ctx, &sequencerpb.ProposeRequest{Body: body, SummaryAfter: request.SummaryAfter})
 		return err
 	})
@@ -137,7 +146,7 @@ func (s *Server) readPosition(ctx context.Context, request *sequencerpb.ReadPosi
 
 func (s *Server) buildPosition(version, summaryAfter uint64) *sequencerpb.Position {
 	marks := s.machine.GetWatermarks()
-	position := &sequencerpb.Position{Version: version, LogTimeMs: marks.LogTimeMs, LastGapEnd: marks.LastGapEnd, SummaryAfter: version}
+	position := &sequencerpb.Position{Version: version, LogTimeMs: marks.LogTimeMs, LastGapEnd: marks.LastGapEnd, SummaryAfter: version, LeaderTime: s.readLeaderTime()}
 	position.CommitTerm, position.CommitIndex = s.log.GetCommitPosition()
 	if summaryAfter != 0 && summaryAfter < version {
 		position.Summary, position.SummaryAfter = s.feed.SummarizeWrites(summaryAfter, version)

@@ -44,12 +44,17 @@ func (g *Guard) endStep() {
 // GetStallDeadline returns the time after which the current step counts as stalled.
 func (g *Guard) GetStallDeadline() time.Time { return g.stepStartTime.Add(g.stallThreshold) }
 
+// HasStalled reports whether the current step or an earlier one has stalled.
+func (g *Guard) HasStalled() bool {
+	return g.hasStalled || time.Since(g.stepStartTime) > g.stallThreshold
+}
+
 // GetKnownVersion returns the version through which the request may replace every write of its keys.
 func (g *Guard) GetKnownVersion() uint64 { return g.knownVersion }
 
 // ObserveVersion advances the known version to the committed version, unless the request has stalled.
 func (g *Guard) ObserveVersion(version uint64) {
-	if !g.hasStalled && time.Since(g.stepStartTime) <= g.stallThreshold {
+	if !g.HasStalled() {
 		g.ConfirmVersion(version)
 	}
 }

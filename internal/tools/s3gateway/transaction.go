@@ -176,8 +176,7 @@ func findUnchangedVersion(ctx context.Context, client *quire.Client, prefix stri
 	}
 	for event, err := range client.Watch(ctx, prefix, quire.AfterVersion(knownVersion), quire.WithProgressEvents()) {
 		if err != nil || slices.ContainsFunc(event.Changes, func(change quire.Change) bool {
-			index, _ := slices.BinarySearch(keys, strings.TrimPrefix(change.Key, keyspace.PrefixTombstonePrefix))
-			return index < len(keys) && keyspace.IsAffectedByChange(keys[index], change.Key)
+			return keyspace.FindAffectedKey(keys, change.Key) != ""
 		}) {
 			break
 		}

@@ -125,6 +125,34 @@ func TestStalledPutIsRefusedOnlyForAWriteAfterItsArrival(t *testing.T) {
 	})
 }
 
+func TestStalledPutUndoesNoPartialNameDeleteOfAToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		root, config := cluster.Connect(), cluster.GetClientConfig()
+		token, err := root.CreateToken(ctx, quire.TokenOptions{Prefix: "acme/ab", AllowPartialName: true})
+		config.Token = token.GetCredential()
+		tenant, connectErr := quire.Connect(ctx, config)
+		if err != nil || connectErr != nil {
+			t.Fatal(err, connectErr)
+		}
+		defer tenant.Close()
+		for key, expected := range map[string]error{"acme/ab2": errStalled, "acme/ac": nil} {
+			r := &request{ctx: ctx, server: &Server{callers: &callerCache{root: root}}, client: root, writtenKeys: []string{key}}
+			r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), commitKeyDeletion(t, root, key))
+			time.Sleep(2 * time.Second)
+			if _, err := tenant.DeletePrefix(ctx, "acme/ab", quire.AllowPartialName()); err != nil {
+				t.Fatal(err)
+			}
+			if err := r.runTransaction(func(_ context.Context, tx *quire.Tx) error {
+				tx.Put(key, nil, quire.WithKeyDependency())
+				return nil
+			}); !errors.Is(err, expected) {
+				t.Errorf("the put of %q returned %v, expected %v", key, err, expected)
+			}
+		}
+	})
+}
+
 func TestBurstOfPutsOfOneKeyThroughSeveralGatewaysCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})

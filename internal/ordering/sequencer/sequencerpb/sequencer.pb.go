@@ -27,9 +27,11 @@ type ProposeRequest struct {
 	// An encoded record batch or command.
 	Body []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
 	// As in ReadPositionRequest.
-	SummaryAfter  uint64 `protobuf:"varint,2,opt,name=summary_after,json=summaryAfter,proto3" json:"summary_after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SummaryAfter uint64 `protobuf:"varint,2,opt,name=summary_after,json=summaryAfter,proto3" json:"summary_after,omitempty"`
+	// If set, the leader appends the batch only if this is a future time of its own clock.
+	AppendDeadline *LeaderTime `protobuf:"bytes,3,opt,name=append_deadline,json=appendDeadline,proto3" json:"append_deadline,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProposeRequest) Reset() {
@@ -76,6 +78,66 @@ func (x *ProposeRequest) GetSummaryAfter() uint64 {
 	return 0
 }
 
+func (x *ProposeRequest) GetAppendDeadline() *LeaderTime {
+	if x != nil {
+		return x.AppendDeadline
+	}
+	return nil
+}
+
+// LeaderTime is a time on the monotonic clock of one run of a voter.
+type LeaderTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClockId       uint64                 `protobuf:"fixed64,1,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	ElapsedMs     int64                  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderTime) Reset() {
+	*x = LeaderTime{}
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderTime) ProtoMessage() {}
+
+func (x *LeaderTime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
+func (*LeaderTime) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LeaderTime) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *LeaderTime) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
 // Position is a point in the log that the leader has applied.
 type Position struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -91,14 +153,15 @@ type Position struct {
 	CommitTerm  uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	CommitIndex uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// Watermarks.last_gap_end at version or later.
-	LastGapEnd    uint64 `protobuf:"varint,15,opt,name=last_gap_end,json=lastGapEnd,proto3" json:"last_gap_end,omitempty"`
+	LastGapEnd    uint64      `protobuf:"varint,15,opt,name=last_gap_end,json=lastGapEnd,proto3" json:"last_gap_end,omitempty"`
+	LeaderTime    *LeaderTime `protobuf:"bytes,9,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +173,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +186,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{1}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Position) GetVersion() uint64 {
@@ -189,6 +252,13 @@ func (x *Position) GetLastGapEnd() uint64 {
 	return 0
 }
 
+func (x *Position) GetLeaderTime() *LeaderTime {
+	if x != nil {
+		return x.LeaderTime
+	}
+	return nil
+}
+
 // Outcome mirrors certifier.Outcome.
 type Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -205,7 +275,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +287,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +300,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Outcome) GetStatus() uint32 {
@@ -283,16 +353,18 @@ func (x *Outcome) GetConflictRange() *topologypb.KeyRange {
 }
 
 type ProposeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	Outcomes      []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Outcomes []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The only field that is set if append_deadline has prevented the append.
+	RefusalTime   *LeaderTime `protobuf:"bytes,3,opt,name=refusal_time,json=refusalTime,proto3" json:"refusal_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +376,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +389,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{3}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProposeResponse) GetPosition() *Position {
@@ -334,6 +406,13 @@ func (x *ProposeResponse) GetOutcomes() []*Outcome {
 	return nil
 }
 
+func (x *ProposeResponse) GetRefusalTime() *LeaderTime {
+	if x != nil {
+		return x.RefusalTime
+	}
+	return nil
+}
+
 type ReadPositionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for a summary of the writes after this version. 0 asks for none.
@@ -346,7 +425,7 @@ type ReadPositionRequest struct {
 
 func (x *ReadPositionRequest) Reset() {
 	*x = ReadPositionRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +437,7 @@ func (x *ReadPositionRequest) String() string {
 func (*ReadPositionRequest) ProtoMessage() {}
 
 func (x *ReadPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +450,7 @@ func (x *ReadPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPositionRequest.ProtoReflect.Descriptor instead.
 func (*ReadPositionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadPositionRequest) GetSummaryAfter() uint64 {
@@ -398,7 +477,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +489,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +502,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{5}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookupRequest) GetSnapshot() uint64 {
@@ -448,7 +527,7 @@ type FindLeaderRequest struct {
 
 func (x *FindLeaderRequest) Reset() {
 	*x = FindLeaderRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +539,7 @@ func (x *FindLeaderRequest) String() string {
 func (*FindLeaderRequest) ProtoMessage() {}
 
 func (x *FindLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +552,7 @@ func (x *FindLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderRequest.ProtoReflect.Descriptor instead.
 func (*FindLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{7}
 }
 
 type FindLeaderResponse struct {
@@ -489,7 +568,7 @@ type FindLeaderResponse struct {
 
 func (x *FindLeaderResponse) Reset() {
 	*x = FindLeaderResponse{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +580,7 @@ func (x *FindLeaderResponse) String() string {
 func (*FindLeaderResponse) ProtoMessage() {}
 
 func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +593,7 @@ func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderResponse.ProtoReflect.Descriptor instead.
 func (*FindLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{7}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindLeaderResponse) GetLeaderId() uint64 {
@@ -542,10 +621,16 @@ var File_internal_ordering_sequencer_sequencerpb_sequencer_proto protoreflect.Fi
 
 const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"7internal/ordering/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a3internal/cluster/topology/topologypb/topology.proto\"I\n" +
+	"7internal/ordering/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a3internal/cluster/topology/topologypb/topology.proto\"\x98\x01\n" +
 	"\x0eProposeRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12#\n" +
-	"\rsummary_after\x18\x02 \x01(\x04R\fsummaryAfter\"\x95\x02\n" +
+	"\rsummary_after\x18\x02 \x01(\x04R\fsummaryAfter\x12M\n" +
+	"\x0fappend_deadline\x18\x03 \x01(\v2$.quire.internal.sequencer.LeaderTimeR\x0eappendDeadline\"F\n" +
+	"\n" +
+	"LeaderTime\x12\x19\n" +
+	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xdc\x02\n" +
 	"\bPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\x12#\n" +
@@ -557,7 +642,9 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"commitTerm\x12!\n" +
 	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x12 \n" +
 	"\flast_gap_end\x18\x0f \x01(\x04R\n" +
-	"lastGapEnd\"\x88\x02\n" +
+	"lastGapEnd\x12E\n" +
+	"\vleader_time\x18\t \x01(\v2$.quire.internal.sequencer.LeaderTimeR\n" +
+	"leaderTime\"\x88\x02\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -565,10 +652,11 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\rwrites_digest\x18\x04 \x01(\x06R\fwritesDigest\x12!\n" +
 	"\fis_duplicate\x18\x05 \x01(\bR\visDuplicate\x12!\n" +
 	"\fconflict_key\x18\x06 \x01(\tR\vconflictKey\x12H\n" +
-	"\x0econflict_range\x18\a \x01(\v2!.quire.internal.topology.KeyRangeR\rconflictRange\"\x90\x01\n" +
+	"\x0econflict_range\x18\a \x01(\v2!.quire.internal.topology.KeyRangeR\rconflictRange\"\xd9\x01\n" +
 	"\x0fProposeResponse\x12>\n" +
 	"\bposition\x18\x01 \x01(\v2\".quire.internal.sequencer.PositionR\bposition\x12=\n" +
-	"\boutcomes\x18\x02 \x03(\v2!.quire.internal.sequencer.OutcomeR\boutcomes\"a\n" +
+	"\boutcomes\x18\x02 \x03(\v2!.quire.internal.sequencer.OutcomeR\boutcomes\x12G\n" +
+	"\frefusal_time\x18\x03 \x01(\v2$.quire.internal.sequencer.LeaderTimeR\vrefusalTime\"a\n" +
 	"\x13ReadPositionRequest\x12#\n" +
 	"\rsummary_after\x18\x01 \x01(\x04R\fsummaryAfter\x12%\n" +
 	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\"?\n" +
@@ -594,27 +682,31 @@ func file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() 
 	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*ProposeRequest)(nil),      // 0: quire.internal.sequencer.ProposeRequest
-	(*Position)(nil),            // 1: quire.internal.sequencer.Position
-	(*Outcome)(nil),             // 2: quire.internal.sequencer.Outcome
-	(*ProposeResponse)(nil),     // 3: quire.internal.sequencer.ProposeResponse
-	(*ReadPositionRequest)(nil), // 4: quire.internal.sequencer.ReadPositionRequest
-	(*LookupRequest)(nil),       // 5: quire.internal.sequencer.LookupRequest
-	(*FindLeaderRequest)(nil),   // 6: quire.internal.sequencer.FindLeaderRequest
-	(*FindLeaderResponse)(nil),  // 7: quire.internal.sequencer.FindLeaderResponse
-	(*topologypb.KeyRange)(nil), // 8: quire.internal.topology.KeyRange
+	(*LeaderTime)(nil),          // 1: quire.internal.sequencer.LeaderTime
+	(*Position)(nil),            // 2: quire.internal.sequencer.Position
+	(*Outcome)(nil),             // 3: quire.internal.sequencer.Outcome
+	(*ProposeResponse)(nil),     // 4: quire.internal.sequencer.ProposeResponse
+	(*ReadPositionRequest)(nil), // 5: quire.internal.sequencer.ReadPositionRequest
+	(*LookupRequest)(nil),       // 6: quire.internal.sequencer.LookupRequest
+	(*FindLeaderRequest)(nil),   // 7: quire.internal.sequencer.FindLeaderRequest
+	(*FindLeaderResponse)(nil),  // 8: quire.internal.sequencer.FindLeaderResponse
+	(*topologypb.KeyRange)(nil), // 9: quire.internal.topology.KeyRange
 }
 var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	8, // 0: quire.internal.sequencer.Outcome.conflict_range:type_name -> quire.internal.topology.KeyRange
-	1, // 1: quire.internal.sequencer.ProposeResponse.position:type_name -> quire.internal.sequencer.Position
-	2, // 2: quire.internal.sequencer.ProposeResponse.outcomes:type_name -> quire.internal.sequencer.Outcome
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 0: quire.internal.sequencer.ProposeRequest.append_deadline:type_name -> quire.internal.sequencer.LeaderTime
+	1, // 1: quire.internal.sequencer.Position.leader_time:type_name -> quire.internal.sequencer.LeaderTime
+	9, // 2: quire.internal.sequencer.Outcome.conflict_range:type_name -> quire.internal.topology.KeyRange
+	2, // 3: quire.internal.sequencer.ProposeResponse.position:type_name -> quire.internal.sequencer.Position
+	3, // 4: quire.internal.sequencer.ProposeResponse.outcomes:type_name -> quire.internal.sequencer.Outcome
+	1, // 5: quire.internal.sequencer.ProposeResponse.refusal_time:type_name -> quire.internal.sequencer.LeaderTime
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_sequencer_sequencerpb_sequencer_proto_init() }
@@ -628,7 +720,7 @@ func file_internal_ordering_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
