@@ -11,5 +11,13 @@ Two tests of forced recoveries now write their objects 6 s apart instead of 5 s.
 
 **Cost.** Objects from the last 6 s, not 2 s, count as modified since their own date.
 
-**Still open.** A large commit may take a minute: `TestKnownIssueDateOfALargeCommitThatWaitsAcrossABackup`. That was not run on real processes.
-A margin of a minute would close it, but every object from that minute would fail `If-Unmodified-Since` with its own date.
+## Large commits
+
+A large commit could take a minute, and any record could be delayed on its way to the leader. A margin of a minute was rejected: every object from that minute would fail `If-Unmodified-Since` with its own date.
+
+A gateway now sets the time after it has stored the chunks, and the leader refuses the record 4.8 s later, by an [append deadline](bug-L13-commits-without-an-id.md).
+A large commit then gets a new time and is submitted again. With a bundle of over 1 MiB, that time lies ahead by the duration of the failed attempt, so a slow link still commits.
+
+`TestCommitWithASlowBundleHasARecentChangeTime` fails without the deadline. It replaces an expected failure that sent no commit, and asserted a margin of 20 s.
+
+**Cost.** A bundle that takes over 4.8 s is stored twice, which can exceed the default timeout of a client. If the second attempt is faster, its change time is that much in the future.

@@ -25,9 +25,13 @@ Backups at first lacked the records: see [that bug](bug-restore-and-hidden-recor
 A native write that a slow clock or a delayed commit stamped in the past matched a date that was too old for a record. Dates are now
 recorded for 15 minutes, the skew that S3 signatures allow, and the records stay a minute longer. `TestNativeWriteWithAnEarlierDateCountsAsModified` shows it.
 
-Still undetected after the read window: a stamp over 15 minutes in the past, and an earlier stamp after a record that could not be committed.
-`TestKnownIssueNativeWriteFromAClockThatIsAnHourSlow` shows the first. A record of every date would close it, and was rejected: each object
-that S3 has ever listed would have a second key for life.
+A stamp over 15 minutes in the past was still undetected after the read window, as was an earlier stamp after a record that could not be committed.
+So each node now samples the voters' wall clocks every 10 s, and stamps with the time that a majority of them has reached, if its own is earlier. One slow clock then has no effect,
+and one fast clock none on other nodes. Rejected: the leader's clock, which may be the slow one; the latest of all clocks, which one wrong year would move for good; and
+a record of every date, which gives each object that S3 has ever listed a second key.
+
+Tests: `TestNativeWriteThroughANodeWithASlowClockCountsAsModified` and `TestOneFastClockMovesNoChangeTimeOfAnotherNode`. The first replaces an expected failure that stated the change time, as only a restore does.
+If most voters are slow, the cluster has no better clock, and the manual's limit of 15 minutes applies.
 
 ## Dropped versions
 

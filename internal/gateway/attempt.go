@@ -20,6 +20,7 @@ type commitAttempt struct {
 	nextSnapshot keyspace.Version
 	// deadline is zero for a commit that is not small.
 	deadline   time.Time
+	changeTime changeTime
 	turnTicket turn.Ticket
 	// group and guard are nil for most commits.
 	guard *WriteGuard

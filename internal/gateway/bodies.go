@@ -22,7 +22,7 @@ const (
 	chunkTimeout = 4 * time.Second
 )
 
-// placeBodies puts each new body inline or into a chunk, encodes its descriptor, and makes the
+// placeBodies puts each new body inline or into a chunk, chooses the change time, encodes the descriptors, and makes the
 // record depend on the leases of the new chunks.
 func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, written []keyState, clientReadKeys []string) error {
 	var chunked []*newBody
@@ -68,6 +68,7 @@ func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, writt
 			body.descriptor.Chunks = []object.ChunkRef{chunks[index]}
 		}
 	}
+	attempt.changeTime = g.newChangeTime(0)
 	return encodeBodies(attempt, written)
 }
 
@@ -82,6 +83,7 @@ func encodeBodies(attempt *commitAttempt, written []keyState) error {
 		if body.origin != nil {
 			body.descriptor.Inline, body.descriptor.Chunks = body.origin.descriptor.Inline, body.origin.descriptor.Chunks
 		}
+		attempt.changeTime.stampPut(&body.descriptor)
 		body.encoded = body.descriptor.Append(make([]byte, 0, len(body.descriptor.Inline)+96))
 		if encodedBytes += len(body.encoded); encodedBytes > keyspace.MaxBundleBytes {
 			return newBundleLimitError(encodedBytes)

@@ -134,15 +134,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if err != nil {
 		return err
 	}
-	item, err := g.encodeCommit(attempt, mutations)
-	if err == nil {
-		err = checkPrepareDeadline(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	item.deadline = attempt.deadline
-	err = g.submitGuardedCommit(ctx, attempt, item)
+	err = g.submitMutations(ctx, attempt, mutations)
 	if attempt.outcome.Status == certifier.StatusCommitted {
 		noteGarbage(g.config.Garbage, writes, attempt.outcome.Version)
 	} else if errcode.Has(err, errcode.OutcomeUnknown) {

@@ -102,7 +102,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if err := g.chargeMutations(p, written, estimateStatedMutationBytes(writes)); err != nil {
 		return nil, err
 	}
-	if err := setChangeTimes(written); err != nil {
+	if err := attempt.changeTime.stampTransfers(written); err != nil {
 		return nil, err
 	}
 	mutations := make([]object.Mutation, len(written))

@@ -87,7 +87,7 @@ func addAncestorTombstones(tombstones map[string]bool, key string) {
 type tokenScopes struct {
 	// The epochs are those of the view's map and of Config.GetTokens, which may be ahead of it.
 	mapEpoch, tokenEpoch uint64
-	scopes     map[string]bool
+	scopes               map[string]bool
 	// lengths holds the distinct lengths of scopes.
 	lengths []int
 }

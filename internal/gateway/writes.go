@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"time"
 	"unicode/utf8"
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
@@ -154,8 +153,7 @@ func (g *Gateway) parseBody(ctx context.Context, put *quirev1.Put) (*newBody, er
 		detectedType = contenttype.DetectType(put.Body)
 	}
 	descriptor.ContentType, descriptor.Metadata = cmp.Or(put.ContentType, detectedType), put.Metadata
-	descriptor.IsTypeDeclared, descriptor.ChangeTimeMs = put.ContentType != "", uint64(time.Now().UnixMilli())
-	descriptor.WriteTimeMs = cmp.Or(put.WriteTimeMs, descriptor.ChangeTimeMs)
+	descriptor.IsTypeDeclared, descriptor.WriteTimeMs = put.ContentType != "", put.WriteTimeMs
 	setTextFlags(descriptor, detectedType)
 	return body, checkExpectedHash(put.ExpectedSha256, descriptor.SHA256[:])
 }
@@ -175,17 +173,6 @@ func replaceAttributes(source value, attributes *quirev1.Attributes) (value, err
 		return value{body: &body}, nil
 	}
 	return value{descriptor: body.descriptor.Append(nil)}, nil
-}
-
-// setChangeTimes gives the destination of each move and copy the current time as its change time.
-func setChangeTimes(written []keyState) (err error) {
-	nowMs := uint64(time.Now().UnixMilli())
-	for index := 0; index < len(written) && err == nil; index++ {
-		if source := written[index].descriptor; len(source) > 0 {
-			written[index].descriptor, err = object.AppendWithChangeTime(make([]byte, 0, len(source)+object.MaxChangeTimeBytes), source, nowMs)
-		}
-	}
-	return err
 }
 
 func validateAttributes(contentType string, metadata map[string]string) error {

@@ -35,3 +35,6 @@ func (i Instant) Sub(earlier Instant) time.Duration {
 
 // IsAfter reports whether i was read after other.
 func (i Instant) IsAfter(other Instant) bool { return i.monotonic.After(other.monotonic) }
+
+// GetUnixMilli returns the reading of the wall clock.
+func (i Instant) GetUnixMilli() int64 { return i.wallNanoseconds / int64(time.Millisecond) }

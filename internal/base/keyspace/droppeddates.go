@@ -7,7 +7,7 @@ const (
 	// restored objects a version after the backup may also have had.
 	DroppedDatesPrefix = HiddenPrefix + "/dropped-dates/"
 	droppedDatesLayout = "%d-%d"
-	// MaxCommitDelaySeconds bounds how much the second of a small commit exceeds that of its change times, which
+	// MaxCommitDelaySeconds bounds how much the second of a commit exceeds that of its change times, which
 	// a gateway sets before it waits for turns and locks.
 	MaxCommitDelaySeconds = 5
 )

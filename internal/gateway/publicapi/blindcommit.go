@@ -82,7 +82,7 @@ func (s *Server) runGuardedAttempts(ctx context.Context, request *quirev1.Commit
 		return s.objects.checkJournal(ctx, guard.Guard, keys, snapshot)
 	}
 	// Each retry is admitted as a call of its own, so that the memory of the plans does not add up.
-	commit, prefersDeadline := handlerFunc[quirev1.CommitRequest, quirev1.CommitResponse](s.serveCommit), request.Snapshot != 0
+	commit, prefersDeadline := s.serveCommit, request.Snapshot != 0
 	for deadline := time.Now().Add(retryTimeout); ; commit, prefersDeadline = s.objects.commit, true {
 		attempt := &gateway.WriteGuard{CheckSnapshot: checkSnapshot, CheckKeys: checkKeys}
 		if prefersDeadline && !guard.HasStalled() {

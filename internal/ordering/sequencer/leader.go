@@ -44,6 +44,7 @@ type leaderTracker struct {
 	peers  *topology.Peers
 	view   *topology.View
 	tasks  *lifetime.Group
+	clocks voterClocks
 
 	mutex      sync.Mutex
 	current    leadership
@@ -105,13 +106,22 @@ func (t *leaderTracker) probeVoters() {
 
 // askVoter records and returns what a voter knows of the leader, or returns nil.
 func (t *leaderTracker) askVoter(ctx context.Context, voter topology.NodeID) *sequencerpb.FindLeaderResponse {
+	response := t.callVoter(ctx, voter)
+	if response != nil {
+		t.recordAnswer(response)
+	}
+	return response
+}
+
+// callVoter samples the wall clock of a voter and returns its answer, or returns nil.
+func (t *leaderTracker) callVoter(ctx context.Context, voter topology.NodeID) *sequencerpb.FindLeaderResponse {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	response, err := findLeaderMethod.Call(ctx, t.peers.GetPeer(voter), &sequencerpb.FindLeaderRequest{})
 	if err != nil {
 		return nil
 	}
-	t.recordAnswer(response)
+	t.clocks.addSample(t.view.GetState().Map.GetVoterIDs(), voter, response.WallTimeMs)
 	return response
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -27,6 +28,7 @@ type Server struct {
 	checkMembership func() error
 	checkVersions   func() error
 	tasks           *lifetime.Group
+	wallClock       clock.Clock
 	// clockID and startTime define the clock of append deadlines.
 	clockID   uint64
 	startTime time.Time
@@ -42,7 +44,7 @@ type Server struct {
 // returns one while it must not report its version or an outcome either.
 func NewServer(env environment.Environment, log *consensus.Node, machine *certifier.Machine, feedServer *feed.Server, checkMembership, checkVersions func() error) *Server {
 	s := &Server{log: log, machine: machine, feed: feedServer, checkMembership: checkMembership, checkVersions: checkVersions, tasks: lifetime.NewGroup()}
-	s.clockID, s.startTime = rand.Uint64(), time.Now()
+	s.wallClock, s.clockID, s.startTime = env.Clock, rand.Uint64(), time.Now()
 	certifyMethod.Handle(env.Server, s.certify)
 	commandMethod.Handle(env.Server, s.propose)
 	readPositionMethod.Handle(env.Server, s.readPosition)
@@ -174,5 +176,5 @@ func (s *Server) lookupOutcome(ctx context.Context, request *sequencerpb.LookupR
 
 func (s *Server) findLeader(context.Context, *sequencerpb.FindLeaderRequest) (*sequencerpb.FindLeaderResponse, error) {
 	status := s.log.GetCurrentStatus()
-	return &sequencerpb.FindLeaderResponse{LeaderId: status.LeaderID, Term: status.Term, WaitReason: status.WaitReason}, nil
+	return &sequencerpb.FindLeaderResponse{LeaderId: status.LeaderID, Term: status.Term, WaitReason: status.WaitReason, WallTimeMs: s.wallClock.ReadInstant().GetUnixMilli()}, nil
 }

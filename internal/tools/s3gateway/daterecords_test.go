@@ -10,7 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/progress"
@@ -138,11 +138,6 @@ func TestDateOfASmallCommitThatWaitsAcrossABackupDoesNotMatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { checkDelayedWriteAcrossBackup(t, 4800*time.Millisecond) })
 }
 
-func TestKnownIssueDateOfALargeCommitThatWaitsAcrossABackup(t *testing.T) {
-	knownissue.ExpectFailure(t, "matches: true")
-	synctest.Test(t, func(t *testing.T) { checkDelayedWriteAcrossBackup(t, 20*time.Second) })
-}
-
 func TestLastDateBeforeEachForcedRecoveryDoesNotMatchEvenAfterARestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 3})
@@ -196,9 +191,31 @@ func TestNativeWriteWithAnEarlierDateCountsAsModified(t *testing.T) {
 	checkWriteWithAnEarlierDate(t, 14*time.Minute)
 }
 
-func TestKnownIssueNativeWriteFromAClockThatIsAnHourSlow(t *testing.T) {
-	knownissue.ExpectFailure(t, "counts as unmodified")
-	checkWriteWithAnEarlierDate(t, time.Hour)
+func TestNativeWriteThroughANodeWithASlowClockCountsAsModified(t *testing.T) {
+	for slowIndex := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 3, ConfigureNode: func(index int, config *node.Config) {
+				if index == slowIndex {
+					config.Clock = func() time.Time { return time.Now().Add(-time.Hour) }
+				}
+			}})
+			cluster.WaitUntilHealthy(time.Minute)
+			client := cluster.Connect()
+			putObject := func(nodeIndex int, body string) quire.ObjectInfo {
+				_, putErr := cluster.Connect(nodeIndex).Put(ctx, "acme/key", []byte(body))
+				info, err := client.Stat(ctx, "acme/key")
+				if putErr != nil || err != nil {
+					t.Fatal(putErr, err)
+				}
+				return info
+			}
+			first := putObject((slowIndex+1)%3, "first")
+			time.Sleep(2 * time.Second)
+			if second := putObject(slowIndex, "second"); !getLastModified(&second).After(getLastModified(&first)) {
+				t.Errorf("node %d: the second version has the change time %v, expected one after %v", slowIndex, second.ChangeTime, first.ChangeTime)
+			}
+		})
+	}
 }
 
 // checkWriteWithAnEarlierDate states a change time, which stands for a node whose clock is clockLag slow.

@@ -561,7 +561,9 @@ type FindLeaderResponse struct {
 	LeaderId uint64 `protobuf:"varint,1,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	Term     uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Why a recovering voter does not vote yet.
-	WaitReason    string `protobuf:"bytes,3,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	WaitReason string `protobuf:"bytes,3,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	// The Unix time on the voter's wall clock.
+	WallTimeMs    int64 `protobuf:"varint,9,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +619,13 @@ func (x *FindLeaderResponse) GetWaitReason() string {
 	return ""
 }
 
+func (x *FindLeaderResponse) GetWallTimeMs() int64 {
+	if x != nil {
+		return x.WallTimeMs
+	}
+	return 0
+}
+
 var File_internal_ordering_sequencer_sequencerpb_sequencer_proto protoreflect.FileDescriptor
 
 const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
@@ -663,12 +672,14 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\rLookupRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x13\n" +
-	"\x11FindLeaderRequest\"f\n" +
+	"\x11FindLeaderRequest\"\x88\x01\n" +
 	"\x12FindLeaderResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vwait_reason\x18\x03 \x01(\tR\n" +
-	"waitReasonBHZFgithub.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpbb\x06proto3"
+	"waitReason\x12 \n" +
+	"\fwall_time_ms\x18\t \x01(\x03R\n" +
+	"wallTimeMsBHZFgithub.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpbb\x06proto3"
 
 var (
 	file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescOnce sync.Once

@@ -215,6 +215,7 @@ func (m *FindLeaderResponse) CloneVT() *FindLeaderResponse {
 	r.LeaderId = m.LeaderId
 	r.Term = m.Term
 	r.WaitReason = m.WaitReason
+	r.WallTimeMs = m.WallTimeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -744,6 +745,11 @@ func (m *FindLeaderResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WallTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.WaitReason) > 0 {
 		i -= len(m.WaitReason)
 		copy(dAtA[i:], m.WaitReason)
@@ -968,6 +974,9 @@ func (m *FindLeaderResponse) SizeVT() (n int) {
 	l = len(m.WaitReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WallTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2238,6 +2247,25 @@ func (m *FindLeaderResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WaitReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeMs", wireType)
+			}
+			m.WallTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3524,6 +3552,25 @@ func (m *FindLeaderResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WaitReason = stringValue
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeMs", wireType)
+			}
+			m.WallTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

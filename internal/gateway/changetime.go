@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+)
+
+// changeTime is the time that a commit gives its objects. The record reaches the log within commitTimeout
+// of it, or not at all, on which keyspace.MaxCommitDelaySeconds relies.
+type changeTime struct {
+	unixMs         uint64
+	appendDeadline time.Time
+}
+
+// newChangeTime returns the time at delay from now.
+func (g *Gateway) newChangeTime(delay time.Duration) changeTime {
+	return changeTime{appendDeadline: time.Now().Add(delay + commitTimeout), unixMs: g.config.Sequencer.GetWallTimeMs() + uint64(delay.Milliseconds())}
+}
+
+// stampPut sets the times of descriptor that its request has not stated.
+func (c changeTime) stampPut(descriptor *object.Descriptor) {
+	descriptor.WriteTimeMs, descriptor.ChangeTimeMs = cmp.Or(descriptor.WriteTimeMs, c.unixMs), cmp.Or(descriptor.ChangeTimeMs, c.unixMs)
+}
+
+// stampTransfers sets the change time of the destination of each move and copy.
+func (c changeTime) stampTransfers(written []keyState) (err error) {
+	for index := 0; index < len(written) && err == nil; index++ {
+		if source := written[index].descriptor; len(source) > 0 {
+			written[index].descriptor, err = c.copyDescriptor(source)
+		}
+	}
+	return err
+}
+
+// copyDescriptor returns encoded with c as its change time.
+func (c changeTime) copyDescriptor(encoded []byte) ([]byte, error) {
+	return object.AppendWithChangeTime(make([]byte, 0, len(encoded)+object.MaxChangeTimeBytes), encoded, c.unixMs)
+}
+
+// replaceTimes gives c to the mutations whose change time is previous.
+func (c changeTime) replaceTimes(mutations []object.Mutation, previous changeTime) (err error) {
+	for index := 0; index < len(mutations) && err == nil; index++ {
+		var descriptor object.Descriptor
+		if encoded := mutations[index].Descriptor; len(encoded) > 0 {
+			if err = descriptor.Decode(encoded); err == nil && descriptor.ChangeTimeMs == previous.unixMs {
+				mutations[index].Descriptor, err = c.copyDescriptor(encoded)
+			}
+		}
+	}
+	return err
+}
+
+// submitMutations sets the outcome of attempt. A large commit that misses the deadline of its change time is submitted
+// again with a new one. If its bundle is large too, that is the time at which it is expected to reach the log.
+func (g *Gateway) submitMutations(ctx context.Context, attempt *commitAttempt, mutations []object.Mutation) error {
+	for {
+		startTime := time.Now()
+		item, err := g.encodeCommit(attempt, mutations)
+		if err = cmp.Or(err, checkPrepareDeadline(ctx)); err != nil {
+			return err
+		}
+		if item.deadline = attempt.deadline; item.putBytes > 0 {
+			item.appendDeadline = attempt.changeTime.appendDeadline
+		}
+		if err = g.submitGuardedCommit(ctx, attempt, item); !attempt.deadline.IsZero() || !errors.Is(err, sequencer.ErrAppendRefused) {
+			return err
+		}
+		previous, expectedDelay := attempt.changeTime, time.Duration(0)
+		if len(item.bundle) > maxBatchBytes {
+			expectedDelay = time.Since(startTime)
+		}
+		attempt.changeTime = g.newChangeTime(expectedDelay)
+		if err := attempt.changeTime.replaceTimes(mutations, previous); err != nil {
+			return err
+		}
+	}
+}
