@@ -45,3 +45,12 @@ If a voter is cut off for over a minute, and another fails before a leader has h
 none of its processes had restarted. Both cases cannot be automatic: after such an election, an image from the dormancy and the failed voter would form a quorum that lacks the new commits.
 For the same reason, a voter that `cluster recover` has abandoned counts as an old image until it has rejoined.
 A stalled disk counts as such a failure while it lasts, which the reproduction script `dormant-voter-and-stalled-disk` shows (`TestKnownIssueDormantVoterDoesNotReplaceAStalledOne`).
+
+## Why a stalled voter cannot end a dormancy: open
+
+The stalled voter B could acknowledge the end of C's dormancy from its memory, and then fence itself. The model's variant `countsStalledVoters` does that, and loses a commit with one old image after 24,290 states:
+the leader A commits with C, B loses power before its disk works again, A starts on an image from the dormancy, and C is unreachable.
+
+No protocol avoids that. B's disk has not changed since before C's return, so A and B have exactly the disks of a power loss beside a dead C, after which they must restart by themselves.
+A crash of A is alike: if B and C elected a leader, B's image and A's disk would equal that case too. Release 0.3.0 continued in both cases only because it never restarted beside a dead voter.
+Of those two ways to be available, the restart is kept: it needs one failed voter, and the other needs two whose failures overlap.

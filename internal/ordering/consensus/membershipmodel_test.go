@@ -31,6 +31,8 @@ type membershipBounds struct {
 	ignoresNewerConfigurations, ignoresCommittedConfiguration bool
 	// countsUntilCommitted and countsBeforeCommitted count a voter while the start or the end of its dormancy is uncommitted.
 	countsUntilCommitted, countsBeforeCommitted bool
+	// countsStalledVoters lets a follower acknowledge the end of a dormancy from its memory, and then recover as after a restart.
+	countsStalledVoters bool
 }
 
 // modelEntry has the indexes in the plan of the newest configuration at or before the entry, and of the one
@@ -242,6 +244,12 @@ func (m *membershipModel) expandLeader(state *membershipState, i int) {
 				other.checkFloor()
 				m.countAcknowledgement(s, node, j)
 			})
+			if m.countsStalledVoters && m.dormant[leader.configuration]&^m.dormant[leader.log.getLastEntry().configuration] != 0 {
+				m.applyStep(state, modelStep{"ends the dormancy with the stalled", i, j}, func(s *membershipState, node, other *membershipNode) {
+					other.role = roleAskingAll
+					m.countAcknowledgement(s, node, j)
+				})
+			}
 		}
 	}
 }

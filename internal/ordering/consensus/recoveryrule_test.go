@@ -116,8 +116,9 @@ func TestRecoveryRuleAcrossMembershipChanges(t *testing.T) {
 		"replacement of a dormant voter": {bounds: membershipBounds{
 			plan: []uint8{0b0111, 0b0111, 0b1111, 0b1011}, dormant: [maxModelEntries]uint8{1: 0b100, 2: 0b100}, maxTerm: 2, maxRestarts: 1,
 		}},
-		"late start of a dormancy": {bounds: newDormancyBounds(0b111, 0b100, membershipBounds{maxTerm: 2, maxRestarts: 1, countsUntilCommitted: true}), isUnsafe: true},
-		"early end of a dormancy":  {bounds: newDormancyBounds(0b111, 0b100, membershipBounds{maxTerm: 2, maxRestarts: 1, countsBeforeCommitted: true}), isUnsafe: true},
+		"late start of a dormancy":   {bounds: newDormancyBounds(0b111, 0b100, membershipBounds{maxTerm: 2, maxRestarts: 1, countsUntilCommitted: true}), isUnsafe: true},
+		"unsynced end of a dormancy": {bounds: newDormancyBounds(0b111, 0b100, membershipBounds{maxTerm: 2, maxRestarts: 1, countsStalledVoters: true}), isUnsafe: true},
+		"early end of a dormancy":    {bounds: newDormancyBounds(0b111, 0b100, membershipBounds{maxTerm: 2, maxRestarts: 1, countsBeforeCommitted: true}), isUnsafe: true},
 
 		"growth from 1, no seeds":        {bounds: membershipBounds{plan: growthFromOne, maxTerm: 2, maxRestarts: 1}, isUnsafe: true},
 		"growth from 3, no seeds":        {bounds: membershipBounds{plan: growthFromThree, maxTerm: 2, maxRestarts: 2, completesPlanFirst: true}, isUnsafe: true},
