@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -33,6 +34,8 @@ type Discovery struct {
 	member *Member
 	env    environment.Environment
 	tasks  *lifetime.Group
+	// hasLeaderMap is set once the process has had the map of a leader.
+	hasLeaderMap atomic.Bool
 
 	mutex sync.Mutex
 	// recoveryStart is the latest argument of DescribeWait.
@@ -77,7 +80,7 @@ func (d *Discovery) DescribeWait(recoveryStart time.Time) string {
 	if time.Since(recoveryStart) < listenDuration {
 		return fmt.Sprintf("waiting %v for nodes with a newer cluster map", listenDuration)
 	}
-	if seeds := d.listPendingSeeds(clusterMap); len(seeds) > 0 {
+	if seeds := d.listPendingSeeds(clusterMap); len(seeds) > 0 && !d.areSeedsExempt(clusterMap, seeds) {
 		return fmt.Sprintf("seeds %v have not answered, and may have become voters. If they are not nodes of this cluster or have lost their disks, restart without them in --join", seeds)
 	}
 	return ""
@@ -110,6 +113,11 @@ func (d *Discovery) startProbes(isLeader, hasHeardLeader bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	addresses := d.listPendingSeeds(state.Map)
+	for _, address := range d.listWitnessAddresses(state.Map, addresses) {
+		if d.probes[address].answeredAt.Before(d.recoveryStart) {
+			addresses = append(addresses, address)
+		}
+	}
 	if len(seeds) > 0 {
 		// Even a node with a leader may have diverged from the cluster of a seed that it does not know.
 		if seed := seeds[rand.IntN(len(seeds))]; !hasHeardLeader || isLeader && findMemberAt(state.Map.ClusterMap, seed) == nil {
@@ -142,6 +150,7 @@ func (d *Discovery) probeAddress(ctx context.Context, address string) {
 	defer cancel()
 	startTime := time.Now()
 	response, err := d.member.describeNode(ctx, address)
+	d.saveUnusedSeed(address)
 	own := d.member.describeLineage()
 	if err == nil && areComparable(own, response.Lineage) {
 		d.member.saveSeedAddress(address, response.Node.GetAddress())

@@ -11,8 +11,12 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
-// unknownSeedProbeInterval spaces a voter's probes of a seed that isUnknownSeed.
-const unknownSeedProbeInterval = time.Second
+const (
+	// unknownSeedProbeInterval spaces a voter's probes of a seed that isUnknownSeed.
+	unknownSeedProbeInterval = time.Second
+	// maxExemptSeedCount nodes raise the fault tolerance by at most 1, so it stays below the previous number of voters.
+	maxExemptSeedCount = 2
+)
 
 // resolveSeed returns the advertised address of the member that seed is another name for, or else seed.
 func (m *Member) resolveSeed(seed string) string {
@@ -52,8 +56,48 @@ func (m *Member) isUnknownSeed(clusterMap *topology.Map, seed string) bool {
 	return findMemberAt(clusterMap.ClusterMap, address) == nil && !slices.Contains(clusterMap.RetiredAddresses, address) && findMemberAt(m.getIdentity().InitialMap, address) == nil
 }
 
-// FillReport sets report.Seeds and report.UnknownSeeds.
+// saveUnusedSeed adds address to Identity.UnusedSeeds, if it is a seed that a leader's map does not know.
+func (d *Discovery) saveUnusedSeed(address string) {
+	m := d.member
+	if !d.hasLeaderMap.Load() || !slices.Contains(m.config.Seeds, address) || slices.Contains(m.getIdentity().UnusedSeeds, address) ||
+		!m.isUnknownSeed(d.env.View.GetState().Map, address) {
+		return
+	}
+	err := m.updateIdentity(func(next *membershippb.Identity) { next.UnusedSeeds = append(slices.Clone(next.UnusedSeeds), address) })
+	if err != nil {
+		m.config.Logger.Debug("storing an unused seed failed", "error", err)
+	}
+}
+
+// areSeedsExempt reports whether the recovery may proceed without the silent seeds. If they had since become voters,
+// every voter of clusterMap would have to run on an old image. It requires the mutex.
+func (d *Discovery) areSeedsExempt(clusterMap *topology.Map, seeds []string) bool {
+	addresses := d.listWitnessAddresses(clusterMap, seeds)
+	return len(addresses) > 0 && !slices.ContainsFunc(addresses, func(address string) bool { return d.probes[address].answeredAt.Before(d.recoveryStart) }) &&
+		!slices.ContainsFunc(seeds, func(seed string) bool { return d.probes[seed].completedAt.Before(d.recoveryStart) })
+}
+
+// listWitnessAddresses returns the voters whose answers together replace those of seeds, or nil if none do.
+func (d *Discovery) listWitnessAddresses(clusterMap *topology.Map, seeds []string) (addresses []string) {
+	voterIDs, unusedSeeds := clusterMap.GetVoterIDs(), d.member.getIdentity().UnusedSeeds
+	if len(seeds) == 0 || len(seeds) > maxExemptSeedCount || len(voterIDs) < 3 ||
+		slices.ContainsFunc(seeds, func(seed string) bool { return !slices.Contains(unusedSeeds, seed) }) {
+		return nil
+	}
+	for _, id := range voterIDs {
+		if id != d.env.NodeID {
+			addresses = append(addresses, clusterMap.FindNode(id).Address)
+		}
+	}
+	return addresses
+}
+
+// FillReport sets the fields of report that list seeds.
 func (d *Discovery) FillReport(report *topologypb.NodeReport) {
+	d.hasLeaderMap.Store(report.Incarnation != 0)
+	for _, seed := range d.member.getIdentity().UnusedSeeds {
+		report.UnusedSeeds = append(report.UnusedSeeds, d.member.resolveSeed(seed))
+	}
 	clusterMap := d.env.View.GetState().Map
 	if clusterMap.FindNode(d.env.NodeID).GetNeedsSeed() {
 		report.Seeds = d.member.ResolveSeeds()

@@ -164,7 +164,7 @@ func (p *planner) assessNodes(a *Assessment) {
 			notices = append(notices, fmt.Sprintf("%s is slow, so traffic avoids it: %s; %s, or run `quire cluster drain %d`", name, evidence.DescribeReason(), evidence.DescribeNextStep(), m.Id))
 		}
 		if seeds := m.Report.GetUnknownSeeds(); m.IsUp && len(seeds) > 0 {
-			notices = append(notices, fmt.Sprintf("%s has %v in --join, which never were members and do not answer, so it would wait for them after a restart of all voters; "+
+			notices = append(notices, fmt.Sprintf("%s has %v in --join, which never were members and do not answer, so it may wait for them after a restart without a leader; "+
 				"start those nodes, or remove them from that flag", name, seeds))
 		}
 		if m.isFull && len(p.members) > 1 && p.isSeedlessSoleVoter(m) {

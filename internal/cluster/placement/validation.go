@@ -34,7 +34,7 @@ func ValidateChange(input Input, next *topologypb.ClusterMap, forcedID topology.
 	if err := validateCopies(topology.NewMap(input.Map), topology.NewMap(next), lostIDs); err != nil || forcedID != 0 {
 		return err
 	}
-	return cmp.Or(validateTolerance(input.Map, next), validateSeeds(input, next), validateFormerVoterSeeds(input, next))
+	return cmp.Or(validateTolerance(input.Map, next), validateSeeds(input, next), validateFormerVoterSeeds(input, next), validateUnusedSeeds(input, next))
 }
 
 // validateSeeds lets a sole voter get further voters only if one of its seeds is another member. On an image
@@ -58,6 +58,27 @@ func validateFormerVoterSeeds(input Input, next *topologypb.ClusterMap) error {
 		if others := listSeedCandidates(next, node.Id); len(others) > 0 && (wasDraining || isGrowthBeyondOneVoter(input.Map, next)) {
 			return errcode.New(errcode.InvalidArgument, "node %d was the only voter, has no other member in --join that is not draining, and would lead a second cluster "+
 				"if it ever started on an earlier copy of its disk; first remove it, or restart it with --join %s and keep that flag", node.Id, others[0].Address)
+		}
+	}
+	return nil
+}
+
+// validateUnusedSeeds lets the fault tolerance rise only if every member runs that preceded one at an unused seed. A member
+// that misses the growth could otherwise form a cluster with a tolerated number of old images, which do not wait for that seed.
+func validateUnusedSeeds(input Input, next *topologypb.ClusterMap) error {
+	if GetTargetTolerance(input.Map) == 0 || GetTargetTolerance(next) <= GetTargetTolerance(input.Map) {
+		return nil
+	}
+	downIndex := slices.IndexFunc(next.Nodes, func(node *topologypb.Node) bool { return hasNode(input.Map, node.Id) && !input.Health[node.Id].IsUp })
+	if downIndex < 0 {
+		return nil
+	}
+	for _, node := range next.Nodes[downIndex+1:] {
+		for _, health := range input.Health {
+			if slices.Contains(health.Report.GetUnusedSeeds(), node.Address) {
+				return errcode.New(errcode.InvalidArgument, "the fault tolerance cannot rise while node %d is down, because %s was in --join before it joined, "+
+					"so old disk images would not wait for it; start or remove node %[1]d first", next.Nodes[downIndex].Id, node.Address)
+			}
 		}
 	}
 	return nil

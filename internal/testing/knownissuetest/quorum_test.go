@@ -9,12 +9,12 @@ import (
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
-func TestKnownIssueSeedThatIsNoMemberBlocksAFullRestart(t *testing.T) {
+func TestKnownIssueThreeUnusedSeedsBlockAFullRestart(t *testing.T) {
 	knownissue.ExpectFailure(t, noCommitMessage)
-	addUnusedSeed := func(_ int, config *node.Config) {
-		config.Seeds = append(config.Seeds, "127.0.0.1:7399")
+	addUnusedSeeds := func(_ int, config *node.Config) {
+		config.Seeds = append(config.Seeds, "127.0.0.1:7397", "127.0.0.1:7398", "127.0.0.1:7399")
 	}
-	runCluster(t, testcluster.Options{NodeCount: 3, ConfigureNode: addUnusedSeed}, func(_ *testing.T, f *fixture) {
+	runCluster(t, testcluster.Options{NodeCount: 3, ConfigureNode: addUnusedSeeds}, func(_ *testing.T, f *fixture) {
 		f.putObjects(1, 10)
 		time.Sleep(3 * time.Second)
 		f.visitNodes(f.Stop)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -143,6 +144,51 @@ func TestSoleVoterRestartsWhenItsSeedRoutesToItself(t *testing.T) {
 			backendAddress = f.GetAddress(backendIndex)
 			f.Restart(0)
 			f.requireCommit(f.Connect())
+		}
+	})
+}
+
+// runWithUnusedSeeds starts three nodes whose seeds include the addresses of the next two.
+func runWithUnusedSeeds(t *testing.T, test func(*testing.T, *fixture)) {
+	addUnusedSeeds := func(_ int, config *node.Config) {
+		config.Seeds = slices.Compact(slices.Sorted(slices.Values(append(config.Seeds, "127.0.0.1:7403", "127.0.0.1:7404"))))
+	}
+	runCluster(t, testcluster.Options{NodeCount: 3, ConfigureNode: addUnusedSeeds}, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second)
+		test(t, f)
+	})
+}
+
+func TestUnusedSeedsDoNotBlockAFullRestart(t *testing.T) {
+	runWithUnusedSeeds(t, func(_ *testing.T, f *fixture) {
+		client := f.Connect()
+		for index := range 3 {
+			f.Stop(index)
+		}
+		f.restartNodes(0, 1, 2)
+		f.requireCommit(client)
+	})
+}
+
+// Two old images are within the fault tolerance of five nodes.
+func TestImagesWithUnusedSeedsAndADormantVoterElectNoLeader(t *testing.T) {
+	runWithUnusedSeeds(t, func(t *testing.T, f *fixture) {
+		running, dead := f.killMinority()
+		firstImage, secondImage := f.CopyDisk(running[0]), f.CopyDisk(running[1])
+		f.AddNode()
+		f.AddNode()
+		if time.Sleep(10 * time.Second); len(f.getStatus().Nodes) != 4 {
+			t.Errorf("the cluster has %d nodes while a voter is down, expected 4", len(f.getStatus().Nodes))
+		}
+		f.Restart(dead[0])
+		f.waitUntilSettled(5)
+		f.CutPower(0, 1, 2, 3, 4)
+		f.ReplaceDisk(running[0], firstImage)
+		f.ReplaceDisk(running[1], secondImage)
+		f.restartNodes(running...)
+		time.Sleep(20 * time.Second)
+		if _, err := f.Connect(running...).Stat(t.Context(), "absent"); !errors.Is(err, quire.ErrUnavailable) {
+			t.Errorf("a read returned %v, expected unavailable", err)
 		}
 	})
 }

@@ -47,6 +47,8 @@ type Identity struct {
 	DroppedHolderAddresses []string `protobuf:"bytes,11,rep,name=dropped_holder_addresses,json=droppedHolderAddresses,proto3" json:"dropped_holder_addresses,omitempty"`
 	// The advertised address of a member that has answered at a seed, for each seed that differs from it.
 	SeedAddresses map[string]string `protobuf:"bytes,12,rep,name=seed_addresses,json=seedAddresses,proto3" json:"seed_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The seeds that were neither present nor former members in a leader's map. They stay listed after a join.
+	UnusedSeeds   []string `protobuf:"bytes,20,rep,name=unused_seeds,json=unusedSeeds,proto3" json:"unused_seeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +163,13 @@ func (x *Identity) GetDroppedHolderAddresses() []string {
 func (x *Identity) GetSeedAddresses() map[string]string {
 	if x != nil {
 		return x.SeedAddresses
+	}
+	return nil
+}
+
+func (x *Identity) GetUnusedSeeds() []string {
+	if x != nil {
+		return x.UnusedSeeds
 	}
 	return nil
 }
@@ -710,7 +719,7 @@ var File_internal_cluster_membership_membershippb_membership_proto protoreflect.
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\x9e\x06\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xc1\x06\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
@@ -727,7 +736,8 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\tterm_ends\x18\n" +
 	" \x03(\v2 .quire.internal.topology.TermEndR\btermEnds\x128\n" +
 	"\x18dropped_holder_addresses\x18\v \x03(\tR\x16droppedHolderAddresses\x12]\n" +
-	"\x0eseed_addresses\x18\f \x03(\v26.quire.internal.membership.Identity.SeedAddressesEntryR\rseedAddresses\x1a@\n" +
+	"\x0eseed_addresses\x18\f \x03(\v26.quire.internal.membership.Identity.SeedAddressesEntryR\rseedAddresses\x12!\n" +
+	"\funused_seeds\x18\x14 \x03(\tR\vunusedSeeds\x1a@\n" +
 	"\x12SeedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +

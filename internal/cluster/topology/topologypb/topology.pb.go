@@ -1785,7 +1785,7 @@ type NodeReport struct {
 	JournalGapRanges []*KeyRange `protobuf:"bytes,91,rep,name=journal_gap_ranges,json=journalGapRanges,proto3" json:"journal_gap_ranges,omitempty"`
 	// The write quorum under which the node's unreadable blob data was written, or 0 for the current one.
 	UnindexedQuorum uint32 `protobuf:"varint,92,opt,name=unindexed_quorum,json=unindexedQuorum,proto3" json:"unindexed_quorum,omitempty"`
-	// A voter's seeds that never were members and do not answer. Its next recovery without a leader would wait for them.
+	// A voter's seeds that never were members and do not answer. A recovery without a leader may wait for them.
 	UnknownSeeds []string `protobuf:"bytes,93,rep,name=unknown_seeds,json=unknownSeeds,proto3" json:"unknown_seeds,omitempty"`
 	// The process is about to exit.
 	IsStopping bool `protobuf:"varint,94,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
@@ -1794,7 +1794,9 @@ type NodeReport struct {
 	// Groups of which the node has items, although it is neither a member nor joining.
 	SurplusGroups []uint64 `protobuf:"varint,96,rep,packed,name=surplus_groups,json=surplusGroups,proto3" json:"surplus_groups,omitempty"`
 	// The advertised addresses of the nodes in --join. Only a node with needs_seed reports them.
-	Seeds         []string `protobuf:"bytes,97,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	Seeds []string `protobuf:"bytes,97,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	// The advertised addresses for Identity.unused_seeds. An old image of the node may not wait for them.
+	UnusedSeeds   []string `protobuf:"bytes,110,rep,name=unused_seeds,json=unusedSeeds,proto3" json:"unused_seeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2056,6 +2058,13 @@ func (x *NodeReport) GetSurplusGroups() []uint64 {
 func (x *NodeReport) GetSeeds() []string {
 	if x != nil {
 		return x.Seeds
+	}
+	return nil
+}
+
+func (x *NodeReport) GetUnusedSeeds() []string {
+	if x != nil {
+		return x.UnusedSeeds
 	}
 	return nil
 }
@@ -2629,7 +2638,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xaa\f\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xcd\f\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2668,7 +2677,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"isStopping\x12(\n" +
 	"\x10is_replica_stuck\x18_ \x01(\bR\x0eisReplicaStuck\x12%\n" +
 	"\x0esurplus_groups\x18` \x03(\x04R\rsurplusGroups\x12\x14\n" +
-	"\x05seeds\x18a \x03(\tR\x05seeds\"\xfa\x01\n" +
+	"\x05seeds\x18a \x03(\tR\x05seeds\x12!\n" +
+	"\funused_seeds\x18n \x03(\tR\vunusedSeeds\"\xfa\x01\n" +
 	"\vNodeSignals\x12C\n" +
 	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
 	"roundTrips\x12&\n" +
