@@ -2,6 +2,7 @@ package publicapi_test
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -197,6 +198,18 @@ func TestSlowTransfersOutlastTheLeaseAndTheReadWindow(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		f.expectStatus(http.StatusGone, http.MethodGet, objects+"acme/a?snapshot="+response.Header.Get("Quire-Snapshot"), "")
+	})
+}
+
+func TestLeaseOfASlowUploadBeginsWithItsResponse(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1, Init: quire.InitOptions{UploadLease: time.Minute}}, func(f *fixture) {
+		var finished struct{ Handle string }
+		response := f.sendRequest(f.newRequest(http.MethodPost, "/v1/uploads", &slowReader{source: strings.NewReader(generateBody(chunkBytes + 2<<20))}))
+		f.requireNoError(json.Unmarshal([]byte(response.body), &finished))
+		time.Sleep(55 * time.Second)
+		f.sendRequest(f.newWriteRequest(http.MethodPost, `{"writes": [{"put": {"key": "acme/b", "upload_handle": "`+finished.Handle+`"}}]}`))
+		_, err := f.root.Stat(f.Context(), "acme/b")
+		f.requireNoError(err)
 	})
 }
 

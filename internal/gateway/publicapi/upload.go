@@ -6,6 +6,7 @@ import (
 	"encoding"
 	"hash"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +17,11 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-const parallelPartCount = 3
+const (
+	parallelPartCount = 3
+	// leaseResolution is the duration of a lease epoch.
+	leaseResolution = time.Second
+)
 
 // postUpload stores a body and returns its handle.
 func (o *objectServer) postUpload(writer http.ResponseWriter, request *http.Request) error {
@@ -33,7 +38,12 @@ func (o *objectServer) postUpload(writer http.ResponseWriter, request *http.Requ
 	}
 	renewals := lifetime.NewGroup()
 	defer renewals.Stop()
+	startTime := time.Now()
 	finished, err := o.uploadBody(request.Context(), body, firstPart, renewals)
+	if err == nil && time.Since(startTime) > leaseResolution {
+		// The caller counts the lease from the response.
+		_, err = callWithRetry(request.Context(), o.renewUpload, &quirev1.RenewUploadRequest{HandleOrPart: finished.Handle})
+	}
 	if err != nil {
 		return err
 	}
