@@ -9,4 +9,6 @@ The [check of prefix tombstones](bug-L13-stalled-body-and-partial-name.md) had a
 
 **Test.** `TestOvertakenPutsLeaveTheQueueOfTheirKeyWithoutAnAttempt` failed before. The reproduction script `pause-collapses-hot-key-puts` passes, also when only the leader pauses.
 
-Refusals are still serial. Far longer queues were not tried, nor was the S3 gateway, which still makes that attempt.
+A second model-made test showed the same collapse at the S3 gateway, which still made that attempt. The lock of a key now remembers the newest version of it
+that a holder has read, and refuses each stalled write behind that version without any call. `TestOvertakenPutsLeaveTheQueueOfTheirKeyAtOnce` failed before,
+and the reproduction script `pause-collapses-s3-hot-key` passes.

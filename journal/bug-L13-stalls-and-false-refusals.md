@@ -33,8 +33,10 @@ The cost is a new mark in records, and a wait of 150 ms for a member that has le
 
 ## What stays open
 
-**Conditional writes, S3 copies and S3 deletes form no groups**, since their reads decide their effect. Hundreds of them through several gateways can still get 503:
-see `TestKnownIssueBurstOfConditionalPutsThroughSeveralNodes`. Rejected, also for puts:
+**Only writes of one class form a group**: unconditional puts, puts with `If-Match: *`, S3 deletes, or S3 copies of one source. In each, no member changes the effect of the next.
+The last three were added later, with `TestBurstOfConditionalPutsThroughSeveralNodesCommits` and the S3 gateway's tests of bursts.
+A chained record cannot validate reads of its own, so hundreds of other writes through several gateways can still get 503:
+see `TestKnownIssueBurstOfCopiesOfDifferentSourcesThroughSeveralGateways`. Rejected, also for puts:
 
 - One transaction for a whole queue. Watches would miss acknowledged puts.
 - Exempting the queue, or doing so while a fresh unconditional write is behind. The latter passed the script in one of two runs, but

@@ -19,5 +19,6 @@ A gateway now sets the time after it has stored the chunks, and the leader refus
 A large commit then gets a new time and is submitted again. With a bundle of over 1 MiB, that time lies ahead by the duration of the failed attempt, so a slow link still commits.
 
 `TestCommitWithASlowBundleHasARecentChangeTime` fails without the deadline. It replaces an expected failure that sent no commit, and asserted a margin of 20 s.
+The reproduction script `stalled-small-commit-matches-date` passes.
 
 **Cost.** A bundle that takes over 4.8 s is stored twice, which can exceed the default timeout of a client. If the second attempt is faster, its change time is that much in the future.

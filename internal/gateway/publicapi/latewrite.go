@@ -86,7 +86,7 @@ func (o *objectServer) checkJournal(ctx context.Context, guard *latewrite.Guard,
 		if key, version, err := o.findNewerChange(ctx, keys, prefix, guard.GetKnownVersion(), snapshot); err != nil {
 			return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because the check for a newer one failed; send it again (%v)", keys[0], err)
 		} else if version != 0 {
-			return newOvertakenError(key, version)
+			return latewrite.NewOvertakenError(key, version)
 		}
 	}
 	return nil
@@ -109,7 +109,8 @@ func (o *objectServer) refuseOvertakenWrite(ctx context.Context, write *objectWr
 	defer cancel()
 	for _, prefix := range []string{write.key, keyspace.PrefixTombstonePrefix} {
 		if _, version, _ := o.findNewerChange(ctx, []string{write.key}, prefix, write.guard.GetKnownVersion(), snapshot); version != 0 {
-			return newOvertakenError(write.key, version)
+			write.guard.RecordKeyVersion(version)
+			return latewrite.NewOvertakenError(write.key, version)
 		}
 	}
 	return nil
@@ -133,10 +134,6 @@ func (o *objectServer) findNewerChange(ctx context.Context, sortedKeys []string,
 		after = response.Through
 	}
 	return "", 0, nil
-}
-
-func newOvertakenError(key string, version uint64) error {
-	return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because version %d overtook it; send it again", key, version)
 }
 
 // commitRequest is the public Commit. A conflict on a tombstone names the range of the request that it stands for.

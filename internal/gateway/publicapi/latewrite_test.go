@@ -387,8 +387,25 @@ func TestBurstOfBlindCommitsOfTheSameKeysCommits(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBurstOfConditionalPutsThroughSeveralNodes(t *testing.T) {
-	knownissue.ExpectFailure(t, "puts were refused")
+func TestGroupedConditionalPutNeverFollowsADelete(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		var writers sync.WaitGroup
+		for index := range 60 {
+			request := f.newRequest(http.MethodPut, objects+"acme/a", strings.NewReader("body"), "If-Match: *")
+			if index == 30 {
+				request = f.newRequest(http.MethodDelete, objects+"acme/a", nil, "If-Match: *")
+			}
+			writers.Go(func() { f.sendRequest(request) })
+			time.Sleep(100 * time.Microsecond)
+		}
+		writers.Wait()
+		_, err := f.root.Get(f.Context(), "acme/a")
+		f.expectError("the read after the delete", err, quire.ErrNotFound)
+	})
+}
+
+func TestBurstOfConditionalPutsThroughSeveralNodesCommits(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 		if refusedCount := f.countRefusedWrites(http.MethodPut, "body", http.Header{"If-Match": {"*"}}); refusedCount > 0 {
 			f.Errorf("%d puts were refused, expected 0", refusedCount)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -168,6 +169,7 @@ func (o *objectServer) checkConditions(ctx context.Context, write *objectWrite) 
 		return 0, err
 	}
 	current := response.Gets[0].Object
+	write.guard.RecordKeyVersion(current.GetVersion())
 	if write.expected.hasETag() {
 		if current, err = o.resolveDeclaredType(ctx, response, false); err != nil {
 			return 0, err
@@ -192,7 +194,10 @@ func (w *objectWrite) buildDependencies() []*quirev1.ReadDependency {
 func (o *objectServer) commitWrite(ctx context.Context, header http.Header, write *objectWrite) (decision *quirev1.CommitResponse, err error) {
 	o.waitForCancellations(ctx)
 	var groupErr error
-	if write.expected.isEmpty() {
+	if write.writes[0].GetPut() != nil && write.expected.ifNoneMatch == nil && slices.Contains(write.expected.ifMatch, "*") {
+		write.guard.GroupClass = "put of an existing key"
+	}
+	if write.expected.isEmpty() || write.guard.GroupClass != "" {
 		write.guard.JoinGroup = func(invitation latewrite.Invitation) bool {
 			response, err := o.sendAttempt(ctx, header, write, &quirev1.CommitRequest{Snapshot: invitation.Snapshot, WriteGroup: invitation.Group})
 			if response.GetOutcome().GetCommitted() || errcode.Has(err, errcode.OutcomeUnknown) || errcode.Has(err, errcode.Internal) {

@@ -14,8 +14,10 @@ const DefaultStallThreshold = time.Second
 
 // Guard holds the state of one request. It is not safe for concurrent use.
 type Guard struct {
-	// JoinGroup is nil for a conditional write. It makes one attempt, and reports whether that has ended the request.
+	// JoinGroup is nil for a write that joins no group. It makes one attempt, and reports whether that has ended the request.
 	JoinGroup func(Invitation) bool
+	// GroupClass is equal among the members of a group. The commit of one must not change the effect or the conditions of another.
+	GroupClass string
 
 	queued         *queuedWrite
 	connection     net.Conn

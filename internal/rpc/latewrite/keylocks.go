@@ -13,7 +13,7 @@ import (
 )
 
 // KeyLocks orders a gateway's writes of each key by arrival. They would otherwise abort each other. The holder
-// of a lock commits the unconditional writes behind it in the same log entry, so that a long queue is no stall.
+// of a lock commits the writes of its class behind it in the same log entry, so that a long queue is no stall.
 // The zero value is ready for use.
 type KeyLocks struct {
 	mutex sync.Mutex
@@ -26,14 +26,18 @@ type keyLock struct {
 	queue list.List
 	// committedVersion is the latest of the writes that have left queue.
 	committedVersion uint64
+	// writtenVersion is the latest argument of Guard.RecordKeyVersion.
+	writtenVersion uint64
 }
 
 type queuedWrite struct {
 	locks   *KeyLocks
+	lock    *keyLock
 	element *list.Element
 	granted chan struct{}
 	// invitations is nil if the write joins no group. It holds at most the latest.
 	invitations chan Invitation
+	groupClass  string
 }
 
 // Invitation asks a waiting write for one attempt at Snapshot, as a member of Group.
@@ -48,7 +52,7 @@ func (k *KeyLocks) LockKey(ctx context.Context, key string, guard *Guard, timeou
 	// A request that is already late may be behind a newer one.
 	guard.endStep()
 	isInArrivalOrder := !guard.hasStalled
-	write := &queuedWrite{locks: k, granted: make(chan struct{})}
+	write := &queuedWrite{locks: k, granted: make(chan struct{}), groupClass: guard.GroupClass}
 	if guard.queued = write; isInArrivalOrder && guard.JoinGroup != nil {
 		write.invitations = make(chan Invitation, 1)
 	}
@@ -62,7 +66,11 @@ func (k *KeyLocks) LockKey(ctx context.Context, key string, guard *Guard, timeou
 			if k.mutex.Lock(); isInArrivalOrder {
 				guard.ConfirmVersion(lock.committedVersion)
 			}
-			k.mutex.Unlock()
+			writtenVersion := lock.writtenVersion
+			if k.mutex.Unlock(); guard.HasStalled() && guard.knownVersion < writtenVersion {
+				unlock(0)
+				return nil, NewOvertakenError(key, writtenVersion)
+			}
 			return unlock, nil
 		case invitation := <-write.invitations:
 			if err := guard.CheckAttempt(ctx, invitation.Snapshot); err != nil {
@@ -91,7 +99,7 @@ func (k *KeyLocks) addWrite(key string, write *queuedWrite) *keyLock {
 		k.locks[key] = lock
 		close(write.granted)
 	}
-	write.element = lock.queue.PushBack(write)
+	write.lock, write.element = lock, lock.queue.PushBack(write)
 	return lock
 }
 
@@ -117,7 +125,23 @@ func (w *queuedWrite) dropInvitation() {
 	}
 }
 
-// StartGroup invites the unconditional writes that wait directly behind the request, which holds its lock and is
+// RecordKeyVersion reports that version wrote the key for which the request has queued, if any. LockKey then refuses the stalled
+// writes that this has overtaken. If each made an attempt, those behind them would stall too, without end.
+func (g *Guard) RecordKeyVersion(version uint64) {
+	if g == nil || g.queued == nil {
+		return
+	}
+	g.queued.locks.mutex.Lock()
+	defer g.queued.locks.mutex.Unlock()
+	g.queued.lock.writtenVersion = max(g.queued.lock.writtenVersion, version)
+}
+
+// NewOvertakenError returns the refusal of a stalled write of key that would undo version.
+func NewOvertakenError(key string, version uint64) error {
+	return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because version %d overtook it; send it again", key, version)
+}
+
+// StartGroup invites the writes of its class that wait directly behind the request, which holds its lock and is
 // about to commit at snapshot. It returns the request's own position, or nil if there is no group.
 func (g *Guard) StartGroup(snapshot uint64) *quirev1.WriteGroup {
 	if g.JoinGroup == nil || g.queued == nil {
@@ -128,7 +152,7 @@ func (g *Guard) StartGroup(snapshot uint64) *quirev1.WriteGroup {
 	var followers []*queuedWrite
 	for element := g.queued.element.Next(); element != nil && len(followers) < api.MaxWriteGroupSize-1; element = element.Next() {
 		follower := element.Value.(*queuedWrite)
-		if follower.invitations == nil {
+		if follower.invitations == nil || follower.groupClass != g.GroupClass {
 			break
 		}
 		followers = append(followers, follower)

@@ -53,7 +53,9 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
-	r.queueWrite()
+	if r.queueWrite(); target.conditions == (conditions{}) && sourceKey != target.key {
+		r.groupClass = "copy " + sourceKey
+	}
 	var source quire.ObjectInfo
 	version, err := r.commitTransaction(func(ctx context.Context, tx *quire.Tx) (err error) {
 		if source, err = tx.Stat(ctx, sourceKey); err != nil {

@@ -20,6 +20,9 @@ func (r *request) deleteObject() error {
 	if r.canWriteObject() {
 		r.queueWrite()
 	}
+	if object == (deletedObject{Key: r.key}) {
+		r.groupClass = "delete"
+	}
 	failures, err := r.deleteBatch([]deletedObject{object})
 	if err != nil {
 		return err

@@ -47,8 +47,8 @@ type request struct {
 	writtenKeys []string
 	// isQueued is set if the request waits for this gateway's earlier writes of its only written key.
 	isQueued bool
-	// canJoinGroup is set for a put without conditions.
-	canJoinGroup bool
+	// groupClass is the latewrite.Guard.GroupClass of a queued write, or empty if it joins no group.
+	groupClass string
 }
 
 func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *request {

@@ -37,13 +37,14 @@ func (r *request) commitTransaction(function transactionFunc) (quire.Version, er
 	parent := r.ctx
 	if r.isQueued {
 		var groupErr error
-		if r.canJoinGroup {
+		if r.guard.GroupClass = r.groupClass; r.groupClass != "" {
 			parent = api.WithWriteGroupSource(parent, r.guard.StartGroup)
 			r.guard.JoinGroup = func(invitation latewrite.Invitation) bool {
 				committedVersion, groupErr = r.commitInGroup(invitation, function)
 				return committedVersion != 0 || groupErr != nil
 			}
 		}
+		r.applyArrivalVersion()
 		unlock, err := r.server.writeLocks.LockKey(r.ctx, r.writtenKeys[0], r.guard, transactionTimeout)
 		if err != nil {
 			return 0, newUnavailableError(err)
@@ -90,6 +91,8 @@ func (r *request) commitInGroup(invitation latewrite.Invitation, function transa
 	}
 	if errors.Is(err, quire.ErrOutcomeUnknown) || errors.Is(err, quire.ErrOutcomeExpired) {
 		return 0, err
+	} else if result.ID == "" {
+		return 0, nil
 	}
 	return result.Version, nil
 }

@@ -3,16 +3,21 @@ package s3gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
+
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -154,25 +159,91 @@ func TestStalledPutUndoesNoPartialNameDeleteOfAToken(t *testing.T) {
 }
 
 func TestBurstOfPutsOfOneKeyThroughSeveralGatewaysCommits(t *testing.T) {
+	checkBurst(t, func(r *request, _ int) error {
+		r.groupClass = "put"
+		return r.runTransaction(func(_ context.Context, tx *quire.Tx) error {
+			tx.Put("acme/key", nil, quire.WithKeyDependency())
+			return nil
+		})
+	})
+}
+
+func TestBurstOfDeletesOfOneKeyThroughSeveralGatewaysCommits(t *testing.T) {
+	checkBurst(t, func(r *request, _ int) error { return r.deleteObject() })
+}
+
+func copyFromSource(r *request, sourceIndex int) error {
+	r.exchange.Request().Header.Set(copySourceHeader, fmt.Sprint("acme/sources/", sourceIndex))
+	return r.copyObject()
+}
+
+func TestBurstOfCopiesOfOneSourceThroughSeveralGatewaysCommits(t *testing.T) {
+	checkBurst(t, func(r *request, _ int) error { return copyFromSource(r, 0) })
+}
+
+func TestKnownIssueBurstOfCopiesOfDifferentSourcesThroughSeveralGateways(t *testing.T) {
+	knownissue.ExpectFailure(t, "ServiceUnavailable")
+	checkBurst(t, copyFromSource)
+}
+
+func TestOvertakenPutsLeaveTheQueueOfTheirKeyAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		client := cluster.Connect()
+		server, knownVersion := &Server{callers: &callerCache{root: client}}, commitKeyDeletion(t, client, "acme/key")
+		if _, err := client.Put(t.Context(), "acme/key", nil); err != nil {
+			t.Fatal(err)
+		}
+		cluster.Network.SetDelay(2*time.Millisecond, 0)
+		var writers sync.WaitGroup
+		startTime := time.Now()
+		for range 200 {
+			r := &request{ctx: t.Context(), server: server, client: client, bucket: "acme", key: "key"}
+			r.guard = latewrite.NewGuard(nil, time.Second, startTime.Add(-2*time.Second), knownVersion)
+			r.queueWrite()
+			writers.Go(func() {
+				target := writeTarget{request: r, key: "acme/key"}
+				if err := r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
+					err := target.prepareWrite(ctx, tx, map[string]string{})
+					tx.Put(target.key, nil)
+					return err
+				}); err == nil {
+					t.Error("an overtaken put was committed")
+				}
+			})
+		}
+		if writers.Wait(); time.Since(startTime) > time.Second {
+			t.Errorf("the refusals took %v of simulated time, expected at most 1s", time.Since(startTime))
+		}
+	})
+}
+
+// checkBurst calls write with 100 queued requests for "acme/key" at each of three gateways.
+func checkBurst(t *testing.T, write func(r *request, index int) error) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})
 		clients := []*quire.Client{cluster.Connect(), cluster.Connect(), cluster.Connect()}
+		app, sources := fiber.New(), clients[0].Begin()
+		for index := range 100 {
+			sources.Put(fmt.Sprint("acme/sources/", index), nil)
+		}
+		if _, err := sources.Commit(t.Context()); err != nil {
+			t.Fatal(err)
+		}
 		knownVersion := commitKeyDeletion(t, clients[0], "acme/key")
 		cluster.WaitUntilHealthy(time.Minute)
 		cluster.Network.SetDelay(2*time.Millisecond, 0)
 		var writers sync.WaitGroup
 		defer writers.Wait()
 		for _, client := range clients {
-			server := &Server{callers: &callerCache{root: client}}
-			for range 100 {
-				r := &request{ctx: t.Context(), server: server, client: client, bucket: "acme", key: "key", canJoinGroup: true}
+			server := &Server{callers: &callerCache{root: client}, queues: newQueues(1<<30, time.Minute)}
+			for index := range 100 {
+				r := newRequest(t.Context(), server, app.AcquireCtx(&fasthttp.RequestCtx{}))
+				r.client, r.bucket, r.key, r.resources.caller = client, "acme", "key", &caller{}
 				r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), knownVersion)
 				r.queueWrite()
 				writers.Go(func() {
-					if err := r.runTransaction(func(_ context.Context, tx *quire.Tx) error {
-						tx.Put("acme/key", nil, quire.WithKeyDependency())
-						return nil
-					}); err != nil {
+					if err := write(r, index); err != nil {
 						t.Error(err)
 					}
 				})

@@ -74,6 +74,9 @@ func (t *writeTarget) prepareWrite(ctx context.Context, tx *quire.Tx, metadata m
 	if marker != nil && t.request.isMarker(marker) && marker.ContentType == markerContentType {
 		tx.Delete(marker.Key)
 	}
+	if current != nil {
+		t.request.guard.RecordKeyVersion(current.Version)
+	}
 	tx.DependOnDestination(t.key)
 	recordReplacedTime(metadata, current)
 	return t.request.requireConditions(t.conditions, current)
@@ -113,7 +116,9 @@ func (r *request) putObject() error {
 		}
 	}
 	r.queueWrite()
-	r.canJoinGroup = target.conditions == conditions{}
+	if target.conditions == (conditions{}) || target.conditions == (conditions{ifMatch: "*"}) {
+		r.groupClass = "put " + target.conditions.ifMatch
+	}
 	return r.commitPayload(source, target.key, stored, func(ctx context.Context, tx *quire.Tx) error {
 		return target.prepareWrite(ctx, tx, stored.metadata)
 	})
