@@ -24,6 +24,7 @@ And a voter with known damage still counted as an answer, although it may have a
 
 **The rule.** A damaged voter is now no answer until another log reaches its repair bound, the last entry that it may have acknowledged. The voter model allows damage on any
 node besides a minority of old images, and finds no violation. With `ignoresRepairBounds` it loses a commit.
+A first form also waited beside a voter that had never restarted. A damaged voter now counts like an old image if only a minority is recovering or damaged (`TestRunningVoterAdmitsADamagedLeaderBesideADormantVoter`).
 
 **The tail marker.** Each batch also writes the position of its last entry to one of two files beside the log. That gives an exact bound after any damage to the log, even the loss of its directory.
 

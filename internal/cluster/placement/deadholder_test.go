@@ -72,3 +72,18 @@ func TestGroupThatLostAQuorumTakesNoWritesOnOneStorageHost(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadableDataOutlastsTheFirstReportAfterARestart(t *testing.T) {
+	m := newModel(t, 1, 7, 1, new(uint32(1)))
+	m.settle()
+	report := m.input.Health[7].Report
+	report.UnreadableItemCount = 1
+	m.setMap(PlanNextMap(m.input), nil)
+	report.UnreadableItemCount, report.IncompleteGroups = 0, []uint64{m.input.Map.BlobGroups[0].Id}
+	if !PlanNextMap(m.input).Nodes[6].HasUnreadableData {
+		t.Error("a report from before the node's first comparison cleared HasUnreadableData")
+	}
+	if report.IncompleteGroups = nil; PlanNextMap(m.input).Nodes[6].HasUnreadableData {
+		t.Error("a complete report did not clear HasUnreadableData")
+	}
+}

@@ -23,7 +23,8 @@ func (m *member) hasUnreadableData() bool {
 	if m.Report == nil {
 		return m.HasUnreadableData
 	}
-	return m.Report.UnreadableItemCount+m.Report.UnindexedSegmentCount > 0
+	// After a restart, a node counts the unreadable items of a group only in its first comparison.
+	return m.Report.UnreadableItemCount+m.Report.UnindexedSegmentCount > 0 || m.HasUnreadableData && len(m.Report.IncompleteGroups) > 0
 }
 
 // getUnindexedQuorum returns NodeReport.UnindexedQuorum of the last report of m.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
@@ -111,5 +112,24 @@ func TestUncommittedTailDoesNotReplaceDamagedCommits(t *testing.T) {
 		damageKinds["segment bit"](t, c.disks[ids[1]])
 		c.restartNodes(1, 2, 3)
 		c.requireNoLeader(10*time.Second, 1, 2, 3)
+	})
+}
+
+// The follower has not restarted, so it has every commit.
+func TestRunningVoterAdmitsADamagedLeaderBesideADormantVoter(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		fillLog(c)
+		c.cutPower(3)
+		time.Sleep(70 * time.Second)
+		leaderID := c.waitForLeader()
+		c.setIsolated(true, leaderID)
+		_ = c.proposeValue(c.getMember(leaderID), 0)
+		c.Network.ResetConnections(environmenttest.GetAddress(leaderID))
+		c.cutPower(leaderID)
+		c.setIsolated(false, leaderID)
+		damageKinds["missing checkpoint"](t, c.disks[leaderID])
+		c.restartNodes(leaderID)
+		c.commitValues(1, 0)
+		c.waitForCatchUp(1, 2)
 	})
 }

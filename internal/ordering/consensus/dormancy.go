@@ -67,9 +67,7 @@ func (n *Node) reconcileDormancy() bool {
 func (n *Node) recordReachableVoters(answers answerSet) {
 	n.reachableVoters = nil
 	for id, answer := range answers {
-		if !answer.IsRecovering {
-			n.reachableVoters = append(n.reachableVoters, id)
-		}
+		n.reachableVoters = append(n.reachableVoters, id)
 		for _, reachableID := range answer.ReachableVoters {
 			n.getPeer(reachableID).reachableTicks = reachabilityTicks
 		}

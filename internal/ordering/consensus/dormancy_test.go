@@ -3,6 +3,8 @@ package consensus_test
 import (
 	"testing"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/ordering/consensus"
 )
 
 // The leader of a forced recovery hands over to the dormant voter before it has ended that dormancy.
@@ -28,5 +30,44 @@ func TestLeaderEndsItsOwnDormancyAfterAForcedRecovery(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.commitValues(1, 0)
 		c.waitUntil("no voter is dormant", 10*time.Second, func() bool { return len(c.getMember(2).GetRecoveryReport().DormantVoters) == 0 })
+	})
+}
+
+// Only the dormant voter has synced the entries of the first recovery's leader.
+func TestForcedRecoveryRetainsTheLogOfADormantVoter(t *testing.T) {
+	runCluster(t, 3, 3, func(_ *testing.T, c *cluster) {
+		c.commitValues(1, 0)
+		c.cutPower(3)
+		time.Sleep(70 * time.Second)
+		c.commitValues(1, 0)
+		c.waitForCatchUp(1, 2)
+		forceRecovery := func() {
+			c.cutPower(c.listRunning()...)
+			c.restartNodes(1, 3)
+			time.Sleep(3 * time.Second)
+			var retained consensus.LogPosition
+			for _, replica := range c.getMember(1).GetRecoveryReport().Replicas {
+				if retained.IsBefore(replica.LastPosition) {
+					retained = replica.LastPosition
+				}
+			}
+			for _, id := range c.listRunning() {
+				c.requireNoError(c.getMember(id).ForceRecovery(retained))
+			}
+		}
+		forceRecovery()
+		// Node 1 syncs its own vote while that of node 3 is stalled.
+		time.Sleep(20 * time.Millisecond)
+		term := c.getMember(1).GetStatus().Term
+		c.getMember(3).isStalled.Store(true)
+		c.waitUntil("node 1 campaigns", 10*time.Second, func() bool { return c.getMember(1).GetStatus().Term > term })
+		time.Sleep(20 * time.Millisecond)
+		c.getMember(1).isStalled.Store(true)
+		c.getMember(3).isStalled.Store(false)
+		c.waitUntil("node 1 leads", 10*time.Second, c.getMember(1).IsLeader)
+		time.Sleep(500 * time.Millisecond)
+		forceRecovery()
+		c.commitValues(1, 0)
+		c.waitForCatchUp(1, 3)
 	})
 }

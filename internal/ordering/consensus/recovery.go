@@ -52,6 +52,11 @@ func (r *recovery) allowsVote(term uint64, candidatePosition LogPosition) bool {
 	return term > r.closedTerm && !candidatePosition.IsBefore(r.floor)
 }
 
+// findRetainedPosition returns the floor of a forced recovery, which lets dormant voters campaign too.
+func (r *recovery) findRetainedPosition() LogPosition {
+	return r.answers.findNewestPosition(r.answers.findCommittedConfiguration().GetVoters())
+}
+
 // ReplicaState is what one node has reported about its log.
 type ReplicaState struct {
 	NodeID, Term uint64
@@ -97,7 +102,7 @@ func (n *Node) isSufficient(answers, previous answerSet) bool {
 		return true
 	}
 	isAlone := slices.Equal(answers.listRequiredVoters(), []uint64{n.config.NodeID})
-	return answers.isStableSince(previous) && len(answers.listVotersWithLostEntries(answers.listRequiredVoters())) == 0 && (!isAlone || len(n.recovery.repairPeers) == 0) &&
+	return answers.isStableSince(previous) && len(answers.listUncountedVoters()) == 0 && (!isAlone || len(n.recovery.repairPeers) == 0) &&
 		answers.findVoterWithLostCommit() == 0 && n.describeMapWait() == "" && len(n.listMissingVoters(answers)) == 0
 }
 
@@ -323,7 +328,7 @@ func (n *Node) describeWait() string {
 		return fmt.Sprintf("the damaged log of voter %d had commits that no other voter has, so one of those may run on an old image. "+
 			"Start it on its current disk, or restore a backup into a new cluster", id)
 	}
-	if ids := r.answers.listVotersWithLostEntries(requiredVoters); len(ids) > 0 && !r.isAdmitted && len(missingVoters) == 0 {
+	if ids := r.answers.listUncountedVoters(); len(ids) > 0 && !r.isAdmitted && len(missingVoters) == 0 {
 		return fmt.Sprintf("the damaged logs of voters %v may have had entries that no other voter has. If a voter runs on an old image, start it on its current disk. "+
 			"Otherwise those entries were not committed, and `quire cluster recover` continues without them", ids)
 	}
@@ -344,12 +349,12 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 	report := RecoveryReport{IsRecovering: n.describeWait() != "", DormantVoters: n.listDormantVoters()}
 	if report.IsRecovering {
 		report.MissingVoters = n.listMissingVoters(r.answers)
-		report.DamagedVoters = r.answers.listVotersWithLostEntries(r.answers.listRequiredVoters())
+		report.DamagedVoters = r.answers.listUncountedVoters()
 	}
 	if len(r.repairPeers) > 0 && !r.isAdmitted {
 		report.StoredCommit = LogPosition{n.storedCommit.Term, n.storedCommit.Index}
 	}
-	_, report.RetainedPosition = r.answers.getBounds()
+	report.RetainedPosition = r.findRetainedPosition()
 	for _, id := range slices.Sorted(maps.Keys(r.heard)) {
 		answer := r.heard[id]
 		report.Replicas = append(report.Replicas, ReplicaState{id, answer.Term, getLastPosition(answer), r.answers[id] != nil})
@@ -372,7 +377,8 @@ func (n *Node) ForceRecovery(retained LogPosition) (err error) {
 			return
 		}
 		r.answers[n.config.NodeID] = n.describeState()
-		term, floor := r.answers.getBounds()
+		term, _ := r.answers.getBounds()
+		floor := r.findRetainedPosition()
 		if appliedIndex := n.appliedIndex.Load(); appliedIndex > floor.Index || floor.IsBefore(retained) {
 			err = errcode.New(errcode.Unavailable, "voter %d reaches no log beyond index %d of term %d, but has applied index %d and must retain index %d of term %d",
 				n.config.NodeID, floor.Index, floor.Term, appliedIndex, retained.Index, retained.Term)

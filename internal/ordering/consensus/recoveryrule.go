@@ -85,6 +85,18 @@ func (answers answerSet) listVotersWithLostEntries(ids []uint64) []uint64 {
 	})
 }
 
+// listUncountedVoters returns the required voters whose lost entries make their answers worthless. If only a minority
+// of the voters is recovering or damaged, those are no worse than old images, and the result is nil.
+func (answers answerSet) listUncountedVoters() []uint64 {
+	ids := slices.DeleteFunc(answers.listRequiredVoters(), func(id uint64) bool {
+		return answers[id] != nil && !answers[id].IsRecovering && !answers[id].IsDamaged
+	})
+	if 2*len(ids) < len(answers.findCommittedConfiguration().GetVoters()) {
+		return nil
+	}
+	return answers.listVotersWithLostEntries(ids)
+}
+
 // hasDamagedQuorum reports whether the voters with lost entries could have committed one by themselves.
 func (answers answerSet) hasDamagedQuorum() bool {
 	voters := answers.findCommittedConfiguration().GetVoters()
@@ -129,10 +141,15 @@ func (answers answerSet) getBounds() (term uint64, floor LogPosition) {
 	for _, answer := range answers {
 		term = max(term, answer.Term)
 	}
-	for _, id := range listActiveVoters(answers.findCommittedConfiguration()) {
-		if position := getLastPosition(answers[id]); floor.IsBefore(position) {
-			floor = position
+	return term, answers.findNewestPosition(listActiveVoters(answers.findCommittedConfiguration()))
+}
+
+// findNewestPosition returns the end of the most recent log of the nodes ids.
+func (answers answerSet) findNewestPosition(ids []uint64) (newest LogPosition) {
+	for _, id := range ids {
+		if position := getLastPosition(answers[id]); newest.IsBefore(position) {
+			newest = position
 		}
 	}
-	return term, floor
+	return newest
 }

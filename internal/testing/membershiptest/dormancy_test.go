@@ -184,6 +184,19 @@ func TestVoterThatOnlyTheLeaderCannotReachKeepsItsVote(t *testing.T) {
 	})
 }
 
+func TestVoterThatRestartsWithoutALinkToTheLeaderKeepsItsVote(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+		indexes := f.listLeaderFirst()
+		f.Partition(indexes[:1], indexes[2:])
+		f.Restart(indexes[2])
+		time.Sleep(dormancyDelay)
+		client := f.Connect(indexes[1])
+		f.CutPower(indexes[0])
+		f.requireCommit(client)
+		f.requireObjects()
+	})
+}
+
 func TestLeaderRestartsWithABrokenLinkToAFollower(t *testing.T) {
 	t.Parallel()
 	for _, isDormant := range []bool{false, true} {

@@ -705,7 +705,7 @@ type QueryResponse struct {
 	UptimeMs uint64 `protobuf:"varint,10,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// With is_damaged: LogMetadata.repair_bound.
 	RepairBound *Position `protobuf:"bytes,11,opt,name=repair_bound,json=repairBound,proto3" json:"repair_bound,omitempty"`
-	// The other voters that answered the node's latest periodic query, and were not recovering.
+	// The other voters that answered the node's latest periodic query.
 	ReachableVoters []uint64 `protobuf:"varint,12,rep,packed,name=reachable_voters,json=reachableVoters,proto3" json:"reachable_voters,omitempty"`
 	// With is_damaged: the highest index and term that the node's intact records or its checkpoint showed as committed at its start.
 	StoredCommit  *Position `protobuf:"bytes,13,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
