@@ -24,3 +24,7 @@ Each part reads the rest of its transaction from the journal.
 
 A node cannot see a client's limit, so this breaks gRPC clients that raised theirs and state no size. One that takes a short `data` for the end of a body of about 4 MiB or more
 truncates it, and one that ignores `next_start_key` gets the first part of a large transaction repeatedly. They must set `length` and `max_response_bytes`.
+
+A program that followed 0.3.0 can truncate, since its `.proto` file said "shorter than requested only at the end of the body" (`TestKnownIssueGRPCClientWithoutALimitGetsAShortReadBody`).
+No response serves both kinds of client, whose requests are identical: 4 MiB of data exceed the default limit, and less ends that program's loop.
+Making the short response unparsable for the old schema was rejected. It needs a new number for `object`, and breaks the old programs that compare with `object.size`.

@@ -28,6 +28,9 @@ stops the restore at such a token, unless it was declared `separate`, which the 
 `ResolveOutcome` now also makes a token an owner. Tests: `TestRestoreRefusesAnUnrelatedTokenWithThePrefixOfAnOwner` and
 `TestResolutionMakesATokenAnIDOwner`. The reproduction script `outcomes-5-new-token-commits-twice` passes for that case.
 
+A resend of root or of a `separate` token under another token still commits again, as does one of 0.3.0 without `--replaces`. Those are different principals, with ids of their own,
+in the manual of 0.3.0 too. With `--replaces`, the stored hash of a 0.3.0 commit matches.
+
 ## Old backups
 
 After a restore without outcomes, the certifier makes no decision for a chosen id, and the caller gets `unavailable`. That lasts for the

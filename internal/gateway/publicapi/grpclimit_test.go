@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 	"github.com/palisade-docs/quire/proto/quire/v1/quirev1connect"
@@ -62,6 +63,19 @@ func TestReadsFitTheDefaultGRPCLimit(t *testing.T) {
 		}
 		if slices.Sort(keys); !slices.Equal(keys, expectedKeys) {
 			f.Errorf("the %d listed keys differ from the %d stored ones", len(keys), len(expectedKeys))
+		}
+	})
+}
+
+// Release 0.3.0 promised that data is shorter than 4 MiB only at the end of the body.
+func TestKnownIssueGRPCClientWithoutALimitGetsAShortReadBody(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected 4 MiB")
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		f.putText("video", generateBody(5<<20))
+		store := quirev1connect.NewStoreServiceClient(f.http, "http://"+f.cluster.GetAddress(0), connect.WithGRPCWeb())
+		response, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video"})
+		if f.requireNoError(err); len(response.Data) != 4<<20 {
+			f.Errorf("data has %d bytes, expected 4 MiB", len(response.Data))
 		}
 	})
 }

@@ -900,7 +900,7 @@ type ReadBodyResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Object   *ObjectInfo            `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
-	// Shorter than requested only at the end of the body.
+	// Shorter than a stated length only at the end of the body.
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// CRC-32C of data.
 	Crc32C        uint32 `protobuf:"fixed32,4,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
