@@ -12,11 +12,16 @@ A replacement at the same address does not do that by itself, since the status w
 
 `TestSurvivingCopyIsRepairedAfterForcedRemovals` and the reproduction script `forced-removal-never-repairs` pass.
 
-## After a peer's restart: open
+## After a peer's restart: partly fixed
 
 A storage node dies, and a peer restarts cleanly before the repair. All data is repaired, but `cluster remove` needs `--force`.
 
 A chunk may have been on only those two nodes, and the peer cannot tell its disk from an old image, so the refusal is true. Two proofs were rejected on paper. A counter in heartbeats misses the writes
 after the last one. A token from the clean shutdown is also on an image of the stopped node, unless each start commits its withdrawal before it acknowledges a write.
 
-`TestKnownIssuePeerRestartMakesARemovalNeedForce` and the reproduction script `peer-restart-needs-forced-removal` still fail.
+The members now prove that they need nothing from the dead node. The map records a lease epoch above its chunks. Once those leases have ended, a collection lists every live chunk, and each member checks that it has them all.
+The handoff ends if a write quorum has, and if the node's bundles are below the bundle floor or every commit is durable in the shards.
+`TestRemovalAfterAPeerRestartNeedsNoForceOnceLeasesEnd` and `TestAuditKeepsADeadNodeWithTheOnlyCopy` show it. While a chunk is really missing, collections repeat at their highest rate.
+
+Until those leases end, an uncommitted upload may be only on the dead node, so the refusal stays. Ending such uploads early was rejected, since they nearly always can commit.
+`TestKnownIssuePeerRestartMakesARemovalNeedForce` and the reproduction script `peer-restart-needs-forced-removal` wait for less than the default lease, and still fail. The script passes with a lease of 10 s.

@@ -38,6 +38,7 @@ traces of deletes. No rewind can restore them. It used to stop, with its chunks.
 If the retained log ends with a commit that the dropped history never had, that history may have reclaimed its bundle, so no disk has it. Its shards then stay
 unavailable, which the status reports. This is **open** (`TestKnownIssueRetainedEntryWithoutABundleStopsItsShards`). Two fixes were rejected on paper. Dropping the log's unconfirmed tail would lose acknowledged
 commits on current disks. Skipping the commit would contradict its stored outcome, and any shard that has applied it.
+A returning node can prove that the dropped history never acknowledged the commit, but by then `ResolveOutcome` may have reported it. A safe skip would have to withhold those outcomes until their bundles are found.
 
 ## Evidence
 

@@ -67,6 +67,7 @@ func (set *replicaSet) addPendingHandoffs() {
 	if !isComplete || !isEvery(set.joining, hasVerifiedCopy) || slices.ContainsFunc(set.leaving, set.mayHaveUnreadableOnlyCopy) {
 		ids := slices.Concat(set.group.PendingHandoffs, set.group.Leaving)
 		set.group.PendingHandoffs = slices.Compact(slices.Sorted(slices.Values(ids)))
+		set.group.HandoffLeaseEpoch = 0
 	}
 }
 
@@ -78,12 +79,28 @@ func (p *planner) finishHandoffs() {
 			continue
 		}
 		set := p.newGroupSet(group)
-		pending := filterItems(set.pendingHandoffs, func(m *member) bool { return m.Address != "" && !set.isListedIn(m.Report.GetHandedOffGroups()) })
+		if group.HandoffLeaseEpoch == 0 {
+			// The leader's clock may be ahead of the log time that it has applied.
+			group.HandoffLeaseEpoch, group.HandoffVersion = p.Watermarks.GetLogTimeMs()/1000+2, p.Watermarks.GetVersion()
+		}
+		isAudited := p.isAudited(set)
+		pending := filterItems(set.pendingHandoffs, func(m *member) bool {
+			isUnneeded := isAudited && !m.IsUp && !slices.Contains(set.members, m)
+			return m.Address != "" && !set.isListedIn(m.Report.GetHandedOffGroups()) && !isUnneeded
+		})
 		if len(pending) < len(set.pendingHandoffs) {
 			group.PendingHandoffs = getSortedIDs(pending)
 			group.Epoch++
 		}
 	}
+}
+
+// isAudited reports whether a write quorum of the members has every chunk that a pending handoff could supply, and
+// no shard needs one of its bundles.
+func (p *planner) isAudited(set *replicaSet) bool {
+	// The bundle floor of an idle cluster does not advance.
+	areBundlesUnneeded := p.Watermarks.GetBundleFloor() > set.group.HandoffVersion || p.Watermarks.GetFeedFloor() >= p.Watermarks.GetVersion()
+	return areBundlesUnneeded && countIf(set.members, func(m *member) bool { return m.IsUp && set.isListedIn(m.Report.AuditedGroups) }) >= int(set.group.WriteQuorum)
 }
 
 // mayHaveOnlyCopy reports whether m may have data of set that no other running node has.

@@ -50,3 +50,8 @@ func (m *Map) MayHaveLostChunks(groupID, leaseEpoch uint64) bool {
 	}
 	return leaseEpoch < group.MinIntactLeaseEpoch || retiredCount >= group.WriteQuorum
 }
+
+// CanAuditHandoffs reports whether group, which may be nil, has pending handoffs all of whose chunks are below leaseFloor.
+func CanAuditHandoffs(group *topologypb.BlobGroup, leaseFloor uint64) bool {
+	return len(group.GetPendingHandoffs()) > 0 && group.MoveEpoch == 0 && group.HandoffLeaseEpoch != 0 && group.HandoffLeaseEpoch <= leaseFloor
+}

@@ -55,6 +55,7 @@ type groupState struct {
 	verificationID uint64
 	// handoffEpoch is the last epoch at which write_quorum members had every local item, or 0.
 	handoffEpoch uint64
+	audit        groupAudit
 }
 
 // FillReport sets the fields that list groups. A member's group counts as incomplete from
@@ -65,7 +66,7 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 	defer h.mutex.Unlock()
 	report.CopiedGroups, report.EmptyGroups, report.IncompleteGroups, report.UnverifiedGroups, report.HandedOffGroups = nil, nil, nil, nil, nil
 	report.UnreadableItemCount, report.UnindexedSegmentCount = 0, uint64(h.countUnindexedSegments())
-	report.UnindexedQuorum, report.SurplusGroups = h.unindexedQuorum.Load(), nil
+	report.UnindexedQuorum, report.SurplusGroups, report.AuditedGroups = h.unindexedQuorum.Load(), nil, nil
 	for _, state := range h.groups {
 		report.UnreadableItemCount += uint64(state.unreadableItemCount)
 	}
@@ -77,6 +78,9 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 		}
 		if isComplete && group.IsSealed && state.emptyEpoch == group.Epoch {
 			report.EmptyGroups = append(report.EmptyGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
+		}
+		if isComplete && state.audit == (groupAudit{group.Epoch, maxItemID}) {
+			report.AuditedGroups = append(report.AuditedGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
 		}
 		if state != nil && !h.isAssigned(group) {
 			report.SurplusGroups = append(report.SurplusGroups, group.Id)
@@ -101,6 +105,7 @@ func (h *Holder) requestComparison(groupID uint64, isDamaged bool) {
 		if isDamaged {
 			state.damageCount++
 			state.setVerified(false)
+			state.audit = groupAudit{}
 		}
 		state.wake.Send()
 	}

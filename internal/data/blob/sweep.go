@@ -109,7 +109,9 @@ func (h *Holder) handleSweep(ctx context.Context, request *blobpb.SweepRequest) 
 	}
 	err = h.useChunks(func(chunks *chunkStore) error {
 		// liveIDs lacks the uncommitted chunks of the held epochs.
-		return chunks.extendSweepProof(request.GroupId, slices.Min(append([]uint64{request.LeaseFloor}, request.HeldEpochs...)), bounds[0], bounds[1], liveIDs)
+		leaseFloor := slices.Min(append([]uint64{request.LeaseFloor}, request.HeldEpochs...))
+		return errors.Join(chunks.extendSweepProof(request.GroupId, leaseFloor, bounds[0], bounds[1], liveIDs),
+			h.extendAudit(chunks, request.GroupId, leaseFloor, bounds[0], bounds[1], liveIDs))
 	})
 	if err != nil {
 		return nil, err

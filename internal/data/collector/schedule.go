@@ -83,7 +83,10 @@ func (s *schedule) isDue(state *topology.State, now time.Time) bool {
 			return pin.Version <= previous.Version && topology.DecodeRange(pin.Range).Covers(keyRange)
 		})
 	}
-	return !now.Before(s.latest) || s.readFloors.isReached(marks.ReadFloor) || s.leaseFloors.isReached(sweepFloor) ||
+	needsAudit := func(group *topologypb.BlobGroup) bool {
+		return topology.CanAuditHandoffs(group, marks.LeaseFloor) && slices.ContainsFunc(group.PendingHandoffs, state.IsDown)
+	}
+	return !now.Before(s.latest) || slices.ContainsFunc(state.Map.BlobGroups, needsAudit) || s.readFloors.isReached(marks.ReadFloor) || s.leaseFloors.isReached(sweepFloor) ||
 		!topology.EpochSet(marks.HeldEpochs).ContainsSet(s.heldEpochs) ||
 		slices.ContainsFunc(s.pins, isReleased) || slices.ContainsFunc(s.missedHolders, func(id topology.NodeID) bool { return !state.IsDown(id) })
 }

@@ -1200,8 +1200,11 @@ type BlobGroup struct {
 	PendingHandoffs []uint64 `protobuf:"varint,11,rep,packed,name=pending_handoffs,json=pendingHandoffs,proto3" json:"pending_handoffs,omitempty"`
 	// A forced removal may have lost the group's chunks of the lease epochs below this one.
 	MinIntactLeaseEpoch uint64 `protobuf:"varint,12,opt,name=min_intact_lease_epoch,json=minIntactLeaseEpoch,proto3" json:"min_intact_lease_epoch,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With pending_handoffs: those nodes stored only chunks below this lease epoch, and batches through this version. 0 if not yet known.
+	HandoffLeaseEpoch uint64 `protobuf:"varint,20,opt,name=handoff_lease_epoch,json=handoffLeaseEpoch,proto3" json:"handoff_lease_epoch,omitempty"`
+	HandoffVersion    uint64 `protobuf:"varint,21,opt,name=handoff_version,json=handoffVersion,proto3" json:"handoff_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BlobGroup) Reset() {
@@ -1314,6 +1317,20 @@ func (x *BlobGroup) GetPendingHandoffs() []uint64 {
 func (x *BlobGroup) GetMinIntactLeaseEpoch() uint64 {
 	if x != nil {
 		return x.MinIntactLeaseEpoch
+	}
+	return 0
+}
+
+func (x *BlobGroup) GetHandoffLeaseEpoch() uint64 {
+	if x != nil {
+		return x.HandoffLeaseEpoch
+	}
+	return 0
+}
+
+func (x *BlobGroup) GetHandoffVersion() uint64 {
+	if x != nil {
+		return x.HandoffVersion
 	}
 	return 0
 }
@@ -1759,6 +1776,8 @@ type NodeReport struct {
 	UnverifiedGroups []uint64 `protobuf:"varint,30,rep,packed,name=unverified_groups,json=unverifiedGroups,proto3" json:"unverified_groups,omitempty"`
 	// Groups with a pending handoff of the node in which write_quorum members have all its items.
 	HandedOffGroups []*GroupEpoch `protobuf:"bytes,31,rep,name=handed_off_groups,json=handedOffGroups,proto3" json:"handed_off_groups,omitempty"`
+	// Groups in which the node has every live chunk below handoff_lease_epoch.
+	AuditedGroups []*GroupEpoch `protobuf:"bytes,111,rep,name=audited_groups,json=auditedGroups,proto3" json:"audited_groups,omitempty"`
 	// Chunks and batches that the node cannot read, and that no other member has supplied.
 	UnreadableItemCount uint64 `protobuf:"varint,70,opt,name=unreadable_item_count,json=unreadableItemCount,proto3" json:"unreadable_item_count,omitempty"`
 	// Packs and bundle log segments with unreadable records, of which no other copy is proven.
@@ -1911,6 +1930,13 @@ func (x *NodeReport) GetUnverifiedGroups() []uint64 {
 func (x *NodeReport) GetHandedOffGroups() []*GroupEpoch {
 	if x != nil {
 		return x.HandedOffGroups
+	}
+	return nil
+}
+
+func (x *NodeReport) GetAuditedGroups() []*GroupEpoch {
+	if x != nil {
+		return x.AuditedGroups
 	}
 	return nil
 }
@@ -2580,7 +2606,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rcreated_at_ms\x18\b \x01(\x04R\vcreatedAtMs\x12'\n" +
 	"\x0finherited_bytes\x18\t \x01(\x04R\x0einheritedBytes\x12%\n" +
 	"\x0einherited_load\x18\n" +
-	" \x01(\x04R\rinheritedLoad\"\x87\x03\n" +
+	" \x01(\x04R\rinheritedLoad\"\xe0\x03\n" +
 	"\tBlobGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2595,7 +2621,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\tis_sealed\x18\n" +
 	" \x01(\bR\bisSealed\x12)\n" +
 	"\x10pending_handoffs\x18\v \x03(\x04R\x0fpendingHandoffs\x123\n" +
-	"\x16min_intact_lease_epoch\x18\f \x01(\x04R\x13minIntactLeaseEpoch\"\x90\x02\n" +
+	"\x16min_intact_lease_epoch\x18\f \x01(\x04R\x13minIntactLeaseEpoch\x12.\n" +
+	"\x13handoff_lease_epoch\x18\x14 \x01(\x04R\x11handoffLeaseEpoch\x12'\n" +
+	"\x0fhandoff_version\x18\x15 \x01(\x04R\x0ehandoffVersion\"\x90\x02\n" +
 	"\x0eIndexPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
@@ -2638,7 +2666,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xcd\f\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x99\r\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2653,7 +2681,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x11incomplete_groups\x18\a \x03(\x04R\x10incompleteGroups\x12F\n" +
 	"\fempty_groups\x18\x0f \x03(\v2#.quire.internal.topology.GroupEpochR\vemptyGroups\x12+\n" +
 	"\x11unverified_groups\x18\x1e \x03(\x04R\x10unverifiedGroups\x12O\n" +
-	"\x11handed_off_groups\x18\x1f \x03(\v2#.quire.internal.topology.GroupEpochR\x0fhandedOffGroups\x122\n" +
+	"\x11handed_off_groups\x18\x1f \x03(\v2#.quire.internal.topology.GroupEpochR\x0fhandedOffGroups\x12J\n" +
+	"\x0eaudited_groups\x18o \x03(\v2#.quire.internal.topology.GroupEpochR\rauditedGroups\x122\n" +
 	"\x15unreadable_item_count\x18F \x01(\x04R\x13unreadableItemCount\x126\n" +
 	"\x17unindexed_segment_count\x18G \x01(\x04R\x15unindexedSegmentCount\x12\x1f\n" +
 	"\vcpu_seconds\x18\b \x01(\x01R\n" +
@@ -2771,17 +2800,18 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	20, // 18: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
 	20, // 19: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
 	20, // 20: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	21, // 21: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	19, // 22: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	17, // 23: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	0,  // 24: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	18, // 25: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	22, // 26: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	20, // 21: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	21, // 22: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	19, // 23: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	17, // 24: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	0,  // 25: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	18, // 26: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	22, // 27: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }

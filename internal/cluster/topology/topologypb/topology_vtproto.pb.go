@@ -394,6 +394,8 @@ func (m *BlobGroup) CloneVT() *BlobGroup {
 	r.AvoidedZone = m.AvoidedZone
 	r.IsSealed = m.IsSealed
 	r.MinIntactLeaseEpoch = m.MinIntactLeaseEpoch
+	r.HandoffLeaseEpoch = m.HandoffLeaseEpoch
+	r.HandoffVersion = m.HandoffVersion
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -605,6 +607,13 @@ func (m *NodeReport) CloneVT() *NodeReport {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.HandedOffGroups = tmpContainer
+	}
+	if rhs := m.AuditedGroups; rhs != nil {
+		tmpContainer := make([]*GroupEpoch, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AuditedGroups = tmpContainer
 	}
 	if rhs := m.IndexPartitions; rhs != nil {
 		tmpContainer := make([]*IndexPartitionReport, len(rhs))
@@ -1914,6 +1923,20 @@ func (m *BlobGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandoffVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoffVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.HandoffLeaseEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoffLeaseEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MinIntactLeaseEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIntactLeaseEpoch))
 		i--
@@ -2430,6 +2453,20 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.AuditedGroups) > 0 {
+		for iNdEx := len(m.AuditedGroups) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AuditedGroups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if len(m.UnusedSeeds) > 0 {
 		for iNdEx := len(m.UnusedSeeds) - 1; iNdEx >= 0; iNdEx-- {
@@ -3594,6 +3631,12 @@ func (m *BlobGroup) SizeVT() (n int) {
 	if m.MinIntactLeaseEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIntactLeaseEpoch))
 	}
+	if m.HandoffLeaseEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandoffLeaseEpoch))
+	}
+	if m.HandoffVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandoffVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3894,6 +3937,12 @@ func (m *NodeReport) SizeVT() (n int) {
 	if len(m.UnusedSeeds) > 0 {
 		for _, s := range m.UnusedSeeds {
 			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AuditedGroups) > 0 {
+		for _, e := range m.AuditedGroups {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -7484,6 +7533,44 @@ func (m *BlobGroup) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoffLeaseEpoch", wireType)
+			}
+			m.HandoffLeaseEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoffLeaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoffVersion", wireType)
+			}
+			m.HandoffVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoffVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9449,6 +9536,40 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UnusedSeeds = append(m.UnusedSeeds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuditedGroups = append(m.AuditedGroups, &GroupEpoch{})
+			if err := m.AuditedGroups[len(m.AuditedGroups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
@@ -13710,6 +13831,44 @@ func (m *BlobGroup) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoffLeaseEpoch", wireType)
+			}
+			m.HandoffLeaseEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoffLeaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoffVersion", wireType)
+			}
+			m.HandoffVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoffVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15699,6 +15858,40 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.UnusedSeeds = append(m.UnusedSeeds, stringValue)
+			iNdEx = postIndex
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuditedGroups = append(m.AuditedGroups, &GroupEpoch{})
+			if err := m.AuditedGroups[len(m.AuditedGroups)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
