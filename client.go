@@ -59,6 +59,7 @@ type Client struct {
 	direct       *directReader
 	versions     versionTracker
 	transactions admission.Queue
+	retries      admission.Queue
 	renewalSlots chan struct{}
 	unresolved   unresolvedCommits
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
@@ -107,6 +108,7 @@ func newClient(config Config) (*Client, error) {
 		pool:         transport.NewPool(poolConfig),
 		tasks:        lifetime.NewGroup(),
 		transactions: admission.Queue{Capacity: transactionSlotCount, HasExpiry: true},
+		retries:      admission.Queue{Capacity: retrySlotCount, HasExpiry: true, MinExpiry: retrySlotExpiry},
 		renewalSlots: make(chan struct{}, renewalSlotCount),
 	}
 	client.source = client
@@ -152,6 +154,7 @@ func sendRequest[Request, Response any](ctx context.Context, client *Client, opt
 		return response, nil
 	}
 	failure := convertError(err)
+	failure.isCongested = options.IsCongested
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		failure.cause = ctx.Err()
 	}

@@ -2,7 +2,6 @@ package quire
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -35,7 +34,7 @@ func (t *Tx) Commit(ctx context.Context) (Result, error) {
 	if err == nil && t.decision == nil {
 		err = t.obtainDecision(ctx)
 	}
-	if t.session.isOverloaded = errors.Is(err, ErrOverloaded); err != nil {
+	if t.session.isOverloaded = isOverloadError(err); err != nil {
 		return Result{}, t.buildCommitError(err)
 	}
 	if t.decision.IdReused || !t.decision.Outcome.GetCommitted() {

@@ -95,6 +95,8 @@ type Error struct {
 	ConflictRange *Range
 
 	cause error
+	// isCongested is routing.Options.IsCongested of the call that failed.
+	isCongested bool
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
@@ -110,6 +112,14 @@ func (e *Error) Is(target error) bool {
 	}
 	return name == sentinel(e.Code) || e.Code == CodeAborted && e.Outcome != nil && name == sentinel(e.Outcome.Reason)
 }
+
+// isCongestionError reports whether err is a timeout that an overload may have caused.
+func isCongestionError(err error) bool {
+	failure, isOwn := errors.AsType[*Error](err)
+	return isOwn && failure.isCongested
+}
+
+func isOverloadError(err error) bool { return errors.Is(err, ErrOverloaded) || isCongestionError(err) }
 
 func newError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}

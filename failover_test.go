@@ -73,10 +73,6 @@ func TestFolderTransactionTakesTwoCallsToOneGateway(t *testing.T) {
 }
 
 func TestFailedGatewayIsAvoidedUntilItRecovers(t *testing.T) {
-	stallCall := func(ctx context.Context, _ mockCall, _ func() (any, error)) (any, error) {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
 	newFault := func(fault interceptor) func(*mockCluster, bool) {
 		return func(mock *mockCluster, isActive bool) {
 			mock.setInterceptor(func(ctx context.Context, call mockCall, serve func() (any, error)) (any, error) {

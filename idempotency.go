@@ -52,6 +52,9 @@ func (t *transaction) runIdempotently(ctx context.Context, key string) (Result, 
 func (t *transaction) skipAbortedIDs(ctx context.Context) (Outcome, error) {
 	for ; ; t.ids.number++ {
 		outcome, err := t.client.GetOutcome(ctx, t.ids.getID())
+		for isOverloadError(err) && t.waitAfterOverload(ctx, err) {
+			outcome, err = t.client.GetOutcome(ctx, t.ids.getID())
+		}
 		if errors.Is(err, ErrOutcomeUnknown) {
 			return Outcome{}, nil
 		}

@@ -26,7 +26,7 @@ type session struct {
 	isVerified bool
 	// isTooOld is set once a node has refused version for its age.
 	isTooOld bool
-	// isOverloaded is set once a read has failed with ErrOverloaded, or while the last commit request has.
+	// isOverloaded is set once a read has failed with an error of isOverloadError, or while the last commit request has.
 	isOverloaded bool
 	// gateway answered the last call and receives the next one.
 	gateway *routing.Gateway
@@ -72,7 +72,7 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 
 func (s *session) noteReadError(err error) error {
 	s.isTooOld = s.isTooOld || errors.Is(err, ErrSnapshotTooOld)
-	s.isOverloaded = s.isOverloaded || errors.Is(err, ErrOverloaded)
+	s.isOverloaded = s.isOverloaded || isOverloadError(err)
 	return err
 }
 

@@ -24,6 +24,10 @@ const (
 	maxConflictBackoff   = 128 * time.Millisecond
 	// overloadBackoff is long, because each retry adds to the overload.
 	overloadBackoff = time.Second
+	// Four fifths of retrySlotCount bound the transactions that continue after a timeout. If all did so at once, every
+	// request would time out again. Each counts for at least retrySlotExpiry.
+	retrySlotCount  = 320
+	retrySlotExpiry = 4 * time.Second
 	// slowCommitDuration is the shortest conflict window.
 	slowCommitDuration = time.Second
 	// maxTransitExpiryCount allows one attempt with embedded bodies, one that uploads them, and one
@@ -35,7 +39,8 @@ const (
 // become too old, it runs function again with a new Tx, until ctx ends; function should therefore
 // have no effect outside the Tx. Any other error, including one of function, ends the call. The
 // errors of the commit are those of Tx.Commit. It returns ErrSnapshotTooOld once three commit requests have
-// expired on a slow link. If ctx has a deadline, ErrOverloaded from the Tx is retried until then.
+// expired on a slow link. If ctx has a deadline, ErrOverloaded from the Tx is retried until then, and so is a
+// timeout at nodes that are reachable and report no lasting outage.
 //
 // Every attempt reads a snapshot that includes all commits acknowledged before the call.
 //
@@ -50,6 +55,7 @@ func (c *Client) runTransaction(ctx context.Context, run *transaction, options [
 		return Result{}, newContextError(ctx)
 	}
 	defer c.transactions.Release(ticket)
+	defer run.releaseRetrySlot()
 	defer func() { run.bodies.releaseUploads() }()
 	settings := applyOptions(options)
 	if settings.limitsRetries {
@@ -80,6 +86,8 @@ type transaction struct {
 	lock            lockPlan
 	// retryTimeout, unless it is 0, ends the retries that long after the first one began.
 	retryTimeout time.Duration
+	// retrySlot is a ticket of Client.retries, or the zero value.
+	retrySlot admission.Ticket
 	// hasLostReadTurn reports a conflict on the folder for which the attempt's first read asked for a turn.
 	hasLostReadTurn bool
 	// uploadsAllBodies is set once a snapshot has expired during a slow commit, as it would again.
@@ -93,8 +101,8 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 	var firstRetryTime time.Time
 	for {
 		result, isRetryable, err := t.runAttempt(ctx)
-		if isRetryable && errors.Is(err, ErrOverloaded) {
-			if isRetryable = waitAfterOverload(ctx); isRetryable {
+		if isRetryable && isOverloadError(err) {
+			if isRetryable = t.waitAfterOverload(ctx, err); isRetryable {
 				// Only conflicts lead to turns and locks.
 				t.attemptCount--
 				continue
@@ -133,9 +141,26 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 }
 
 // waitAfterOverload reports whether a refused step should be repeated. Without a deadline, Config.Timeout has bounded it.
-func waitAfterOverload(ctx context.Context) bool {
+// If ctx ends, it makes cause wrap its error.
+func (t *transaction) waitAfterOverload(ctx context.Context, cause error) bool {
+	t.releaseRetrySlot()
 	deadline, hasDeadline := ctx.Deadline()
-	return hasDeadline && lifetime.Sleep(ctx, lifetime.AddJitter(overloadBackoff)) && time.Now().Before(deadline)
+	if !hasDeadline || t.retryTimeout > 0 && !errors.Is(cause, ErrOverloaded) {
+		return false
+	}
+	if lifetime.Sleep(ctx, lifetime.AddJitter(overloadBackoff)) && isCongestionError(cause) {
+		// It fails only when ctx ends.
+		t.retrySlot, _ = t.client.retries.WaitForAdmission(ctx, admission.Flow{}, 1)
+	}
+	if failure, isOwn := errors.AsType[*Error](cause); isOwn && ctx.Err() != nil {
+		failure.cause = ctx.Err()
+	}
+	return ctx.Err() == nil && time.Now().Before(deadline)
+}
+
+func (t *transaction) releaseRetrySlot() {
+	t.client.retries.Release(t.retrySlot)
+	t.retrySlot = admission.Ticket{}
 }
 
 func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryable bool, err error) {
@@ -154,7 +179,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		tx.isLogRequired = false
 		commitTime := time.Now()
 		result, err = tx.Commit(ctx)
-		for err != nil && tx.session.isOverloaded && waitAfterOverload(ctx) {
+		for err != nil && tx.session.isOverloaded && t.waitAfterOverload(ctx, err) {
 			commitTime = time.Now()
 			result, err = tx.Commit(ctx)
 		}
@@ -179,7 +204,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		t.planPrefixLock(tx, functionEndTime.Sub(startTime))
 	}
 	if functionErr != nil {
-		isRetryable = tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld) || tx.session.isOverloaded && errors.Is(functionErr, ErrOverloaded)
+		isRetryable = tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld) || tx.session.isOverloaded && isOverloadError(functionErr)
 		return Result{}, isRetryable, functionErr
 	}
 	if err == nil {

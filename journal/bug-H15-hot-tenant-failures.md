@@ -20,7 +20,13 @@ exceeded its deadline, and a mock showed that it gave up on `overloaded` after `
 that deadline (`TestTransactWaitsForAnOverloadUntilItsDeadline`). The cost is those extra requests, and that a caller learns of a lasting overload only at its deadline.
 
 With one processor for each node, 25,000/s offered for 4 s and a deadline of 120 s, no transaction failed, but none did with 0.3.0 either. With all three nodes on one shared core, 5,000/s for 6 s
-still failed 18,681 transactions, the first with `unavailable` because the leader no longer answered in time; 0.3.0 failed 19,266. That error still ends `Transact` after `Config.Timeout`.
+still failed 18,681 transactions, the first with `unavailable` because the leader no longer answered in time; 0.3.0 failed 19,266.
+
+**Timeouts before the deadline.** Saturated nodes also answer `unavailable` or `outcome_unknown`, or nothing, and those errors ended `Transact` after `Config.Timeout`. It now repeats the read, or resends the same commit,
+while a node is reachable and reports no lasting outage. That alone made things no better: all commits were resent at once and timed out again, and 19,898 transactions failed, most at their deadline.
+So only about 256 transactions of a client continue at once. In the same run on one core, the failures fell from 18,032 and 21,413 to none, and the slowest transaction took 53 s.
+The cost is that a `Transact` with a deadline learns of an unavailable shard only at that deadline. An overload that leaves the nodes without a leader for 8 s still ends it early, as any lasting outage must.
+`TestTransactRetriesTimeoutsUntilItsDeadline` failed before. See also `TestTransactWithADeadlineFailsEarlyInAnOutage` and `TestRetriesAfterTimeoutsAreLimitedForEachClient`.
 
 **Limit.** That build held 25,000/s without a failure only together with a faster spreading of hot shards, which is speed work and was left out. The kept part was not measured on separate machines. A tenant that
 exceeds its three replicas waits, and gets `overloaded` at its deadlines, until its shard has split.

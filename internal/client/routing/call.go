@@ -60,6 +60,8 @@ type Options struct {
 	IsForHome bool
 	// HasUnknownEffect is set by Call if a failed attempt may have taken effect.
 	HasUnknownEffect bool
+	// IsCongested is set by Call if it timed out at nodes that are reachable and report no lasting outage.
+	IsCongested bool
 	// TransferTime is set by Call to the time for which the bandwidth of a link delayed it.
 	TransferTime time.Duration
 }
@@ -143,6 +145,7 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 
 	options.HasUnknownEffect, options.TransferTime = c.options.HasUnknownEffect, c.transferTime
 	if c.response == nil {
+		options.IsCongested = ctx.Err() == nil && c.isCongested()
 		return nil, c.buildError(ctx)
 	}
 	options.Gateway = c.options.Gateway

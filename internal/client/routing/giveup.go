@@ -2,6 +2,7 @@ package routing
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -34,6 +35,15 @@ func (c *call[Request, Response]) isOutageLasting() bool {
 		}
 	}
 	return true
+}
+
+// isCongested reports whether the failure of an ended call may be due to load. Saturated nodes do not only
+// answer overloaded: their own calls time out, and so do their replies.
+func (c *call[Request, Response]) isCongested() bool {
+	return c.finalErr == nil && !c.router.IsClosed() && !c.isOutageLasting() && slices.ContainsFunc(c.records, func(record attemptRecord) bool {
+		isLasting := record.err != nil && errcode.From(record.err).IsLasting || errcode.Has(record.err, errcode.Internal)
+		return !isLasting && (isReply(record.err) || !errors.Is(record.err, transport.ErrNotSent) && record.gateway.peer.IsHealthy())
+	})
 }
 
 // getGiveUpTime returns the time after which a call with a lasting refusal starts no attempt.
