@@ -46,6 +46,8 @@ func (t *transaction) planPrefixLock(tx *Tx, functionDuration time.Duration) {
 		hold := max(min(2*t.attemptDuration, turn.MaxLockHold), t.lock.hold, turn.LockLease) + defaultTurnHold
 		if t.lock.hold > 0 {
 			hold += t.attemptDuration
+			// The gateway of the lost lock may have no link to that of a writer.
+			t.gateway = t.client.router.PickOtherCommitGateway(t.gateway)
 		}
 		t.lock = lockPlan{prefixes: slices.Compact(prefixes), hold: hold}
 	}

@@ -394,3 +394,26 @@ func TestSpanningWritesAndSlowTransactionsAllCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestRecursiveMoveCommitsBesideAWriterThatItsGatewayCannotReach(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		leaderIndex := f.cluster.FindLeader()
+		writerIndex := (leaderIndex + 1) % 3
+		f.cluster.Partition([]int{writerIndex}, []int{(leaderIndex + 2) % 3})
+		mover := f.connectWithDelay(150 * time.Millisecond)
+		writer := lifetime.NewGroup()
+		defer writer.Stop()
+		writer.StartPeriodic(50*time.Millisecond, func(ctx context.Context) {
+			_, _ = api.Commit.Call(ctx, f.peers[writerIndex], newRequest(newPut(fmt.Sprint("source/", time.Now().UnixNano(), "/a"), "")))
+		})
+		for number := range 12 {
+			time.Sleep(time.Second + time.Duration(number)*time.Millisecond)
+			ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
+			_, err := mover.MovePrefix(ctx, "source/", fmt.Sprint("archive/", number, "/"))
+			if cancel(); err != nil {
+				f.Fatalf("move %d failed: %v", number, err)
+			}
+		}
+	})
+}

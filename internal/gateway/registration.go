@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -196,7 +197,7 @@ func (g *Gateway) beginWrite(ctx context.Context, request *gatewaypb.BeginWriteR
 	result := turn.Registration{}
 	// A replica that lags would not see the commit in time.
 	if len(keys) > 0 && g.config.Shards.IsLocalCurrent(request.Folder) {
-		result = g.config.Turns.BeginWrite(ctx, turn.Write{
+		result = g.registerAtHome(ctx, turn.Write{
 			Keys: keys, IsNonblocking: !mayWait, Ticket: turn.Ticket(request.Ticket), MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond,
 		})
 	}
@@ -214,6 +215,18 @@ func (g *Gateway) beginWrite(ctx context.Context, request *gatewaypb.BeginWriteR
 		}
 	}
 	return response, nil
+}
+
+// registerAtHome lets the commit proceed at once if g.turnCalls has no room for its wait.
+func (g *Gateway) registerAtHome(ctx context.Context, write turn.Write) turn.Registration {
+	if !write.IsNonblocking {
+		reservation, err := g.turnCalls.TryAdmit(admission.NewFlow("", write.Keys[0]), turnCallBytes)
+		if err != nil {
+			return turn.Registration{IsContended: true}
+		}
+		defer g.turnCalls.Release(reservation)
+	}
+	return g.config.Turns.BeginWrite(ctx, write)
 }
 
 // endRegistrations ends those that their homes will not end by applying the commit.

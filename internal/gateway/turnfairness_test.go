@@ -124,3 +124,28 @@ func TestForwardedTurnWaitersFitTheMemoryOfTheHome(t *testing.T) {
 		}
 	})
 }
+
+func TestWritersBeyondTheMemoryOfTheHomeDoNotWaitForATurn(t *testing.T) {
+	const nodeCount, memoryBytes, callCount = 5, 128 << 20, 1500
+	options := testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = memoryBytes }}
+	runWithOptions(t, options, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		if _, err := api.TakeTurn.Call(f.Context(), f.peers[0], &quirev1.TakeTurnRequest{Name: "acme/", HoldMs: 2000}); err != nil {
+			f.Fatal(err)
+		}
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		var commitCount atomic.Int64
+		for index := range callCount {
+			calls.Go(func() {
+				if _, err := api.Commit.Call(f.Context(), f.peers[index%nodeCount], newRequest(newPut(fmt.Sprint("acme/", index), ""))); err == nil {
+					commitCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(1500 * time.Millisecond)
+		if commitCount.Load() == 0 {
+			f.Errorf("none of %d commits proceeded during the turn", callCount)
+		}
+	})
+}
