@@ -16,4 +16,4 @@ would have refused recursive deletes, and the stored size of a batch says nothin
 script `full-disk-blocks-deletes` passes. `TestExhaustedDisksRefuseEveryCommit` expected the bug after two fills, and now removes the ballast before the second.
 
 **Cost and limits.** One more RPC field, and an atomic addition for each changed page. Very fast puts may get `no_space` about a second before the disk is full. The ballast is finite: a
-program that takes every freed byte for ever still ends deletes in the end. So can a delete whose old versions exceed their memory budget, a sixteenth of the node's.
+program that takes every freed byte for ever still ends deletes in the end.

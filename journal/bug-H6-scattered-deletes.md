@@ -27,14 +27,33 @@ A model-made test of membership repeated the steps with a page cache smaller tha
 disk and the ballast were used up, deletes failed, and the node did not start again. Pages and old versions are now written for eviction
 only while twice the ballast's maximum size is free. The checkpoint that evictions trigger got the space check of a periodic one, from reading and without a test.
 `TestEvictionWritesNothingUntilAFullDiskHasSpace` failed before, and the reproduction script `evictions-fill-disk` passes with 11 MiB free.
-The cost is memory: on such a disk, what the deletes dirty stays in memory without a limit. A checkpoint after a change of ranges or journal damage still has no space check.
 
-## Dirty pages that do not fit: open
+## Dirty pages that do not fit: fixed
 
-Puts stay refused until the dirty pages fit, through more deletes in the same key ranges or more space.
-`TestKnownIssueScatteredDeletesFreeNoSpace` shows it, and the reproduction script `scattered-deletes-fill-disk` still fails on its puts with one node.
-With three nodes and the default windows it passed its one run.
+After those fixes, puts stayed refused, and what the deletes dirtied stayed in memory. A model-made test deleted half of 400,000 objects on a disk of 1,200 MiB, with
+`--memory-mib 512` and a watchdog that killed the node above that size. It did. Another found that a restart could still fill the disk; which write did so was not isolated.
 
-No fix was implemented. A checkpoint that releases files in steps stores pages of different versions, while the replay assumes one
-applied version for the store. It needs a version for each directory group, which changes the format. Refusing such deletes
-would remove the only way to free the disk.
+**Fix.** On a full disk, a delete no longer copies anything. The stored page stays, and the directory holds a bitmap of its removed entries, so the page is clean and can be evicted.
+Small puts join that patch, up to half of the cache's size. The old version refers to the stored page, whose file is kept until it expires.
+A checkpoint then writes only the directory. Further ones move as many sparse files as fit, and each frees the space for the next.
+
+Where that does not help, as on a full minority that still receives puts, the replica stops applying at three times its cache, or at twice its budget of old versions.
+Checkpoints after a change of ranges or journal damage now wait for space before they take a lock, and count the old versions.
+
+| Rejected | Reason |
+|---|---|
+| A checkpoint of a part of the tree | Each part needs its own applied version, and a file has pages of all parts |
+| Refusing or delaying the deletes | They are the only way to free the disk |
+| Patches on every disk | Old versions would retain each copy of a hot page for the read window |
+
+**Tests.** `TestScatteredDeletesFreeSpace` was the expected failure. `TestScatteredWritesOnAFullDiskStayWithinTheMemoryBudgets`, `TestFullDiskMatchesPebbleStoreThroughPowerLosses`,
+`TestFullReplicaFallsBehindInsteadOfExceedingItsMemory` and `TestCheckpointOfARangeChangeWaitsForSpace` are new. The reproduction scripts `scattered-deletes-fill-disk`,
+`evictions-fill-disk` and `restart-fills-disk` pass. The test with the watchdog peaked at 369 MiB, with five crashes during the compaction.
+
+**Cost and limits.** The directory format rises. On a full disk each edit reads its page, and compaction may write 30 bytes for each that it frees. It slows down once twice the reserve is free, so the
+rest of the space returns when puts need it. Fast overwrites can still get `no_space` until it catches up. Pages that were dirty before another program filled the disk must still fit, or be deleted.
+
+## Restarts and the ballast: fixed
+
+Each start on a full disk released another quarter of the ballast, since only the process remembered the release. It now shrinks the file to three quarters of its full size.
+This was found by reading, and `TestRestartsOnAFullDiskReleaseNoFurtherBallast` shows it.

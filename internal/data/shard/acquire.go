@@ -180,6 +180,9 @@ func (c *reconciler) importPages(ctx context.Context, source topology.NodeID, t 
 }
 
 func (c *reconciler) importPage(ctx context.Context, source topology.NodeID, t *transfer) (isDone bool, err error) {
+	if err := c.waitForStoreMemory(ctx, true); err != nil {
+		return false, err
+	}
 	callContext, cancel := context.WithTimeout(ctx, exportPageTimeout)
 	defer cancel()
 	response, err := exportMethod.Call(callContext, c.env.Peers.GetPeer(source), &shardpb.ExportRequest{

@@ -75,7 +75,8 @@ func (r *Replica) advanceCheckpoints(ctx context.Context) error {
 	}
 	deferring, canDefer := r.store.(store.DeferringStore)
 	isDue := r.findWritingCheckpoint() == nil && r.isCheckpointDue() && r.hasSpaceForCheckpoint()
-	if isDue && !canDefer || r.store.GetCheckpointNeed() == store.CheckpointUrgent && r.hasSpaceForCheckpoint() || r.hasNewJournalDamage() {
+	isUrgent := r.store.GetCheckpointNeed() == store.CheckpointUrgent || r.hasNewJournalDamage()
+	if isDue && !canDefer || isUrgent && r.hasSpaceForImmediateCheckpoint() {
 		return r.replaceCheckpoints(ctx)
 	}
 	if isDue {
@@ -98,11 +99,6 @@ func (r *Replica) advanceCheckpoints(ctx context.Context) error {
 		writing.isWriting = !isDone
 	}
 	return r.finishReadyCheckpoint(ctx)
-}
-
-// hasSpaceForCheckpoint reports whether the dirty pages fit on the disk. A checkpoint releases no file before it has written them all.
-func (r *Replica) hasSpaceForCheckpoint() bool {
-	return r.env.Disk.HasRoomForCopy(r.env.Disk.GetPendingBytes())
 }
 
 // findWritingCheckpoint returns nil if every open checkpoint has written its state. The caller holds checkpointLock.
@@ -151,7 +147,8 @@ func (r *Replica) finishReadyCheckpoint(ctx context.Context) error {
 			count = index + 1
 		}
 	}
-	if count == 0 && len(r.openCheckpoints) > 0 && r.journal.GetBytesAbove(r.checkpoint.Load().version) > 2*r.options.JournalMaxBytes {
+	if count == 0 && len(r.openCheckpoints) > 0 && r.journal.GetBytesAbove(r.checkpoint.Load().version) > 2*r.options.JournalMaxBytes &&
+		r.env.Disk.HasRoomForCopy(r.openCheckpoints[0].GetUnwrittenBytes()) {
 		count = 1
 	}
 	if count == 0 {
@@ -172,12 +169,18 @@ func (r *Replica) cancelCheckpoints(count int) {
 }
 
 // writeCheckpoint makes the store, the applied version and the held ranges durable without a
-// deferral. Commits are applied meanwhile.
+// deferral. Commits are applied meanwhile. It waits for the space without a lock, so that
+// reclamation and periodic checkpoints can free it.
 func (r *Replica) writeCheckpoint(ctx context.Context) error {
+	for !r.hasSpaceForImmediateCheckpoint() {
+		if !lifetime.Sleep(ctx, maintenanceInterval) {
+			return ctx.Err()
+		}
+	}
 	return r.checkpointLock.run(ctx, func() error { return r.replaceCheckpoints(ctx) })
 }
 
-// replaceCheckpoints is writeCheckpoint for a caller that holds checkpointLock.
+// replaceCheckpoints is writeCheckpoint without that wait, for a caller that holds checkpointLock or runs alone.
 func (r *Replica) replaceCheckpoints(ctx context.Context) error {
 	r.cancelCheckpoints(len(r.openCheckpoints))
 	var waitUntilDurable func(context.Context) error

@@ -183,6 +183,11 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 			return ctx.Err()
 		}
 	}
+	if len(block.Commits) > 0 {
+		if err := r.waitForStoreMemory(ctx, hasPuts(block.Commits)); err != nil {
+			return err
+		}
+	}
 	startTime := time.Now()
 	err := r.writeLock.run(ctx, func() error {
 		if r.progress.getApplied() != block.After || !slices.Equal(r.ranges.Load().tracked, block.Ranges) {

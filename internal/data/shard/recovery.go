@@ -82,7 +82,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	if isRepeatable || isCheckpointBlocked {
 		r.checkpoint.Store(&checkpointState{version: start, held: held})
 		r.syncedVersion.Store(applied)
-	} else if err := r.writeCheckpoint(ctx); err != nil {
+	} else if err := r.replaceCheckpoints(ctx); err != nil {
 		return err
 	}
 	if r.journal.GetThrough() != applied {

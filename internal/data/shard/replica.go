@@ -110,6 +110,8 @@ type Replica struct {
 	isStalled atomic.Bool
 	// isStuck is set once isStalled has lasted for stallWarningDelay.
 	isStuck atomic.Bool
+	// isWaitingForSpace is set once waitForStoreMemory has waited for stallWarningDelay.
+	isWaitingForSpace atomic.Bool
 	// stallCount rises whenever detectStalls fails the long polls.
 	stallCount atomic.Uint64
 	// isDamaged is set from the detection of corruption in the store until its repair or reset. damage is
@@ -200,12 +202,12 @@ func (r *Replica) startTask(run func(ctx context.Context) error) {
 // that would have to write many old versions, which a replay rebuilds faster, or would take the space that the next start needs.
 func (r *Replica) Close() error {
 	r.tasks.Stop()
-	if (r.shouldDeferCheckpoint() || !r.hasSpaceForCheckpoint()) && !r.hasNewJournalDamage() || r.getSkippedBytes() > 0 {
+	if (r.shouldDeferCheckpoint() || !r.hasSpaceForImmediateCheckpoint()) && !r.hasNewJournalDamage() || r.getSkippedBytes() > 0 {
 		return r.closeFiles()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	return errors.Join(r.writeCheckpoint(ctx), r.closeFiles())
+	return errors.Join(r.checkpointLock.run(ctx, func() error { return r.replaceCheckpoints(ctx) }), r.closeFiles())
 }
 
 func (r *Replica) closeFiles() (err error) {
@@ -232,6 +234,8 @@ func (r *Replica) FillReport(report *topologypb.NodeReport) {
 	held = held.Subtract(r.getDamagedRanges())
 	report.HeldRanges, report.Shards = topology.EncodeRangeSet(held), r.shardReports.Load()
 	report.JournalGapRanges = topology.EncodeRangeSet(r.getJournalGaps().GetNonzeroRanges().Subtract(r.backfills.Load().lostGaps.GetNonzeroRanges()))
+	// Like a write that waits for space, this must not hold the log back.
+	report.IsDiskStalled = r.isWaitingForSpace.Load()
 	report.IsReplicaStuck = r.isStuck.Load() && len(held) > 0
 }
 

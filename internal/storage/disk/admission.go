@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,6 +63,16 @@ func (g *Guard) GetPendingBytes() int64 {
 		return 0
 	}
 	return g.pendingBytes.Load()
+}
+
+// EstimateSpace returns the free space after the pending bytes and the writes since the last poll, and the reserve.
+// It makes no system call. A nil Guard is allowed.
+func (g *Guard) EstimateSpace() (freeBytes, reservedBytes int64) {
+	usage := g.GetUsage()
+	if usage.TotalBytes == 0 {
+		return math.MaxInt64, 0
+	}
+	return g.maxWrittenBytes.Load() - g.writtenBytes.Load() - g.pendingBytes.Load(), int64(GetReservedBytes(usage))
 }
 
 // HasRoomForCopy reports whether the free space and the ballast suffice for byteCount bytes, and for the logs

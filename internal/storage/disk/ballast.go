@@ -44,7 +44,14 @@ func (g *Guard) adjustBallast(usage vfs.DiskUsage) {
 	switch {
 	case usage.AvailBytes < maxBytes/2 && !g.isBallastReduced:
 		g.isBallastReduced = true
-		g.shrinkBallast(g.measureBallast() / 4)
+		// An earlier process may have released that quarter already.
+		currentBytes, fullBytes := g.measureBallast(), int64(maxBytes)
+		if currentBytes <= minBallastBytes {
+			fullBytes = min(fullBytes, minBallastBytes)
+		}
+		if excessBytes := max(currentBytes-fullBytes*3/4, 0); excessBytes > 0 || currentBytes == 0 {
+			g.shrinkBallast(excessBytes)
+		}
 	case usage.AvailBytes >= 2*maxBytes && g.ballastBytes.Load() < targetBytes:
 		// A file system that cannot preallocate runs without a ballast, and is not asked again.
 		g.ballastBytes.Store(targetBytes)

@@ -48,3 +48,15 @@ func TestBallastOfAnEarlierReleaseIsRemovedOnAFullDisk(t *testing.T) {
 		t.Errorf("Stat of the ballast returned error %v, expected that it does not exist", err)
 	}
 }
+
+func TestRestartsOnAFullDiskReleaseNoFurtherBallast(t *testing.T) {
+	directory := t.TempDir()
+	for _, step := range []struct{ freeMiB, expectedMiB uint64 }{{1024, 8}, {0, 6}, {0, 6}} {
+		guard := NewGuard(Config{FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler)})
+		guard.Stop()
+		guard.adjustBallast(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: step.freeMiB << 20})
+		if byteCount := guard.measureBallast(); byteCount != int64(step.expectedMiB<<20) {
+			t.Errorf("after a start with %d MiB free the ballast has %d bytes, expected %d MiB", step.freeMiB, byteCount, step.expectedMiB)
+		}
+	}
+}

@@ -40,6 +40,8 @@ type Guard struct {
 	writtenBytes atomic.Int64
 	pendingBytes atomic.Int64
 	recentPuts   recentPuts
+	// maxWrittenBytes is the value of writtenBytes at which the free space of the last poll is used up.
+	maxWrittenBytes atomic.Int64
 	// ballastBytes is the size of the last allocation, or 0 if the ballast has shrunk since. ballastLock is a
 	// semaphore for changes of the file.
 	ballastBytes     atomic.Int64
@@ -92,10 +94,12 @@ func (g *Guard) Stop() { g.tasks.Stop() }
 
 func (g *Guard) pollUsage() {
 	defer g.recentPuts.beginInterval()
+	writtenBytes := g.writtenBytes.Load()
 	measured, err := g.GetDiskUsage(g.config.Directory)
 	if err != nil {
 		return
 	}
+	g.maxWrittenBytes.Store(writtenBytes + int64(measured.AvailBytes))
 	usage := g.computeEffectiveUsage(measured)
 	previous := g.usage.Swap(&usage)
 	if level := GetSpaceLevel(usage); level > GetSpaceLevel(*previous) {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 // dirtyAllPages deletes every third object, and leaves less free space than the remaining ones take.
@@ -43,8 +41,7 @@ func TestNodeRestartsWithoutSpaceForItsDirtyPages(t *testing.T) {
 	})
 }
 
-func TestKnownIssueScatteredDeletesFreeNoSpace(t *testing.T) {
-	knownissue.ExpectFailure(t, "no_space")
+func TestScatteredDeletesFreeSpace(t *testing.T) {
 	runIdleCluster(t, 64<<20, newCollectionOptions(1), func(_ *testing.T, c *idleCluster) {
 		c.dirtyAllPages()
 		c.requireSuccessWithin(5*time.Minute, func() error { return c.putMetadataObjects("later/", []string{"text"}) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -118,3 +119,8 @@ type Store interface {
 
 // GetEntryBytes returns the size by which entry counts toward a byte limit.
 func GetEntryBytes(entry object.Entry) int { return len(entry.Key) + len(entry.Descriptor) }
+
+// HasPut reports whether any of mutations is not a delete.
+func HasPut(mutations []object.Mutation) bool {
+	return slices.ContainsFunc(mutations, func(mutation object.Mutation) bool { return !mutation.IsDelete() })
+}

@@ -33,6 +33,9 @@ type checkpointWriter struct {
 	fullFiles      []uint32
 	epoch          uint64
 	historyVersion keyspace.Version
+	// sparseFiles are those whose data the checkpoint moves. groupTarget receives its directory groups.
+	sparseFiles map[uint32]bool
+	groupTarget stream
 	// writtenBytes is the size of the pages written by the current call of WriteState.
 	writtenBytes int
 	// mergeKeys are the starts of the small pages.
@@ -45,7 +48,7 @@ type checkpointWriter struct {
 // GetCheckpointNeed implements store.Store.
 func (s *Store) GetCheckpointNeed() store.CheckpointNeed {
 	switch {
-	case s.evictedBytes.Load() > max(4*int64(s.options.FileBytes), s.storedPageBytes.Load()):
+	case s.evictedBytes.Load() > max(4*int64(s.options.FileBytes), s.storedPageBytes.Load()) || s.isCompactionUrgent():
 		return store.CheckpointUrgent
 	case s.hasGarbage.Load():
 		return store.CheckpointUseful
@@ -80,12 +83,21 @@ func (s *Store) OpenCheckpoint(metadata []byte) store.Checkpoint {
 	defer s.writeLock.release()
 	s.hasGarbage.Store(false)
 	s.evictedBytes.Store(0)
+	s.garbageBytes.Store(0)
+	s.clearPendingPatchBytes()
 	s.history.sealSegment()
 	s.epoch++
 	w := &checkpointWriter{
 		Store: s, summary: newCheckpointSummary(), seenApplyCount: s.applyCount.Load(),
 		manifest: manifest{metadata: slices.Clone(metadata), floors: s.GetFloors(), appliedVersion: s.appliedVersion, lastSegment: s.history.sealedNumber.Load()},
 		groups:   s.directory.listGroups(), fullFiles: s.files.listFullFiles(), epoch: s.epoch, historyVersion: s.history.maxVersion,
+	}
+	w.sparseFiles = map[uint32]bool{}
+	for _, usage := range s.selectSparseFiles() {
+		w.sparseFiles[usage.number] = true
+	}
+	if isSpaceShort(s.config.Disk) {
+		w.groupTarget = groupStream
 	}
 	s.openCheckpoints = append(s.openCheckpoints, w)
 	return w

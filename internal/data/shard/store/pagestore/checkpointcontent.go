@@ -40,8 +40,8 @@ func (w *checkpointWriter) writeGroup(pages []*page) error {
 	encoded := encodeGroup(pages, images)
 	hash := sha256.Sum256(encoded)
 	stored, isUnchanged := w.checkpoint.groups[hash]
-	if !isUnchanged || w.checkpoint.sparseFiles[stored.file] {
-		written, err := w.files.write(pageStream, encoded)
+	if !isUnchanged || w.sparseFiles[stored.file] {
+		written, err := w.files.write(w.groupTarget, encoded)
 		if err != nil {
 			return err
 		}
@@ -51,7 +51,7 @@ func (w *checkpointWriter) writeGroup(pages []*page) error {
 	w.manifest.groups = append(w.manifest.groups, stored)
 	w.summary.addGroup(hash, stored)
 	for index, image := range images {
-		w.summary.addPage(image.location)
+		w.summary.addPage(image.location.file, image.size)
 		if w.isSmall(image.size) {
 			w.mergeKeys = append(w.mergeKeys, pages[index].keyRange.Start)
 		}
@@ -67,19 +67,24 @@ func (w *checkpointWriter) addPage(batch *pageBatch, p *page, image *pageImage) 
 	if *image = p.pageImage; p.captured != nil {
 		*image, revision = *p.captured, noRevision
 	}
-	needsWrite := image.isDirty() || w.checkpoint.sparseFiles[image.location.file]
+	needsWrite := image.isDirty() || w.sparseFiles[image.location.file]
 	if needsWrite && !image.isEvicted() {
-		batch.addPage(p, revision, image.data, &image.location)
+		batch.addPage(p, revision, image.data, image)
 	}
 	p.mutex.Unlock()
 	if !needsWrite || !image.isEvicted() {
 		return nil
 	}
 	data, err := w.files.read(image.location, nil)
-	if err == nil {
-		batch.addPage(p, revision, data, &image.location)
+	if err != nil {
+		return w.reportCorruption(err)
 	}
-	return w.reportCorruption(err)
+	data, isValid := applyPatch(data, image.patch)
+	if !isValid {
+		return w.reportCorruption(newMalformedPageError(p))
+	}
+	batch.addPage(p, revision, data, image)
+	return nil
 }
 
 // reportCorruption passes damage on to the owner of the store, and returns any other error.
@@ -102,7 +107,7 @@ func (w *checkpointWriter) writeSegments() (isFinished bool, err error) {
 	}
 	for _, next := range w.history.listSegments(lastListed, w.manifest.lastSegment) {
 		// Other segments expire soon, together with their file.
-		needsMove := next.retainedRanges != nil && w.checkpoint.sparseFiles[next.stored.table.file]
+		needsMove := next.retainedRanges != nil && w.sparseFiles[next.stored.table.file]
 		if needsMove {
 			records, err := w.readSegment(next)
 			if err == nil {
@@ -112,8 +117,9 @@ func (w *checkpointWriter) writeSegments() (isFinished bool, err error) {
 				return false, err
 			}
 		}
-		w.manifest.segments = append(w.manifest.segments, segmentSummary{number: next.number, maxVersion: next.maxVersion, stored: next.stored})
-		w.summary.addSegment(next.stored)
+		listed := segmentSummary{number: next.number, maxVersion: next.maxVersion, stored: next.stored, referencedFiles: next.referencedFiles}
+		w.manifest.segments = append(w.manifest.segments, listed)
+		w.summary.addSegment(listed)
 		if needsMove {
 			return false, nil
 		}

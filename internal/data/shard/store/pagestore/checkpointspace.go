@@ -7,10 +7,8 @@ import (
 
 // checkpointState is what a checkpoint takes from its predecessors.
 type checkpointState struct {
-	// metadata and sparseFiles are those of the last finished checkpoint. sparseFiles are full and
-	// mostly garbage, so their data is moved.
-	metadata    []byte
-	sparseFiles map[uint32]bool
+	// metadata is that of the last finished checkpoint.
+	metadata []byte
 	// groups are those of the last checkpoint that wrote all its pages. The files of an earlier
 	// checkpoint's groups may be released before the next one finishes.
 	groups map[[sha256.Size]byte]location
@@ -25,41 +23,58 @@ type checkpointSummary struct {
 	// pageFiles has the files with pages or groups, and pageBytes the size of all pages.
 	pageFiles map[uint32]bool
 	pageBytes int64
+	// referencedFiles has the sources of old values.
+	referencedFiles map[uint32]bool
 }
 
 func newCheckpointSummary() checkpointSummary {
-	return checkpointSummary{groups: map[[sha256.Size]byte]location{}, liveBytes: map[uint32]int64{}, pageFiles: map[uint32]bool{}}
+	return checkpointSummary{groups: map[[sha256.Size]byte]location{}, liveBytes: map[uint32]int64{}, pageFiles: map[uint32]bool{}, referencedFiles: map[uint32]bool{}}
 }
 
-func (c *checkpointSummary) addPage(stored location) {
-	c.liveBytes[stored.file] += int64(stored.length)
-	c.pageFiles[stored.file] = true
-	c.pageBytes += int64(stored.length)
+func (c *checkpointSummary) addPage(file uint32, byteCount int) {
+	c.liveBytes[file] += int64(byteCount)
+	c.pageFiles[file] = true
+	c.pageBytes += int64(byteCount)
 }
 
 func (c *checkpointSummary) addGroup(hash [sha256.Size]byte, stored location) {
 	c.groups[hash] = stored
-	c.addPage(stored)
+	c.addPage(stored.file, int(stored.length))
 }
 
-func (c *checkpointSummary) addSegment(stored storedSegment) {
-	c.liveBytes[stored.table.file] += stored.getSize()
+func (c *checkpointSummary) addSegment(added segmentSummary) {
+	c.liveBytes[added.stored.table.file] += added.stored.getSize()
+	for _, number := range added.referencedFiles {
+		c.referencedFiles[number] = true
+	}
+}
+
+func (c *checkpointSummary) getFileUsage(number uint32) fileUsage {
+	return fileUsage{number: number, liveBytes: c.liveBytes[number], hasPages: c.pageFiles[number], isReferenced: c.referencedFiles[number]}
 }
 
 // releaseSpace frees the files that the durable checkpoint omits. Only files that were full at its
 // start qualify: later writes, which it may omit, went to other files. Later checkpoints refer only
-// to its data and to such writes.
+// to its data, to such writes, and to the files that markReferenced has named since.
 func (w *checkpointWriter) releaseSpace(later []*checkpointWriter) error {
 	var garbage []uint32
-	sparseFiles, hasSparsePages := map[uint32]bool{}, false
+	var usages []fileUsage
 	for _, number := range w.fullFiles {
-		if liveBytes := w.summary.liveBytes[number]; liveBytes == 0 {
+		usage := w.summary.getFileUsage(number)
+		usage.hasFailedMove = w.sparseFiles[number]
+		switch {
+		case usage.liveBytes > 0 || usage.isReferenced:
+			usages = append(usages, usage)
+		case w.files.isReferencedSince(number, w.epoch):
+			usages = append(usages, fileUsage{number: number, isReferenced: true})
+			w.garbageBytes.Add(int64(w.options.FileBytes))
+			w.hasGarbage.Store(true)
+		default:
 			garbage = append(garbage, number)
-		} else if liveBytes < int64(w.options.FileBytes)/3 {
-			sparseFiles[number] = true
-			hasSparsePages = hasSparsePages || w.summary.pageFiles[number]
 		}
 	}
+	w.publishFileUsages(usages)
+	hasSparsePages := slices.ContainsFunc(w.selectSparseFiles(), func(usage fileUsage) bool { return usage.hasPages })
 	for _, next := range later {
 		// These numbers may belong to reused files by the time that next finishes.
 		next.fullFiles = slices.DeleteFunc(next.fullFiles, func(number uint32) bool {
@@ -68,7 +83,7 @@ func (w *checkpointWriter) releaseSpace(later []*checkpointWriter) error {
 		})
 	}
 	w.ioLock.acquire()
-	w.checkpoint.metadata, w.checkpoint.sparseFiles = w.manifest.metadata, sparseFiles
+	w.checkpoint.metadata = w.manifest.metadata
 	surplus := w.files.releaseFiles(garbage)
 	w.ioLock.release()
 	w.storedPageBytes.Store(w.summary.pageBytes)

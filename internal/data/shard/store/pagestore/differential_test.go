@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard/store/pebblestore"
 	"github.com/palisade-docs/quire/internal/data/shard/store/storetest"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 func scanRange(t testing.TB, source store.Reader, version keyspace.Version, keyRange keyspace.Range) (entries []object.Entry) {
@@ -53,12 +54,14 @@ type differential struct {
 	pinnedRange        keyspace.Range
 	// onWrite is called before each change to the subject's files.
 	onWrite chan func()
+	// guard, if set, reports the free space to the subject.
+	guard *disk.Guard
 }
 
 func (d *differential) openSubject() {
 	onWrite := make(chan func(), 1)
 	d.onWrite = onWrite
-	d.subject = openStore(d.t, d.options.Open, errorfs.Wrap(d.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	d.subject = openStore(d.t, bindGuard(d.options, d.guard), errorfs.Wrap(d.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			select {
 			case action := <-onWrite:

@@ -14,6 +14,9 @@
 // is written only when it exceeds its memory budget or HistoryDelay, or when a checkpoint that needs
 // it finishes. A checkpoint that stays open until the floors pass it therefore writes none.
 //
+// On a full disk, edits copy nothing: a page becomes a patch of its stored form, and old values refer to
+// that form. Checkpoints then compact a few files at a time.
+//
 // Invariants:
 //   - A put of an absent key writes no history: without an old value, the key was absent.
 //   - Versions do not rise along a chain. The parts of a split page share its chain, so a record

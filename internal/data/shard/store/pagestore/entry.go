@@ -177,6 +177,12 @@ func (e *editor) putEntry(version keyspace.Version, descriptor []byte) {
 	e.outputShared = len(e.key)
 }
 
+// replaceEntry gives key the version and the descriptor of source.
+func (e *editor) replaceEntry(key string, source entry) {
+	e.removeKey(key)
+	e.putEntry(source.getVersion(), source.getDescriptor())
+}
+
 // finishPage copies the remaining entries and returns the new content.
 func (e *editor) finishPage() []byte {
 	return appendRebased(e.output, e.getEntry(), e.key, min(e.outputShared, e.nextShared))

@@ -55,6 +55,9 @@ const (
 	// pageStream holds pages, directory groups and pinned history.
 	pageStream stream = iota
 	historyStream
+	// groupStream holds the directory groups while space is short. Each compaction replaces some, which would
+	// otherwise make further files of pages sparse.
+	groupStream
 	streamCount
 )
 
@@ -66,6 +69,8 @@ type dataFile struct {
 	// length and writebackLength describe the current use of the file, under the store's ioLock.
 	length, writebackLength int
 	isUnsynced              bool
+	// referenceEpoch is the last argument of markReferenced.
+	referenceEpoch uint64
 }
 
 // fileSet appends to numbered files and reuses those that have become garbage. The callers of write
@@ -278,7 +283,7 @@ func (f *fileSet) releaseFiles(numbers []uint32) (surplus []*dataFile) {
 
 // removeSparesIfFull does not wait for the next checkpoint, which may lack the free space to begin.
 func (f *fileSet) removeSparesIfFull() error {
-	if disk.GetSpaceLevel(f.disk.GetUsage()) == disk.SpaceAvailable {
+	if !isSpaceShort(f.disk) {
 		return nil
 	}
 	f.mutex.Lock()

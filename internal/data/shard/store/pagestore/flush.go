@@ -60,6 +60,19 @@ func (s *Store) limitMemory() (err error) {
 	return ignoreNoSpace(err)
 }
 
+// IsMemoryExhausted implements store.DeferringStore.
+func (s *Store) IsMemoryExhausted() (forPuts, forDeletes bool) {
+	forDeletes = s.history.memoryBytes.Load() > 2*s.options.HistoryBytes+2*int64(s.options.SegmentBytes)
+	if !forDeletes && s.cachedBytes.Load() <= 3*s.options.CacheBytes {
+		return false, false
+	}
+	s.flushSignal.Send()
+	if s.config.Disk.HasRoomForEviction() {
+		return false, false
+	}
+	return true, forDeletes
+}
+
 // flushStep writes at most one segment and one batch of pages.
 func (s *Store) flushStep() (hasMore bool, err error) {
 	s.ioLock.acquire()
@@ -94,8 +107,8 @@ func (s *Store) isWriteDue(sealed *segment) bool {
 	}
 	// A checkpoint may need all unwritten history at any time, and must not take that space from the
 	// disk's reserve: the drop of a range, which frees a full disk, waits for a checkpoint.
-	isSpaceShort := usage.TotalBytes > 0 && usage.AvailBytes < disk.GetReservedBytes(usage)+uint64(memoryBytes)
-	isDue := isSpaceShort || memoryBytes < s.config.MinDeferredBytes || time.Since(sealed.sealTime) >= s.options.HistoryDelay
+	needsReserve := usage.TotalBytes > 0 && usage.AvailBytes < disk.GetReservedBytes(usage)+uint64(memoryBytes)
+	isDue := needsReserve || memoryBytes < s.config.MinDeferredBytes || time.Since(sealed.sealTime) >= s.options.HistoryDelay
 	// A replay can fill the disk between two polls of usage, so the space is measured again.
 	return isDue && s.config.Disk.HasRoomForCopy(s.config.Disk.GetPendingBytes()+int64(disk.GetReservedBytes(usage)*3/4))
 }
@@ -153,10 +166,10 @@ type batchItem struct {
 	revision uint64
 	length   int
 	// result, if not nil, receives the location even if the page has changed meanwhile.
-	result *location
+	result *pageImage
 }
 
-func (b *pageBatch) addPage(p *page, revision uint64, data []byte, result *location) {
+func (b *pageBatch) addPage(p *page, revision uint64, data []byte, result *pageImage) {
 	b.buffer, b.items = append(b.buffer, data...), append(b.items, batchItem{page: p, revision: revision, length: len(data), result: result})
 }
 
@@ -173,12 +186,13 @@ func (b *pageBatch) writePages() error {
 	for _, item := range b.items {
 		stored, p := written.locatePart(offset, b.buffer[offset:][:item.length]), item.page
 		if offset += item.length; item.result != nil {
-			*item.result = stored
+			item.result.location, item.result.patch = stored, ""
 		}
 		p.mutex.Lock()
 		if p.revision == item.revision {
 			b.store.config.Disk.AddPendingBytes(-p.getDirtyBytes())
-			if p.location = stored; b.shouldEvict {
+			b.store.countPatchChange(p.patch, "")
+			if p.location, p.patch = stored, ""; b.shouldEvict {
 				b.store.evictPage(p)
 			}
 		}

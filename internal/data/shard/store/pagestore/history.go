@@ -31,6 +31,10 @@ type segment struct {
 	// before that, and needs the store's ioLock.
 	retainedRanges keyspace.RangeSet
 
+	// referencedFiles have the sources of the old values. It belongs to the writer until the segment is
+	// sealed, and then needs the store's ioLock.
+	referencedFiles fileNumbers
+
 	shortcutTable shortcutTable
 }
 
@@ -94,7 +98,7 @@ func (h *history) findUnwritten(through uint64) *segment {
 }
 
 // appendRecord returns the link to a copy of record, and reports whether it sealed a segment.
-func (h *history) appendRecord(record []byte, version keyspace.Version) (added link, isSealed bool) {
+func (h *history) appendRecord(record []byte, version keyspace.Version, referencedFile uint32) (added link, isSealed bool) {
 	h.appendMutex.Lock()
 	if isSealed = h.active != nil && h.active.length+len(record) > h.buffers.segmentBytes; isSealed {
 		h.sealSegment()
@@ -106,6 +110,7 @@ func (h *history) appendRecord(record []byte, version keyspace.Version) (added l
 	added = link{address: active.number<<segmentOffsetBits | uint64(active.length), version: version}
 	free := active.data[active.length:]
 	active.length, active.maxVersion = active.length+len(record), max(active.maxVersion, version)
+	active.referencedFiles.addNumber(referencedFile)
 	h.runningCopies.Add(1)
 	h.appendMutex.Unlock()
 	defer h.runningCopies.Done()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -36,6 +35,8 @@ type segmentSummary struct {
 	number     uint64
 	maxVersion keyspace.Version
 	stored     storedSegment
+	// referencedFiles precede the other fields in the encoding. Each follows a 0, which is no segment number.
+	referencedFiles fileNumbers
 }
 
 func (m manifest) encode() []byte {
@@ -46,6 +47,9 @@ func (m manifest) encode() []byte {
 		buffer = appendLocation(buffer, next)
 	}
 	for _, next := range m.segments {
+		for _, number := range next.referencedFiles {
+			buffer = binary.AppendUvarint(append(buffer, 0), uint64(number))
+		}
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, next.number), next.maxVersion)
 		buffer = binary.AppendUvarint(appendLocation(buffer, next.stored.table), uint64(next.stored.blocksBytes))
 	}
@@ -61,10 +65,13 @@ func decodeManifest(encoded []byte) (m manifest, err error) {
 		m.groups = append(m.groups, readLocation(&reader))
 	}
 	for len(reader.GetRemaining()) > 0 {
-		m.segments = append(m.segments, segmentSummary{
-			number: reader.ReadUvarint(), maxVersion: reader.ReadUvarint(),
-			stored: storedSegment{table: readLocation(&reader), blocksBytes: uint32(reader.ReadUvarint())},
-		})
+		next := segmentSummary{number: reader.ReadUvarint()}
+		for ; next.number == 0 && reader.Err() == nil; next.number = reader.ReadUvarint() {
+			next.referencedFiles.addNumber(uint32(reader.ReadUvarint()))
+		}
+		next.maxVersion = reader.ReadUvarint()
+		next.stored = storedSegment{table: readLocation(&reader), blocksBytes: uint32(reader.ReadUvarint())}
+		m.segments = append(m.segments, next)
 	}
 	return m, errors.Join(err, reader.Finish())
 }
@@ -97,7 +104,14 @@ func encodeGroup(pages []*page, images []pageImage) []byte {
 	for index, p := range pages {
 		sharedLength := countSharedBytes(p.keyRange.Start, p.keyRange.End)
 		buffer = codec.AppendBytes(binary.AppendUvarint(buffer, uint64(sharedLength)), p.keyRange.End[sharedLength:])
-		buffer = appendLocation(appendLink(binary.AppendUvarint(buffer, p.generation), images[index].head), images[index].location)
+		image := &images[index]
+		buffer = appendLink(binary.AppendUvarint(buffer, p.generation), image.head)
+		if image.patch == "" {
+			buffer = appendLocation(buffer, image.location)
+		} else {
+			buffer = appendLocation(appendLocation(buffer, patchedLocation), image.location)
+			buffer = codec.AppendBytes(binary.AppendUvarint(buffer, uint64(image.size)), image.patch)
+		}
 	}
 	return buffer
 }
@@ -118,6 +132,9 @@ func decodeGroup(encoded []byte, start string) ([]*page, error) {
 		}
 		p.envelope, p.generation, p.head, p.location = newEnvelope(p.keyRange), reader.ReadUvarint(), readLink(&reader), readLocation(&reader)
 		p.size, pages, start = int(p.location.length), append(pages, p), p.keyRange.End
+		if p.location == patchedLocation {
+			p.location, p.size, p.patch = readLocation(&reader), int(reader.ReadUvarint()), string(reader.ReadBytes())
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("%w: directory group: %w", store.ErrCorrupt, err)
@@ -144,7 +161,8 @@ func (s *Store) loadCheckpoint() error {
 		}
 		summary.addGroup(sha256.Sum256(encoded), source)
 		for _, p := range pages {
-			summary.addPage(p.location)
+			summary.addPage(p.location.file, p.size)
+			s.patchBytes.Add(int64(len(p.patch)))
 			s.lastGeneration = max(s.lastGeneration, p.generation)
 		}
 		groups[index], start = newGroup(pages), pages[len(pages)-1].keyRange.End
@@ -156,8 +174,8 @@ func (s *Store) loadCheckpoint() error {
 	}
 	segments := make([]*segment, len(m.segments))
 	for index, next := range m.segments {
-		segments[index] = &segment{number: next.number, maxVersion: next.maxVersion, stored: next.stored}
-		summary.addSegment(next.stored)
+		segments[index] = &segment{number: next.number, maxVersion: next.maxVersion, stored: next.stored, referencedFiles: next.referencedFiles}
+		summary.addSegment(next)
 		s.history.maxVersion = max(s.history.maxVersion, next.maxVersion)
 	}
 	s.directory.replaceGroups(0, 0, groups)
@@ -169,12 +187,25 @@ func (s *Store) loadCheckpoint() error {
 	for number := range summary.liveBytes {
 		s.files.lastNumber = max(s.files.lastNumber, number)
 	}
+	for number := range summary.referencedFiles {
+		s.files.lastNumber = max(s.files.lastNumber, number)
+	}
+	s.publishFileUsages(nil)
 	s.checkpoint = checkpointState{metadata: m.metadata, groups: summary.groups}
 	s.storedPageBytes.Store(summary.pageBytes)
 	if len(m.groups) == 0 {
 		return nil // The manifest may be lost.
 	}
 	// Former spares and the files of an unfinished checkpoint may take the space that the next checkpoint needs.
-	garbage := slices.DeleteFunc(s.files.listFullFiles(), func(number uint32) bool { return summary.liveBytes[number] > 0 })
+	var garbage []uint32
+	var usages []fileUsage
+	for _, number := range s.files.listFullFiles() {
+		if usage := summary.getFileUsage(number); usage.liveBytes > 0 || usage.isReferenced {
+			usages = append(usages, usage)
+		} else {
+			garbage = append(garbage, number)
+		}
+	}
+	s.publishFileUsages(usages)
 	return s.files.removeFiles(s.files.releaseFiles(garbage))
 }

@@ -21,6 +21,8 @@ type pageImage struct {
 	head link
 	// location is zero if the page is empty or dirty.
 	location location
+	// patch, unless it is empty, turns the bytes at location into the content.
+	patch string
 }
 
 func (i *pageImage) isDirty() bool   { return i.size > 0 && i.location == location{} }
@@ -94,6 +96,10 @@ func (s *Store) replaceImage(p *page, image pageImage, isRetired bool) (old []by
 		p.captured, p.epoch = new(previous), s.epoch
 	}
 	s.config.Disk.AddPendingBytes(image.getDirtyBytes() - previous.getDirtyBytes())
+	s.countPatchChange(previous.patch, image.patch)
+	if previous.location.file != 0 {
+		s.garbageBytes.Add(int64(previous.size - image.size + image.getDirtyBytes()))
+	}
 	p.pageImage, p.isRetired, p.isReferenced = image, isRetired, true
 	p.revision++
 	return old
@@ -103,10 +109,12 @@ func (s *Store) replaceImage(p *page, image pageImage, isRetired bool) (old []by
 // p.mutex while it uses the result. getContent releases it during a read.
 func (s *Store) getContent(p *page, buffer *[]byte, isAbandonable bool) ([]byte, error) {
 	for p.isEvicted() {
-		source, revision := p.location, p.revision
+		source, patch, revision := p.location, p.patch, p.revision
 		p.mutex.Unlock()
 		data, err := s.files.readUnlessStalled(source, *buffer, isAbandonable)
-		if *buffer = data; err == nil && !isValidPage(data) {
+		*buffer = data
+		data, isValid := applyPatch(data, patch)
+		if err == nil && !isValid {
 			err = newMalformedPageError(p)
 		}
 		p.mutex.Lock()

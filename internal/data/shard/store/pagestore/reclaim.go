@@ -63,6 +63,7 @@ func (s *Store) reclaimHistory() (hasMore bool, err error) {
 		}
 		if isGarbage {
 			removed = append(removed, next)
+			s.garbageBytes.Add(next.stored.getSize() + int64(len(next.referencedFiles))*int64(s.options.FileBytes))
 		}
 	}
 	if s.history.removeSegments(removed); hasMore || len(removed) > 0 {
@@ -89,6 +90,7 @@ func (s *Store) filterSegment(target *segment, floors versionmap.Map) (isGarbage
 		return false, err
 	}
 	var reader recordReader
+	var referencedFiles fileNumbers
 	retainedBytes, removedBytes := 0, 0
 	for rest := records; len(rest) > 0; {
 		record := getRecord(rest)
@@ -99,14 +101,22 @@ func (s *Store) filterSegment(target *segment, floors versionmap.Map) (isGarbage
 		}
 		if isFound && reader.version > floors.GetMin(reader.envelope.getRange(first.key)) {
 			retainedBytes += len(record)
+			for value := first; isFound && len(target.referencedFiles) > 0; value, isFound = reader.readValue() {
+				referencedFiles.addNumber(value.source.file)
+			}
 		} else if isFound {
 			removedBytes += len(record)
 			clear(record[recordLengthBytes:])
 		}
 		rest = rest[len(record):]
 	}
-	if retainedBytes > 0 && removedBytes >= retainedBytes {
-		err = s.rewriteSegment(target, records)
+	unreferencedBytes := int64(len(target.referencedFiles)-len(referencedFiles)) * int64(s.options.FileBytes)
+	// A write that waits for space would hold ioLock, which the removal of other segments needs.
+	if retainedBytes > 0 && (removedBytes >= retainedBytes || unreferencedBytes > 0) && s.config.Disk.HasRoomForCopy(int64(retainedBytes)) {
+		if err = s.rewriteSegment(target, records); err == nil {
+			target.referencedFiles = referencedFiles
+			s.garbageBytes.Add(unreferencedBytes)
+		}
 	}
 	target.retainedRanges = floors.GetRangesBelow(target.maxVersion)
 	return retainedBytes == 0, ignoreNoSpace(err)
@@ -143,10 +153,14 @@ func (s *Store) mergePages(key string) error {
 	s.writeLock.acquire()
 	defer s.writeLock.release()
 	var pages []*page
-	floors, size := s.GetFloors(), 0
+	floors, size, maxSize := s.GetFloors(), 0, s.options.PageBytes*3/4
+	// A merged page is dirty, and must not take the last space of puts.
+	if freeBytes, reservedBytes := s.config.Disk.EstimateSpace(); freeBytes < reservedBytes*3/2 {
+		maxSize = 0
+	}
 	for key < keyspace.MaxBound && len(pages) < maxMergedPageCount {
 		p := s.directory.findPage(key)
-		if size += p.size; p.head.version > floors.GetMin(p.keyRange) || size > s.options.PageBytes*3/4 {
+		if size += p.size; p.head.version > floors.GetMin(p.keyRange) || size > maxSize {
 			break
 		}
 		pages, key = append(pages, p), p.keyRange.End
@@ -157,10 +171,7 @@ func (s *Store) mergePages(key string) error {
 	var merged editor
 	for _, p := range pages {
 		err := s.workers[0].useContent(p, func(data []byte) {
-			visitEntries(data, func(_ int, key []byte, current entry) {
-				merged.removeKey(string(key))
-				merged.putEntry(current.getVersion(), current.getDescriptor())
-			})
+			visitEntries(data, func(_ int, key []byte, current entry) { merged.replaceEntry(string(key), current) })
 		})
 		if err != nil {
 			return err
@@ -173,7 +184,7 @@ func (s *Store) mergePages(key string) error {
 	s.lastGeneration++
 	s.replacePages(s.newPage(keyspace.Range{Start: pages[0].keyRange.Start, End: key}, s.lastGeneration, image))
 	s.hasGarbage.Store(true)
-	return nil
+	return s.limitMemory()
 }
 
 // scrubPages verifies the next stored pages, so that damage is found before another replica fails.

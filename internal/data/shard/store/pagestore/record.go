@@ -61,6 +61,8 @@ type oldValue struct {
 	key        string
 	start, end keyspace.Version
 	descriptor []byte
+	// source, unless it is zero, is a stored page with the descriptor, which the record then omits.
+	source location
 }
 
 // recordBuilder encodes one record at a time.
@@ -70,11 +72,14 @@ type recordBuilder struct {
 	previousKey string
 	// minStart and maxEnd bound the intervals of the values.
 	minStart, maxEnd keyspace.Version
+	// referencedFile has the source of the values, or is 0.
+	referencedFile uint32
 }
 
 // beginRecord starts the successor of the newest record of p.
 func (b *recordBuilder) beginRecord(p *page, version keyspace.Version) {
 	b.version, b.previousKey, b.minStart, b.maxEnd = max(version, p.head.version), "", math.MaxUint64, 0
+	b.referencedFile = 0
 	b.buffer = appendLink(binary.AppendUvarint(append(b.buffer[:0], 0, 0, 0, 0), b.version), p.head)
 	b.buffer = append(binary.AppendUvarint(b.buffer, uint64(p.envelope.prefixLength)), p.envelope.low, p.envelope.high)
 }
@@ -84,6 +89,9 @@ func (b *recordBuilder) addValue(value oldValue) {
 	buffer := codec.AppendBytes(binary.AppendUvarint(b.buffer, uint64(sharedLength)), value.key[sharedLength:])
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, b.version-value.end), value.end-value.start)
 	b.buffer, b.previousKey = codec.AppendBytes(buffer, value.descriptor), value.key
+	if value.source.file != 0 {
+		b.buffer, b.referencedFile = appendLocation(b.buffer, value.source), value.source.file
+	}
 	b.minStart, b.maxEnd = min(b.minStart, value.start), max(b.maxEnd, value.end)
 }
 
@@ -134,7 +142,9 @@ func (r *recordReader) readValue() (value oldValue, isFound bool) {
 	r.key = r.reader.ReadKey(r.key)
 	value.key, value.end = viewAsString(r.key), r.version-r.reader.ReadUvarint()
 	value.start = value.end - r.reader.ReadUvarint()
-	value.descriptor = r.reader.ReadBytes()
+	if value.descriptor = r.reader.ReadBytes(); len(value.descriptor) == 0 && value.start < value.end {
+		value.source = readLocation(&r.reader)
+	}
 	return value, r.reader.Err() == nil
 }
 

@@ -29,7 +29,7 @@ func (e readError) Unwrap() error { return e.error }
 // skippedPage is what rebuilds a page that has damagedLocation.
 type skippedPage struct {
 	// source has the entries before commits. After a split it also has those of other pages.
-	source    location
+	source    pageSource
 	commits   []object.Commit
 	byteCount int64
 }
@@ -45,12 +45,12 @@ type skippedWrites struct {
 
 // addCommits appends the mutations of commits in the range of p. source is used only for a new page. It is
 // damagedLocation if a checkpoint has discarded the page.
-func (w *skippedWrites) addCommits(p *page, source location, commits ...object.Commit) {
+func (w *skippedWrites) addCommits(p *page, source pageSource, commits ...object.Commit) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	skipped := w.pages[p]
 	if skipped == nil {
-		if source == damagedLocation {
+		if source.location == damagedLocation {
 			return
 		}
 		skipped = &skippedPage{source: source}
@@ -80,18 +80,26 @@ func (w *skippedWrites) removePage(p *page) {
 	}
 }
 
-func (p *page) getLocation() location {
+// pageSource has those fields of a pageImage.
+type pageSource struct {
+	location location
+	patch    string
+}
+
+func (p *page) getSource() pageSource {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.location
+	return pageSource{location: p.location, patch: p.patch}
 }
+
+func (p *page) getLocation() location { return p.getSource().location }
 
 // skipCommit lets commit skip p, whose load failed with loadErr, so that the other pages stay current.
 func (s *Store) skipCommit(p *page, commit object.Commit, loadErr error) error {
 	if err := s.reportCorruption(loadErr); err != nil {
 		return err
 	}
-	s.skipped.addCommits(p, p.getLocation(), commit)
+	s.skipped.addCommits(p, p.getSource(), commit)
 	s.buffers.releaseBuffer(s.replaceImage(p, pageImage{size: max(p.size, 1), head: p.head, location: damagedLocation}, false))
 	return nil
 }
@@ -100,7 +108,7 @@ func (s *Store) skipCommit(p *page, commit object.Commit, loadErr error) error {
 func (s *Store) divideDamagedPage(p *page, bounds []string) []*page {
 	skipped := s.skipped.pages[p]
 	if skipped == nil {
-		skipped = &skippedPage{source: p.getLocation()}
+		skipped = &skippedPage{source: p.getSource()}
 	}
 	parts := s.dividePage(p, pageImage{size: p.size, head: p.head, location: damagedLocation}, bounds)
 	for _, part := range parts {
@@ -143,18 +151,18 @@ func (s *Store) RepairDamage(damage error) error {
 
 // repairPage restores the entries of p from their source, and applies the skipped commits.
 func (s *Store) repairPage(p *page, skipped *skippedPage) error {
-	data, err := s.files.read(skipped.source, nil)
+	data, err := s.files.read(skipped.source.location, nil)
 	if err != nil {
 		return err
 	}
-	if !isValidPage(data) {
+	data, isValid := applyPatch(data, skipped.source.patch)
+	if !isValid {
 		return newMalformedPageError(p)
 	}
 	var restored editor
 	visitEntries(data, func(_ int, key []byte, current entry) {
 		if p.keyRange.Contains(string(key)) {
-			restored.removeKey(string(key))
-			restored.putEntry(current.getVersion(), current.getDescriptor())
+			restored.replaceEntry(string(key), current)
 		}
 	})
 	image := pageImage{size: len(restored.output), head: p.head}

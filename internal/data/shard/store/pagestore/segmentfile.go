@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"weak"
 
@@ -179,11 +180,12 @@ func (s *Store) readSegment(source *segment) ([]byte, error) {
 type chainReader struct {
 	blocks  blockReader
 	records recordReader
+	// references are the values of the current record that have a source.
+	references []oldValue
 }
 
-// visitRecord calls visit for each value in the record at current, and returns the link to its
-// predecessor. The value is valid during the call.
-func (r *chainReader) visitRecord(s *Store, current link, visit func(oldValue)) (link, error) {
+// visitInlineValues is visitRecord, except that it appends the values with a source to references.
+func (r *chainReader) visitInlineValues(s *Store, current link, visit func(oldValue)) (link, error) {
 	source, offset := s.history.findSegment(current.address>>segmentOffsetBits), int(current.address&(1<<segmentOffsetBits-1))
 	if source == nil {
 		return link{}, nil
@@ -216,7 +218,12 @@ func (r *chainReader) visitRecord(s *Store, current link, visit func(oldValue)) 
 func (r *chainReader) visitValues(records []byte, visit func(oldValue)) (link, error) {
 	r.records.openRecord(getRecord(records))
 	for value, isFound := r.records.readValue(); isFound; value, isFound = r.records.readValue() {
-		visit(value)
+		if value.source.file == 0 {
+			visit(value)
+		} else {
+			value.key = strings.Clone(value.key)
+			r.references = append(r.references, value)
+		}
 	}
 	err := r.records.getError()
 	// The reader must not retain this block while it waits for the reservation of the next.

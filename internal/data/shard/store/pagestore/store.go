@@ -37,12 +37,18 @@ type Store struct {
 	floors    atomic.Pointer[versionmap.Map]
 	// cachedBytes is the size of the buffers of all pages in the directory.
 	cachedBytes atomic.Int64
+	// patchBytes is the size of their patches. pendingPatchBytes approximates what the next checkpoint writes for those.
+	patchBytes, pendingPatchBytes atomic.Int64
 	// applyCount counts the calls of Apply that had commits.
 	applyCount atomic.Uint64
 	// isCheckpointFinishing is set while a checkpoint lists the history and replaces the manifest.
 	isCheckpointFinishing atomic.Bool
 	// hasGarbage is set if a checkpoint could free space although no commit was applied.
 	hasGarbage atomic.Bool
+	// garbageBytes approximates the stored data that has become garbage since the last checkpoint began.
+	garbageBytes atomic.Int64
+	// fileUsages describes the full files as of the last finished checkpoint, in the order of their compaction.
+	fileUsages atomic.Pointer[[]fileUsage]
 	// evictedBytes counts the pages that eviction wrote since the last checkpoint began, and
 	// storedPageBytes those that the last checkpoint lists.
 	evictedBytes, storedPageBytes atomic.Int64
@@ -140,6 +146,7 @@ func (s *Store) Reset() error {
 	s.replacePages(s.newEmptyPage(keyspace.FullRange))
 	s.history.removeSegments(*s.history.segments.Load())
 	s.floors.Store(&versionmap.Map{})
+	s.fileUsages.Store(new([]fileUsage))
 	s.appliedVersion, s.lastImported, s.checkpoint, s.reclaimer = 0, store.Cursor{}, checkpointState{}, reclaimer{}
 	return s.files.removeFiles(s.files.detachFiles(nil))
 }
@@ -154,6 +161,7 @@ func (s *Store) Close() error {
 		s.replacePages(s.newPage(keyspace.FullRange, 0, pageImage{size: 1, location: damagedLocation}))
 		s.history.freeMemory()
 	}
+	s.clearPendingPatchBytes()
 	for index := range s.workers {
 		s.workers[index].spareBuffer = nil
 	}

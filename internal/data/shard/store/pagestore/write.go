@@ -24,8 +24,8 @@ type worker struct {
 	*Store
 	groupUpdates, pageUpdates []update
 	records                   recordBuilder
-	// loadBuffer receives the content of an evicted page.
-	loadBuffer []byte
+	// loadBuffer receives the content of an evicted page, and baseBuffer that of a basePage.
+	loadBuffer, baseBuffer []byte
 	// spareBuffer is the last replaced page buffer. It is in this core's cache, which makes it the
 	// best target of the next edit.
 	spareBuffer []byte
@@ -107,7 +107,8 @@ func (w *worker) applyUpdate(next update) error {
 }
 
 func (w *worker) applyToPage(p *page, version keyspace.Version, mutations []object.Mutation) error {
-	hasHistory := false
+	hasHistory, base := false, w.loadBase(p)
+	basePosition := cursor{data: base.data}
 	result, err := w.editPage(p, func(changes editor) editor {
 		for _, mutation := range mutations {
 			removed := changes.removeKey(mutation.Key)
@@ -119,6 +120,9 @@ func (w *worker) applyToPage(p *page, version keyspace.Version, mutations []obje
 				value := oldValue{key: mutation.Key, start: version, end: version}
 				if removed != nil {
 					value.start, value.descriptor = removed.getVersion(), removed.getDescriptor()
+					if base.data != nil && value.start < value.end && basePosition.seekEntry(mutation.Key, removed) {
+						value.descriptor, value.source = nil, base.location
+					}
 				}
 				w.records.addValue(value)
 			}
@@ -131,6 +135,7 @@ func (w *worker) applyToPage(p *page, version keyspace.Version, mutations []obje
 	if err != nil {
 		return w.skipCommit(p, object.Commit{Version: version, Mutations: mutations}, err)
 	}
+	result.base, result.mutations = base, mutations
 	return w.publishEdit(p, result, hasHistory)
 }
 
@@ -139,6 +144,9 @@ type editResult struct {
 	content []byte
 	// isAppend tells whether the last change was at the end of the page.
 	isAppend bool
+	// base and mutations are the arguments of attachPatch.
+	base      basePage
+	mutations []object.Mutation
 }
 
 // editPage returns the content of p after edit, without changing p.
@@ -165,7 +173,7 @@ func (w *worker) publishEdit(p *page, result editResult, hasHistory bool) error 
 	image := pageImage{data: result.content, size: len(result.content), head: p.head}
 	if hasHistory {
 		var isSealed bool
-		if image.head, isSealed = w.history.appendRecord(w.records.finishRecord(), w.records.version); isSealed {
+		if image.head, isSealed = w.history.appendRecord(w.records.finishRecord(), w.records.version, w.records.referencedFile); isSealed {
 			w.flushSignal.Send()
 		}
 		if p.run.addRecord(p.head, w.records.minStart, w.records.maxEnd, len(w.records.buffer)) {
@@ -177,7 +185,10 @@ func (w *worker) publishEdit(p *page, result editResult, hasHistory bool) error 
 	}
 	if bounds := w.chooseBounds(result); len(bounds) > 0 {
 		w.replacePages(w.dividePage(p, image, bounds)...)
-	} else if old := w.replaceImage(p, image, false); old != nil {
+		return w.limitMemory()
+	}
+	w.attachPatch(&image, result.base, result.mutations)
+	if old := w.replaceImage(p, image, false); old != nil {
 		w.buffers.releaseBuffer(w.spareBuffer)
 		w.spareBuffer = old
 	}
