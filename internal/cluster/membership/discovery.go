@@ -80,6 +80,9 @@ func (d *Discovery) DescribeWait(recoveryStart time.Time) string {
 	if time.Since(recoveryStart) < listenDuration {
 		return fmt.Sprintf("waiting %v for nodes with a newer cluster map", listenDuration)
 	}
+	if peer := d.member.fencedPeer.Load(); peer != nil && !peer.seenAt.Before(recoveryStart) && time.Since(recoveryStart) < exchangeWaitDuration {
+		return fmt.Sprintf("waiting for the forced recoveries of node %s", peer.address)
+	}
 	if seeds := d.listPendingSeeds(clusterMap); len(seeds) > 0 && !d.areSeedsExempt(clusterMap, seeds) {
 		return fmt.Sprintf("seeds %v have not answered, and may have become voters. If they are not nodes of this cluster or have lost their disks, restart without them in --join", seeds)
 	}

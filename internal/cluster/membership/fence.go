@@ -71,6 +71,8 @@ type Fence struct {
 	tasks    *lifetime.Group
 	// adoptionSlot admits one adoption at a time.
 	adoptionSlot chan struct{}
+	// polledPeer belongs to pollFencedPeer.
+	polledPeer *fencedPeer
 }
 
 // NewFence gives pool and the node's server their identity. The Member must have one.
@@ -87,6 +89,7 @@ func (f *Fence) Start(observer Observer) {
 	exchangeMethod.Handle(f.env.Server, f.answerExchange)
 	decideMethod.Handle(f.env.Server, f.decideRecovery)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.saveTermEnds)
+	f.tasks.StartPeriodic(recoveryPollInterval, f.pollFencedPeer)
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) {
 		if !observer.HasHeardLeader() {
 			// exchangeTimeout bounds the number of concurrent polls.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
@@ -62,6 +63,9 @@ func (m *Member) CheckLineageHeader(header http.Header) error {
 func (m *Member) observeLineage(peer *membershippb.Lineage) error {
 	own := m.describeLineage()
 	if !areComparable(own, peer) {
+		if own.Map.ClusterId != "" && own.Map.ClusterId == peer.GetMap().GetClusterId() && peer.RecoveryDigest != 0 {
+			m.fencedPeer.Store(&fencedPeer{address: peer.Address, seenAt: time.Now()})
+		}
 		return nil
 	}
 	switch order := topology.CompareLineages(own.Map, peer.Map); {

@@ -60,6 +60,8 @@ type Member struct {
 	// updateSlot admits one call of updateIdentity at a time.
 	updateSlot  chan struct{}
 	hasDiverged atomic.Bool
+	// fencedPeer is the latest one, or nil.
+	fencedPeer atomic.Pointer[fencedPeer]
 
 	mutex    sync.Mutex
 	identity *membershippb.Identity

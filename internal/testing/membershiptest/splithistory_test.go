@@ -1,0 +1,74 @@
+package membershiptest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+// runRecoveryBesideLaterVoters forces the recovery of two nodes whose votes the dropped history has moved. The others are a
+// quorum, and are still cut off when test runs. With isOutage they are stopped too.
+func runRecoveryBesideLaterVoters(t *testing.T, isOutage bool, test func(f *fixture, others []int)) {
+	options := testcluster.Options{NodeCount: 5, Init: quire.InitOptions{FaultTolerance: new(1), RepairDelay: 3 * time.Second}}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		f.waitUntilSettled(5)
+		var recovered, others []int
+		for _, index := range slices.Backward(f.listLeaderFirst()) {
+			if len(recovered) < 2 && slices.Contains(f.getNodeStatus(index).Roles, "voter") {
+				recovered = append(recovered, index)
+			} else {
+				others = append(others, index)
+			}
+		}
+		time.Sleep(2 * time.Second)
+		image := f.CopyDisk(recovered[1])
+		for _, index := range recovered {
+			f.Kill(index)
+			time.Sleep(20 * time.Second)
+		}
+		_, err := f.Connect(others...).Put(t.Context(), "dropped", nil)
+		if f.requireNoError(err); isOutage {
+			f.CutPower(others...)
+		}
+		f.Partition(recovered, others)
+		f.ReplaceDisk(recovered[1], image)
+		f.restartNodes(recovered...)
+		f.forceRecovery(recovered[0])
+		time.Sleep(3 * time.Second)
+		test(f, others)
+	})
+}
+
+func TestForcedRecoveryFencesAQuorumOfLaterVoters(t *testing.T) {
+	t.Parallel()
+	for _, isOutage := range []bool{false, true} {
+		t.Run(fmt.Sprint("outage=", isOutage), func(t *testing.T) {
+			runRecoveryBesideLaterVoters(t, isOutage, func(f *fixture, others []int) {
+				if f.Heal(); isOutage {
+					f.restartNodes(others...)
+				}
+				time.Sleep(30 * time.Second)
+				for index := range 5 {
+					f.requireCommit(f.Connect(index))
+				}
+				f.waitUntilSettled(5)
+				f.requireObjects()
+			})
+		})
+	}
+}
+
+func TestKnownIssueLaterVotersCommitUntilTheyLearnOfARecovery(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected unavailable")
+	runRecoveryBesideLaterVoters(t, false, func(f *fixture, others []int) {
+		if err := f.putObject(f.Connect(others...)); !errors.Is(err, quire.ErrUnavailable) {
+			f.t.Errorf("a put into the dropped history returned %v, expected unavailable", err)
+		}
+	})
+}

@@ -1,0 +1,20 @@
+# A forced recovery left two leaders
+
+Found by a model-made test of the operator's tools. `cluster recover` continued from an image that preceded a change of the voters. The later voters were a quorum by themselves. Both sides kept
+their leaders after all links worked again, and each returned 404 for the other's puts.
+
+## Cause
+
+Only a node without a leader exchanged its set of recoveries.
+
+## Fix
+
+A node now exchanges it with any peer that shows another set, which the leaders' probes of down members bring about. It rewinds if that peer has a confirmed leader and the later recovery.
+A restarted voter waits up to 3.5 s for that exchange. Stopping the recovered side instead was rejected: it may have run for weeks when the abandoned nodes are started.
+
+`TestForcedRecoveryFencesAQuorumOfLaterVoters` shows it. The reproduction script `recovery-leaves-two-leaders` passes in its three forms.
+
+## Open
+
+Later voters that run behind a partition commit until the first contact, and then lose those commits (`TestKnownIssueLaterVotersCommitUntilTheyLearnOfARecovery`). No message reaches them, and they may have joined
+after the image, so the recovering side cannot always know of them. Refusing a recovery beside a silent majority was not built: it would also refuse one after the destruction of that majority.
