@@ -1,6 +1,6 @@
 # A neighbour's terms can time out a prefix query
 
-**Found by** a model-made reading of the code. **Partly fixed.**
+**Found by** a model-made reading of the code.
 
 A query such as `inv*` visited every term of the partition with that prefix, also those outside its scope. Tens of millions of them reached the timeout, and the search failed with `too_large`.
 
@@ -9,8 +9,12 @@ for 252 ms if they were in 400,000 documents, and 24 ms for 295 ms in 200 docume
 
 **Cost.** Those two segments grew by 12% and 2%. One run of `BenchmarkChurn` with 200,000 documents took 12.5 µs a document for 11.3 µs. The segment format changes, but an upgrade already tokenizes all text again.
 
-**Open.** The time is still linear, and extrapolates to the timeout at about 240 million terms. Nothing is skipped where each group has a term of the scope, or over 4,096 documents. A full fix needs a map from documents to terms.
+**Second fix.** That time still extrapolated to the timeout at about 240 million terms. Where over 8,192 terms share their first three bytes, a segment now also maps documents to their blocks of 32 terms.
+With 2 million random terms in 200,000 documents, a query over one document took 0.25 ms for 20 ms (medians of three, on a busy machine). A small part of each table of 262,144 entries is still read.
+That extrapolates to the timeout at over 20 billion terms in a partition. A map of all terms was rejected, since it would enlarge every ordinary index.
 
-**Tests.** `TestTermsOutsideTheScopeDoNotTimeOutAPrefix` failed before. See also `TestSkippingGroupsOmitsNoTermOfTheFilter`. `TestKnownIssueSummariesOutsideTheScopeTimeOutAPrefix` shows the rest.
+**Cost.** That segment grew by a further 8%, and took 11% longer to build in one run. The segment format changes again.
+
+**Tests.** `TestTermsOutsideTheScopeDoNotTimeOutAPrefix` and `TestRandomTermsOutsideTheScopeDoNotTimeOutAPrefix` failed before. See also `TestSkippingGroupsOmitsNoTermOfTheFilter` and `TestSkippingBlocksOmitsNoTermOfTheFilter`.
 
 Partitions that stayed `comparing` while members were down ([fleet.md](fleet.md)) did not show in `TestComparisonEndsWhileAMemberIsDown`, with one of three members down. A partition keeps that state while a body is unreadable, but now answers for all scopes without that body.

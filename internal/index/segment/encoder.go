@@ -31,11 +31,12 @@ type encoder struct {
 	firstTerms     []byte
 	// summaries is nil for a segment without them.
 	summaries *summaryEncoder
+	forward   forwardTableEncoder
 }
 
 // newEncoder returns an encoder that uses the capacity of body. maxTermCount is an upper bound.
 func newEncoder(ctx context.Context, output MergeOutput, body []byte, documentCount, maxTermCount int) (*encoder, error) {
-	e := &encoder{ctx: ctx, throttle: output.Throttle, body: body[:0]}
+	e := &encoder{ctx: ctx, throttle: output.Throttle, body: body[:0], forward: forwardTableEncoder{documentCount: documentCount}}
 	if maxTermCount >= minSummarizedTermCount {
 		e.summaries = &summaryEncoder{words: make([]uint64, (documentCount+63)/64)}
 	}
@@ -64,6 +65,7 @@ func (e *encoder) addPosting(ordinal, frequency uint32, positionBytes uint64) {
 	if e.summaries != nil {
 		e.summaries.addOrdinal(ordinal)
 	}
+	e.forward.addOrdinal(ordinal)
 	e.documentCount++
 	e.nextOrdinal = ordinal + 1
 	e.positionBytes += positionBytes
@@ -96,11 +98,12 @@ func (e *encoder) finishTerm(term []byte) {
 }
 
 func (e *encoder) finishBlock() {
-	postingsEnd := len(e.body)
+	e.body = e.forward.finishBlock(e.body, e.getOffset(), len(e.blocks), e.previousTerm)
+	summaryStart := len(e.body)
 	if e.summaries != nil && len(e.blocks)%blocksPerGroup == blocksPerGroup-1 {
 		e.body = e.summaries.appendSummary(e.body)
 	}
-	summaryBytes := uint32(len(e.body) - postingsEnd)
+	summaryBytes := uint32(len(e.body) - summaryStart)
 	e.body = append(e.body, e.block...)
 	e.blocks = append(e.blocks, dictionaryBlock{end: e.getOffset(), firstTermEnd: int64(len(e.firstTerms)), byteCount: uint32(len(e.block)), summaryBytes: summaryBytes})
 	e.block, e.blockTermCount = e.block[:0], 0
@@ -138,13 +141,14 @@ func (e *encoder) finish(ids, tokenCounts []uint32) (*Segment, error) {
 	if e.blockTermCount > 0 {
 		e.finishBlock()
 	}
+	e.body = e.forward.appendTable(e.body, e.getOffset(), len(e.blocks))
 	if e.flushBody(len(e.body)); e.err != nil {
 		if e.file != nil {
 			e.file.abort()
 		}
 		return nil, e.err
 	}
-	s := &Segment{ids: ids, tokenCounts: tokenCounts, blocks: e.blocks, firstTerms: e.firstTerms, bodyBytes: e.getOffset()}
+	s := &Segment{ids: ids, tokenCounts: tokenCounts, blocks: e.blocks, tables: e.forward.tables, firstTerms: e.firstTerms, bodyBytes: e.getOffset()}
 	if e.file == nil {
 		s.body = slices.Clone(e.body)
 		s.initialize()

@@ -23,7 +23,7 @@ const TermsVersion = analysis.Version + ", " + extraction.Version
 var ErrCorrupt = errors.New("corrupt text segment")
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	footerBytes   = 16
 	pageBytes     = 4096
 	// flushBytes is the unit of file writes and of throttling.
@@ -120,6 +120,7 @@ func (s *Segment) decodeMetadata(metadata []byte) error {
 		end += int64(extent)
 		s.blocks[index] = dictionaryBlock{end: end, firstTermEnd: int64(len(s.firstTerms)), byteCount: uint32(byteCount), summaryBytes: uint32(summaryBytes)}
 	}
+	s.readTableMetadata(&reader)
 	s.pageChecksums = make([]uint32, (s.bodyBytes+pageBytes-1)/pageBytes)
 	for index := range s.pageChecksums {
 		s.pageChecksums[index] = reader.ReadUint32()
@@ -142,6 +143,7 @@ func (s *Segment) encodeTail(pageChecksums []uint32) []byte {
 		tail = binary.AppendUvarint(binary.AppendUvarint(tail, uint64(block.end-previousEnd)), uint64(block.byteCount))
 		tail, previousEnd = binary.AppendUvarint(tail, uint64(block.summaryBytes)), block.end
 	}
+	tail = s.appendTableMetadata(tail)
 	for _, checksum := range pageChecksums {
 		tail = binary.LittleEndian.AppendUint32(tail, checksum)
 	}

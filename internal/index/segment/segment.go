@@ -23,6 +23,7 @@ type Segment struct {
 
 	blocks     []dictionaryBlock
 	firstTerms []byte
+	tables     []forwardTable
 	bodyBytes  int64
 
 	// body is set for a segment in memory, and the other fields for a segment in a file.

@@ -215,8 +215,9 @@ func (e *evaluator) appendPrefixHits(hits []hit, head []segment.TermInfo, prefix
 		e.frequencies = make([]uint32, 64*len(filter))
 	}
 	found, infos := e.newSet(), append(slices.Clip(head), segment.TermInfo{})
+	prefixFilter := segment.PrefixFilter{Prefix: prefix, Ordinals: filter}
 	for hasTerm := e.terms.Seek(prefix); hasTerm && bytes.HasPrefix(e.terms.Term, prefix) && e.err == nil; hasTerm = e.terms.Next() {
-		if isSkipped, readBytes := e.terms.SkipDisjointGroup(filter); !e.chargeWork(readBytes) || isSkipped {
+		if isSkipped, readBytes := e.terms.SkipDisjointBlocks(&prefixFilter); !e.chargeWork(readBytes) || isSkipped {
 			e.chargeWork(termWork)
 			continue
 		}

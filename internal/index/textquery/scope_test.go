@@ -3,6 +3,7 @@ package textquery
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -47,6 +48,15 @@ func TestTermsOutsideTheScopeChangeNoAnswer(t *testing.T) {
 // The deadline of expiringContext is an amount of work, which one document in scope does not reach.
 func TestTermsOutsideTheScopeDoNotTimeOutAPrefix(t *testing.T) {
 	segments := buildSegment(t, 100_000, func(id uint32) string { return fmt.Sprint("inv", id) })
+	if _, err := parseQuery(t, "inv*").Evaluate(&expiringContext{Context: t.Context()}, segments, Scope{Documents: roaring.BitmapOf(1)}); err != nil {
+		t.Errorf("a prefix query over one document failed: %v", err)
+	}
+}
+
+// The summaries of random terms have no runs, so reading them all would reach the deadline.
+func TestRandomTermsOutsideTheScopeDoNotTimeOutAPrefix(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	segments := buildSegment(t, 100_000, func(uint32) string { return fmt.Sprint("inv", random.Uint64()) })
 	if _, err := parseQuery(t, "inv*").Evaluate(&expiringContext{Context: t.Context()}, segments, Scope{Documents: roaring.BitmapOf(1)}); err != nil {
 		t.Errorf("a prefix query over one document failed: %v", err)
 	}
