@@ -53,3 +53,6 @@ that it fails asks the successors. Exempting the second copy from the limit was 
 
 In a unit test, a query of 64 words allocated 426 bytes for each matching object, and only the core count bounded the concurrent ones. They now share a quarter of the memory, by an estimate.
 See `TestTextQueriesShareABudgetOfMemory`.
+
+That queue always preferred the smaller query, so overlapping ones kept a large scope at `overloaded`. Queries above 1/32 of it now enter in order, at the cost of waiting for each other.
+`TestSmallerQueriesDoNotStarveALargeScope` failed before.

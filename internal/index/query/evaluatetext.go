@@ -34,7 +34,7 @@ func (s *server) evaluateText(
 	if err != nil {
 		return err
 	}
-	ticket, err := s.matchBytes.WaitForAdmission(ctx, getRequestFlow(request), min(parsed.EstimateMemoryBytes(view.GetTotals().Count+1), s.matchBytes.Capacity/2))
+	ticket, err := s.matchBytes.WaitForAdmission(ctx, getRequestFlow(request), parsed.EstimateMemoryBytes(view.GetTotals().Count+1))
 	if err != nil {
 		return err
 	}

@@ -2,8 +2,10 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -292,6 +294,29 @@ func TestTextQueriesShareABudgetOfMemory(t *testing.T) {
 		s.matchBytes.Release(ticket)
 		if _, err := s.handleRequest(t.Context(), request); err != nil {
 			t.Fatalf("a query above the budget returned %v; expected it to run alone", err)
+		}
+	})
+}
+
+func TestSmallerQueriesDoNotStarveALargeScope(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture) {
+		s := newServer(nil, f.partitions[0].catalog)
+		s.matchBytes.Capacity = 100
+		var others sync.WaitGroup
+		defer others.Wait()
+		for index := range 4 {
+			others.Go(func() {
+				for range 50 {
+					ticket, _ := s.matchBytes.WaitForAdmission(t.Context(), admission.NewFlow(fmt.Sprint(index), "b/"), s.matchBytes.Capacity/5)
+					time.Sleep(100 * time.Millisecond)
+					s.matchBytes.Release(ticket)
+				}
+			})
+			time.Sleep(20 * time.Millisecond)
+		}
+		request := &querypb.PartitionRequest{PartitionId: 1, Range: topology.EncodeRange(keyspace.NewPrefixRange("a/")), Text: "word", Limit: 1}
+		if _, err := s.handleRequest(t.Context(), request); err != nil {
+			t.Errorf("a large query among short smaller ones returned %v; expected an answer", err)
 		}
 	})
 }

@@ -40,7 +40,7 @@ type server struct {
 	catalog          *generation.Catalog
 	pending, workers *admission.Queue
 	// matchBytes bounds the memory of the running text queries.
-	matchBytes        *admission.Queue
+	matchBytes        admission.OrderedQueue
 	evaluationSeconds *prometheus.HistogramVec
 	matches           matchCache
 	// These bound the workers of one evaluation.
@@ -57,7 +57,7 @@ func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *s
 	matchBytes := &admission.Queue{Name: "search bytes", Capacity: heapsize.GetMemoryLimit() / matchMemoryDivisor, MaxDelay: queueTimeout}
 	admissionmetrics.RegisterQueues(registerer, matchBytes)
 	return &server{
-		catalog: catalog, matchBytes: matchBytes,
+		catalog: catalog, matchBytes: admission.NewOrderedQueue(matchBytes),
 		pending: newSlotQueue(registerer, "pending searches", maxPendingRequests, 0), workers: newSlotQueue(registerer, "search workers", getWorkerCount(), queueTimeout),
 		minKeysPerWorker: defaultMinKeysPerWorker, maxWorkersPerEvaluation: min(maxWorkersPerEvaluation, getWorkerCount()/2),
 		evaluationSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{

@@ -12,8 +12,6 @@ import (
 	"runtime"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/index/extraction"
 	"github.com/palisade-docs/quire/internal/index/extraction/spillmemory"
@@ -37,9 +35,7 @@ type Extractor struct {
 	executablePath string
 	arguments      []string
 	// bodies counts the bytes of the documents in the child.
-	bodies admission.Queue
-	// largeWaiter is held by the one large body that waits in bodies, which would otherwise always prefer a smaller one.
-	largeWaiter *semaphore.Weighted
+	bodies admission.OrderedQueue
 	// Above maxResidentBytes for both processes the child is killed, since a cgroup may otherwise kill all of its members.
 	maxResidentBytes int64
 
@@ -55,8 +51,8 @@ func NewExtractor(arguments []string, spillDirectory string) *Extractor {
 	if len(arguments) == 0 {
 		return nil
 	}
-	e := &Extractor{spillDirectory: spillDirectory, executablePath: arguments[0], arguments: arguments, largeWaiter: semaphore.NewWeighted(1)}
-	e.bodies.Capacity, e.maxResidentBytes = heapsize.GetMemoryLimit()/bodyMemoryDivisor, heapsize.GetHardMemoryLimit()/16*15
+	e := &Extractor{spillDirectory: spillDirectory, executablePath: arguments[0], arguments: arguments, maxResidentBytes: heapsize.GetHardMemoryLimit() / 16 * 15}
+	e.bodies = admission.NewOrderedQueue(&admission.Queue{Capacity: heapsize.GetMemoryLimit() / bodyMemoryDivisor})
 	named, namedError := os.Stat(arguments[0])
 	if running, err := os.Stat(runningExecutablePath); err == nil && namedError == nil && os.SameFile(named, running) {
 		e.executablePath = runningExecutablePath
@@ -101,7 +97,7 @@ func (e *Extractor) WriteText(ctx context.Context, output io.Writer, document Do
 	if e == nil {
 		return document.writeText(ctx, output)
 	}
-	ticket, err := e.admitBody(ctx, document)
+	ticket, err := e.bodies.WaitForAdmission(ctx, document.Flow, int64(document.Size)+1)
 	if err != nil {
 		return err
 	}
@@ -120,18 +116,6 @@ func (e *Extractor) WriteText(ctx context.Context, output io.Writer, document Do
 		return fmt.Errorf("the extraction process was killed, since it and the node used over %d bytes of memory", e.maxResidentBytes)
 	}
 	return err
-}
-
-// admitBody admits large bodies in order of arrival. Small ones may overtake them.
-func (e *Extractor) admitBody(ctx context.Context, document Document) (admission.Ticket, error) {
-	cost := min(int64(document.Size)+1, e.bodies.Capacity/2)
-	if cost > e.bodies.Capacity/largeBodyDivisor {
-		if err := e.largeWaiter.Acquire(ctx, 1); err != nil {
-			return admission.Ticket{}, err
-		}
-		defer e.largeWaiter.Release(1)
-	}
-	return e.bodies.WaitForAdmission(ctx, document.Flow, cost)
 }
 
 func callChild(ctx context.Context, connection *http.ClientConn, output io.Writer, document Document) error {

@@ -122,7 +122,7 @@ func TestLargeBodyIsAdmittedBeforeLaterSmallerOnes(t *testing.T) {
 		var workers sync.WaitGroup
 		defer workers.Wait()
 		simulateExtraction := func(key string, size uint64) (precedingCount int64) {
-			ticket, err := extractor.admitBody(t.Context(), Document{Size: size, Flow: admission.NewFlow("", key)})
+			ticket, err := extractor.bodies.WaitForAdmission(t.Context(), admission.NewFlow("", key), int64(size)+1)
 			if err != nil {
 				t.Error(err)
 			}

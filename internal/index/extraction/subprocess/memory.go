@@ -19,8 +19,6 @@ import (
 const (
 	// The bodies in the child total at most the node's memory divided by bodyMemoryDivisor, apart from one larger body.
 	bodyMemoryDivisor = 16
-	// A body is large above that total divided by largeBodyDivisor. Eight small ones leave room for any other.
-	largeBodyDivisor = 32
 	// The child's soft heap limit is the node's memory divided by heapMemoryDivisor. Compiling PDFium needs minHeapBytes.
 	heapMemoryDivisor = 4
 	minHeapBytes      = 128 << 20
