@@ -46,6 +46,7 @@ func (b backfillBatch) selectRange(start, end int) backfillBatch {
 // document that moves behind the cursor is found by the next pass.
 func (l *lineage) runBackfill(ctx context.Context) {
 	var retries backoff
+	examiner := failureExaminer{lineage: l}
 	for l.backfillSignal.Wait(ctx) {
 		l.mutex.Lock()
 		start, missing := l.tracker.GetNewestCheckpoint(), roaring.New()
@@ -64,7 +65,7 @@ func (l *lineage) runBackfill(ctx context.Context) {
 			}
 			continue
 		}
-		hasFullQueue, err := l.runBackfillPass(ctx, start, missing)
+		hasFullQueue, err := l.runBackfillPass(ctx, start, missing, examiner.examineFailures(ctx, start, missing))
 		if err = cmp.Or(err, lastFailure); err == nil && !hasFullQueue {
 			retries = backoff{}
 			lifetime.Sleep(ctx, roundInterval)
@@ -76,14 +77,17 @@ func (l *lineage) runBackfill(ctx context.Context) {
 }
 
 // runBackfillPass tokenizes or defers the documents of unseen that a key binds, and abandons the others.
-// hasFullQueue is set if a document stays missing since the queue of its tenant is full.
-func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint, unseen *roaring.Bitmap) (hasFullQueue bool, err error) {
+// hasFullQueue is set if a document stays missing since the queue of its tenant is full, or if a key was skipped.
+func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint, unseen *roaring.Bitmap, skippedKeyCounts map[uint32]uint32) (hasFullQueue bool, err error) {
 	// A postponed document stays in unseen, since the tenant of another of its keys may have capacity.
 	postponed := roaring.New()
 	postponeDocument := func(binding bindings.Binding) (isPostponed bool) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if isPostponed = l.deferred.documents.Contains(binding.Document) && !l.deferred.hasCapacity(getTenant(binding.Key)); isPostponed {
+		if isPostponed = skippedKeyCounts[binding.Document] > 0; isPostponed {
+			skippedKeyCounts[binding.Document]--
+		}
+		if isPostponed = isPostponed || l.deferred.documents.Contains(binding.Document) && !l.deferred.hasCapacity(getTenant(binding.Key)); isPostponed {
 			postponed.Add(binding.Document)
 		}
 		return isPostponed

@@ -40,6 +40,10 @@ func (l *lineage) publishPartialCheckpointLocked(checkpoint coverage.Checkpoint,
 		Range: keyRange, From: checkpoint.From, Through: checkpoint.Through,
 		Bindings: checkpoint.Bindings, Segments: unwrapSegments(l.segments), Pending: pending,
 	}
+	if checkpoint.From < l.tracker.GetFloor() {
+		// The documents that were removed since checkpoint matter only to the ranges that bind them.
+		partial.Pending, partial.HasRemovedDocuments = roaring.Or(pending, l.tracker.ListRemovedDocuments()), true
+	}
 	l.host.config.Catalog.Publish(l.partition.id, generation.KindText, partial)
 	return partial
 }

@@ -85,7 +85,7 @@ func (r *generationRestorer) loadBindings(ctx context.Context) error {
 			return err
 		}
 		for _, entry := range page.Entries {
-			binding, err := r.bindEntry(entry)
+			binding, err := r.bindEntry(ctx, entry)
 			if err != nil {
 				return err
 			}
@@ -103,7 +103,7 @@ func (r *generationRestorer) loadBindings(ctx context.Context) error {
 }
 
 // bindEntry queues the body of entry unless a segment or the queue has its content.
-func (r *generationRestorer) bindEntry(entry object.Entry) (bindings.Binding, error) {
+func (r *generationRestorer) bindEntry(ctx context.Context, entry object.Entry) (bindings.Binding, error) {
 	var descriptor object.Descriptor
 	err := descriptor.DecodeHeader(entry.Descriptor)
 	binding := bindings.Binding{Key: entry.Key, Version: entry.Version, Size: descriptor.Size}
@@ -119,6 +119,10 @@ func (r *generationRestorer) bindEntry(entry object.Entry) (bindings.Binding, er
 	isScanning := r.lineage.progress.isScanning
 	r.lineage.mutex.Unlock()
 	if r.indexed.Contains(binding.Document) {
+		return binding, nil
+	}
+	if r.lineage.isBodyLost(ctx, entry.Descriptor) {
+		binding.Document = 0 // The page token has the counts of the unindexed objects.
 		return binding, nil
 	}
 	r.hasPendingContent = r.hasPendingContent || binding.Document != 0 || isScanning

@@ -79,12 +79,8 @@ func (l *lineage) finishDeferredJobsLocked(queue *tenantQueue, attempted []token
 	}
 	newest, pending := l.tracker.FindPartialCheckpoint()
 	l.assignCheckpointLocked(newest)
-	if !l.isServing || pending == nil {
+	if !l.isServing {
 		return
-	}
-	if checkpoint.From < l.tracker.GetFloor() {
-		// The documents that were removed meanwhile matter only to the ranges that bind them.
-		pending.Or(l.tracker.ListRemovedDocuments())
 	}
 	if published := l.publishPartialCheckpointLocked(checkpoint, keyRange, pending); published != nil {
 		l.holdGeneration(queue, published)

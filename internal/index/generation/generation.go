@@ -37,6 +37,8 @@ type Generation struct {
 	Segments []*segment.Segment
 	// Pending is set for a partial text generation, which answers only for key ranges that bind none of these documents.
 	Pending *roaring.Bitmap
+	// HasRemovedDocuments is set if Pending may have documents that an earlier generation of Bindings has indexed.
+	HasRemovedDocuments bool
 }
 
 func (g *Generation) isPartial() bool { return g.Pending != nil }
@@ -52,7 +54,7 @@ func (g *Generation) findInterval(probe *bindings.Probe) (interval Interval, isF
 
 // canReplace reports whether earlier is a partial generation of the same state, to which g has added documents.
 func (g *Generation) canReplace(earlier *Generation) bool {
-	return earlier.isPartial() && g.Bindings == earlier.Bindings && g.From <= earlier.From
+	return earlier.isPartial() && g.Bindings == earlier.Bindings && g.From <= earlier.From && !g.HasRemovedDocuments
 }
 
 // Retain adds a reference to each segment.

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/textquery"
 )
@@ -65,8 +66,13 @@ func (s *search) collectRankedPage(ctx context.Context) ([]*querypb.Hit, error) 
 		s.sumStatistics()
 	}
 	var hits []*querypb.Hit
+	var total uint64
 	for _, current := range s.parts {
-		hits = append(hits, current.response.Hits...)
+		hits, total = append(hits, current.response.Hits...), total+current.response.Total
+	}
+	// An index may have the text of a lost body that its replacement lacks.
+	if total != s.state.Total {
+		return nil, errcode.New(errcode.SnapshotTooOld, "version %d of page_token has %d matches, and had %d; start the search again", s.state.Version, total, s.state.Total)
 	}
 	return selectBestHits(hits, s.plan.limit), nil
 }

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -264,6 +265,23 @@ func (t *Tracker) AbandonDocuments(start Checkpoint, unseen *roaring.Bitmap) {
 	}
 	t.raiseFloor(t.newest.Through)
 	t.removeUnindexedDocuments(start, unseen)
+}
+
+// DetachDocuments gives random contents to the missing documents among lost that were not bound after start, and returns them.
+// A later key with the real content then gets a new document. It raises the floor, since earlier versions may have other keys for them.
+func (t *Tracker) DetachDocuments(start Checkpoint, lost *roaring.Bitmap) *roaring.Bitmap {
+	if lost = roaring.And(lost, t.missing); lost.IsEmpty() {
+		return lost
+	}
+	t.raiseFloor(start.Through)
+	detached := t.removeDocuments(&Sweep{round: start.Round, unbound: lost}, math.MaxInt)
+	for document := range roaring.Values(detached) {
+		entry := contenttable.Entry{Document: document, Round: start.Round}
+		_, _ = rand.Read(entry.Content[:]) // It never fails.
+		t.table.InsertEntry(entry)
+	}
+	t.live.Or(detached)
+	return detached
 }
 
 // RemoveCanceledDocuments removes and returns the documents of canceled that have not been bound since base.Through.
