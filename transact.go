@@ -213,7 +213,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	}
 
 	failure := convertError(err)
-	if t.ids == nil && failure.Code == CodeOutcomeUnknown {
+	if failure.Code == CodeOutcomeUnknown {
 		t.client.unresolved.addCommit(tx)
 	}
 	isRetryable = errors.Is(err, ErrConflict) || errors.Is(err, ErrSnapshotTooOld)

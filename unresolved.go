@@ -13,7 +13,8 @@ const maxUnresolvedCount = 1024
 
 // unresolvedCommit is a call of Transact with blind writes that has returned ErrOutcomeUnknown.
 type unresolvedCommit struct {
-	id string
+	id       string
+	snapshot Version
 	// keys is sorted, and none is a prefix of another.
 	keys []string
 }
@@ -36,7 +37,7 @@ func (u *unresolvedCommits) addCommit(tx *Tx) {
 		}
 	}
 	slices.Sort(keys)
-	added := unresolvedCommit{id: tx.id}
+	added := unresolvedCommit{id: tx.id, snapshot: tx.session.version}
 	for _, key := range keys {
 		// A newer write of a key that tx has read aborts it. buildDependencies has sorted those keys.
 		if _, isRead := slices.BinarySearch(tx.reads.keys, key); !isRead && !added.overlapsKey(key) {
@@ -60,22 +61,23 @@ func (c *unresolvedCommit) overlapsWrite(w write) bool {
 	return c.overlapsKey(w.key) || (w.kind == writeMove || w.kind == writeCopy) && c.overlapsKey(w.destination)
 }
 
-func (u *unresolvedCommits) findOverlappingIDs(writes []write) (ids []string) {
+func (u *unresolvedCommits) findOverlappingCommits(writes []write) (found []unresolvedCommit) {
 	u.mutex.RLock()
 	defer u.mutex.RUnlock()
 	for index, commit := range u.commits {
 		if index == 0 && len(u.commits) > maxUnresolvedCount || slices.ContainsFunc(writes, commit.overlapsWrite) {
-			ids = append(ids, commit.id)
+			found = append(found, commit)
 		}
 	}
-	return ids
+	return found
 }
 
 // resolveEarlierCommits decides every unresolved commit that could undo one of writes.
 func (c *Client) resolveEarlierCommits(ctx context.Context, writes []write) error {
 	u := &c.unresolved
-	for _, id := range u.findOverlappingIDs(writes) {
-		if _, err := c.ResolveOutcome(ctx, id, 0); err != nil && !errors.Is(err, ErrOutcomeExpired) && !errors.Is(err, ErrSnapshotTooOld) && !errors.Is(err, ErrInvalidArgument) {
+	for _, earlier := range u.findOverlappingCommits(writes) {
+		id := earlier.id
+		if _, err := c.ResolveOutcome(ctx, id, earlier.snapshot); err != nil && !errors.Is(err, ErrOutcomeExpired) && !errors.Is(err, ErrSnapshotTooOld) && !errors.Is(err, ErrInvalidArgument) {
 			failure := convertError(err)
 			if failure.ID, failure.Snapshot = "", 0; failure.Code == CodeOutcomeUnknown {
 				failure.Code = CodeUnavailable

@@ -41,3 +41,23 @@ func TestPutWithAnUnknownOutcomeIsResolvedBeforeANewerWriteOfItsKey(t *testing.T
 		})
 	}
 }
+
+func TestIdempotentPutWithAnUnknownOutcomeIsResolvedBeforeANewerWriteOfItsKey(t *testing.T) {
+	for _, newerKey := range []string{"request-1", "request-2"} {
+		runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+			putObject := func(idempotencyKey string) error {
+				_, err := client.Transact(t.Context(), func(tx *quire.Tx) error {
+					tx.Put("acme/key", nil)
+					return nil
+				}, quire.WithIdempotencyKey(idempotencyKey))
+				return err
+			}
+			mock.scriptReplies("Commit", slices.Repeat([]interceptor{refuseWith(errcode.OutcomeUnknown)}, 10_000)...)
+			lateID := extractError(t, putObject("request-1"), quire.ErrOutcomeUnknown).ID
+			mock.setInterceptor(nil)
+			requireNoError(t, putObject(newerKey))
+			outcome, _ := client.GetOutcome(t.Context(), lateID)
+			requireEqual(t, "the reason of the late put", outcome.Reason, quire.ReasonResolved)
+		})
+	}
+}
