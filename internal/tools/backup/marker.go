@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -141,13 +142,18 @@ func (w *writer) checkNoStartingRestore(ctx context.Context) error {
 	return fmt.Errorf("%w, which has written no object yet; if it was abandoned, delete %s", ErrRestoreInProgress, w.getPath(names[index]))
 }
 
-func (r *restorer) getHoldPath() string {
-	return r.getPath(formatHoldPrefix(r.manifest.version) + r.client.GetClusterID())
+// generateHoldPath gives each run that has no marker yet a file of its own, which it can remove beside another run.
+func (r *restorer) generateHoldPath(isResumed bool) string {
+	name := formatHoldPrefix(r.manifest.version)
+	if !isResumed {
+		name += rand.Text() + "."
+	}
+	return r.getPath(name + r.client.GetClusterID())
 }
 
 // holdVersion cannot fail the restore, because a backup may be read-only.
-func (r *restorer) holdVersion() {
-	err := r.writeFile(r.getHoldPath(), nil)
+func (r *restorer) holdVersion(path string) {
+	err := r.writeFile(path, nil)
 	if err == nil {
 		err = durable.SyncDirectory(r.fs, r.directory)
 	}
@@ -156,11 +162,24 @@ func (r *restorer) holdVersion() {
 	}
 }
 
-func (r *restorer) releaseVersion() {
-	if !r.hasFile(r.getHoldPath()) {
+func (r *restorer) removeHold(path string) {
+	if !r.hasFile(path) {
 		return
 	}
-	if err := r.fs.Remove(r.getHoldPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := r.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.options.Warn(err.Error())
+	}
+}
+
+// releaseVersion removes the holds of all runs of a finished restore.
+func (r *restorer) releaseVersion() {
+	names, err := r.fs.List(r.directory)
+	if err != nil {
+		r.options.Warn(err.Error())
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, formatHoldPrefix(r.manifest.version)) && strings.HasSuffix(name, "."+r.client.GetClusterID()) {
+			r.removeHold(r.getPath(name))
+		}
 	}
 }

@@ -48,13 +48,14 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	if err != nil {
 		return Summary{}, err
 	}
-	r.holdVersion()
+	holdPath := r.generateHoldPath(isResumed)
+	r.holdVersion(holdPath)
 	if err = r.verifyFiles(ctx, r.manifest, options); err == nil && !isResumed {
 		_, err = client.BeginRestore(ctx, r.manifest.version, r.manifest.hasOutcomes())
 	}
 	if err != nil {
 		if !isResumed && !errors.Is(err, quire.ErrOutcomeUnknown) {
-			r.releaseVersion()
+			r.removeHold(holdPath)
 		}
 		return Summary{}, err
 	}

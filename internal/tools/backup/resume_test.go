@@ -26,7 +26,9 @@ func TestRestoreResumesAfterAnUpdateAtTheSameVersion(t *testing.T) {
 				restored, err := files.readManifest(nil)
 				requireNoError(t, err)
 				if interruptRestore(t, destination, files.fs); !isHeld {
-					requireNoError(t, files.fs.Remove(files.getPath(formatHoldPrefix(restored.version)+destination.GetClusterID())))
+					names, err := files.fs.List(testDirectory)
+					requireNoError(t, err)
+					requireNoError(t, files.fs.Remove(files.getPath(findHoldName(names, restored.version))))
 				}
 				if updateWithNewToken(); isHeld {
 					requireNoError(t, files.verifyFiles(t.Context(), restored, newOptions(files.fs)))

@@ -233,3 +233,24 @@ func TestBackupIsRefusedWhileARestoreInPlaceVerifies(t *testing.T) {
 		requireNoError(t, err)
 	})
 }
+
+func TestFailedRunKeepsTheHoldOfAConcurrentRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, fs, created := createBackup(t)
+		destination, files := startEmptyCluster(t, 1), store{fs, testDirectory}
+		var hasStarted atomic.Bool
+		_, err := Restore(t.Context(), destination, newOptions(observeOperations(fs, func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && strings.HasPrefix(op.Path, files.getPath(bodiesName)) && !hasStarted.Swap(true) {
+				interruptRestore(t, destination, fs)
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		requireError(t, err, errorfs.ErrInjected)
+		_, err = updateWithoutLargeBody(t, source, files, 1)
+		requireNoError(t, err)
+		if restored, err := Restore(t.Context(), destination, newOptions(fs)); restored.BackupVersion != created.Version {
+			t.Fatalf("the resumed restore is %+v with error %v, expected version %d", restored, err, created.Version)
+		}
+	})
+}
