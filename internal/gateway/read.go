@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -303,8 +305,18 @@ func (g *Gateway) getObjects(ctx context.Context, memory *memoryMeter, snapshot 
 	return results, runTasks(ctx, len(chunkedIndexes), true, func(ctx context.Context, position int) (err error) {
 		index := chunkedIndexes[position]
 		results[index].Body, err = g.readWholeBody(ctx, &descriptors[index])
-		return err
+		return addKeyToBodyError(err, keys[index])
 	})
+}
+
+// addKeyToBodyError tells the caller of a read of many keys, such as a backup, which body is unavailable.
+func addKeyToBodyError(err error, key string) error {
+	if !errcode.Has(err, errcode.Unavailable) {
+		return err
+	}
+	described := *errcode.From(err)
+	described.Message = fmt.Sprintf("read the body of key %q: %s", key, described.Message)
+	return errors.Join(&described, err)
 }
 
 // ReadBody returns a part of the body of one object or upload.
@@ -346,7 +358,7 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	}
 	data, err := g.config.Blobs.ReadBody(ctx, &descriptor, request.Offset, length)
 	if err != nil {
-		return nil, err
+		return nil, addKeyToBodyError(err, request.Key)
 	}
 	return &quirev1.ReadBodyResponse{
 		Snapshot: snapshot, Object: new(objectInfo).fill(entries[0], &descriptor), Data: data, Crc32C: codec.ComputeChecksum(data),
