@@ -53,16 +53,30 @@ func (s *Server) refreshKnownVersionPeriodically(ctx context.Context) {
 	}
 }
 
+// findVersionSample returns the first sample that began at startTime or later, or nil.
+func (s *Server) findVersionSample(startTime time.Time) *versionSample {
+	samples := s.versionSamples.Load()
+	if samples == nil {
+		return nil
+	}
+	index, _ := slices.BinarySearchFunc(*samples, startTime, func(sample versionSample, target time.Time) int { return sample.startTime.Compare(target) })
+	if index == len(*samples) {
+		return nil
+	}
+	return &(*samples)[index]
+}
+
 // applyArrivalVersion reports the first sample after the arrival of r to its guard, unless r may have stalled by then.
 func (r *request) applyArrivalVersion() {
-	samples := r.server.versionSamples.Load()
-	if samples == nil {
-		return
+	if sample := r.server.findVersionSample(r.arrivalTime); sample != nil && sample.endTime.Sub(r.arrivalTime) <= r.server.stallThreshold {
+		r.guard.ConfirmVersion(sample.version)
 	}
-	index, _ := slices.BinarySearchFunc(*samples, r.arrivalTime, func(sample versionSample, target time.Time) int { return sample.startTime.Compare(target) })
-	if index < len(*samples) && (*samples)[index].endTime.Sub(r.arrivalTime) <= r.server.stallThreshold {
-		r.guard.ConfirmVersion((*samples)[index].version)
-	}
+}
+
+// isOlderThanBucket reports whether CreateBucket certainly wrote record, which may be nil, after the header of r was read.
+func (r *request) isOlderThanBucket(record *quire.ObjectInfo) bool {
+	sample := r.server.findVersionSample(r.headerTime)
+	return sample != nil && getBucketID(record) != "" && sample.version < record.Version
 }
 
 func (s *Server) estimateArrival() (time.Time, quire.Version) {
@@ -73,16 +87,16 @@ func (s *Server) estimateArrival() (time.Time, quire.Version) {
 func (s *Server) recordArrival(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
 	header.Del(arrivalHeader)
 	arrivalTime, knownVersion := s.estimateArrival()
-	header.Set(arrivalHeader, fmt.Sprint(int64(arrivalTime.Sub(processStartTime)), knownVersion))
+	header.Set(arrivalHeader, fmt.Sprint(int64(arrivalTime.Sub(processStartTime)), int64(time.Since(processStartTime)), knownVersion))
 	if header.IsPut() || header.IsPost() {
 		s.needsSample.Store(true)
 	}
 	return fasthttp.RequestConfig{}
 }
 
-// parseArrival takes a value that recordArrival has written.
-func parseArrival(value string) (arrivalTime time.Time, knownVersion uint64) {
-	var offset time.Duration
-	_, _ = fmt.Sscan(value, &offset, &knownVersion)
-	return processStartTime.Add(offset), knownVersion
+// parseArrival takes a value that recordArrival has written. After a pause, arrivalTime precedes headerTime.
+func parseArrival(value string) (arrivalTime, headerTime time.Time, knownVersion uint64) {
+	var arrivalOffset, headerOffset time.Duration
+	_, _ = fmt.Sscan(value, &arrivalOffset, &headerOffset, &knownVersion)
+	return processStartTime.Add(arrivalOffset), processStartTime.Add(headerOffset), knownVersion
 }

@@ -45,6 +45,8 @@ type request struct {
 	guard *latewrite.Guard
 	// writtenKeys are those that the request replaces or deletes for its caller. It is nil for an operation on a bucket.
 	writtenKeys []string
+	// headerTime is when the gateway read the header.
+	headerTime time.Time
 	// isQueued is set if the request waits for this gateway's earlier writes of its only written key.
 	isQueued bool
 	// groupClass is the latewrite.Guard.GroupClass of a queued write, or empty if it joins no group.
@@ -56,7 +58,8 @@ func newRequest(ctx context.Context, server *Server, exchange fiber.Ctx) *reques
 		ctx: ctx, server: server, exchange: exchange, wire: newWireReader(exchange), startTime: time.Now(),
 		id: strconv.FormatUint(rand.Uint64(), 16), resources: resources{server: server},
 	}
-	arrivalTime, knownVersion := parseArrival(r.getHeader(arrivalHeader))
+	arrivalTime, headerTime, knownVersion := parseArrival(r.getHeader(arrivalHeader))
+	r.headerTime = headerTime
 	r.arrivalTime, r.guard = arrivalTime, latewrite.NewGuard(r.wire.connection, server.stallThreshold, arrivalTime, knownVersion)
 	// SDKs take the names of metadata from the headers, with their case.
 	exchange.Response().Header.DisableNormalizing()

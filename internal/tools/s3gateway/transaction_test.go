@@ -130,6 +130,28 @@ func TestStalledPutIsRefusedOnlyForAWriteAfterItsArrival(t *testing.T) {
 	})
 }
 
+func TestPutWhoseHeaderPrecedesItsBucketIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, client := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
+		server, tasks := &Server{callers: &callerCache{root: client}}, lifetime.NewGroup()
+		defer tasks.Stop()
+		tasks.Start(server.refreshKnownVersionPeriodically)
+		r := &request{ctx: ctx, server: server, client: client, bucket: "acme", key: "key", headerTime: time.Now()}
+		time.Sleep(300 * time.Millisecond)
+		if _, err := client.Put(ctx, r.getBucketRecordKey(), nil, quire.WithMetadata(map[string]string{bucketIDName: "second"})); err != nil {
+			t.Fatal(err)
+		}
+		for _, expected := range []bool{true, false} {
+			time.Sleep(2 * versionRefreshInterval)
+			target := writeTarget{request: r, key: r.getObjectKey(), bucketID: "second"}
+			if _, _, err := target.readState(ctx, client.Begin()); isNoSuchBucket(err) != expected {
+				t.Errorf("the error is %v, expected NoSuchBucket: %v", err, expected)
+			}
+			r.headerTime = time.Now()
+		}
+	})
+}
+
 func TestStalledPutUndoesNoPartialNameDeleteOfAToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1})

@@ -53,7 +53,7 @@ func (t *writeTarget) readState(ctx context.Context, tx *quire.Tx) (current, mar
 	switch {
 	case r.isInsideBucket():
 		return current, nil, nil
-	case getBucketID(record) != t.bucketID:
+	case getBucketID(record) != t.bucketID || r.isOlderThanBucket(record):
 		return nil, nil, r.newNoSuchBucketError()
 	case cmp.Or(current, marker, record) == nil:
 		// This read is outside tx, so that the writes of other keys cause no conflict.
