@@ -50,6 +50,11 @@ func (c *savedPackCursor) hasBoundaryBefore(key string) bool {
 	return len(c.upcoming) > 0 && c.upcoming[0].firstKey <= key
 }
 
+// isWithinPack reports whether a saved pack that the listing has reached extends to key.
+func (c *savedPackCursor) isWithinPack(key string) bool {
+	return !c.hasBoundaryBefore(key) && slices.ContainsFunc(c.reached, func(pack savedPack) bool { return pack.lastKey >= key })
+}
+
 // advanceTo must be called for each key, in ascending order.
 func (c *savedPackCursor) advanceTo(key string) {
 	for c.hasBoundaryBefore(key) {

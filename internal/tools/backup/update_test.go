@@ -162,3 +162,29 @@ func TestUpdateIsRestorableAfterAPowerLossAtAnyStep(t *testing.T) {
 		}
 	})
 }
+
+func TestInsertsIntoAFullPackDoNotEachAddAPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files := startEmptyCluster(t, 1), store{vfs.NewMem(), testDirectory}
+		_, err := source.Transact(t.Context(), func(tx *quire.Tx) error {
+			for index := range maxPackObjectCount {
+				tx.Put(getNoteKey(index), generateBody(index, 8))
+			}
+			return nil
+		})
+		requireNoError(t, err)
+		for index := range 10 {
+			if index > 0 {
+				_, err = source.Put(t.Context(), getNoteKey(index)+"-inserted", nil)
+				requireNoError(t, err)
+			}
+			_, err = Create(t.Context(), source, newUpdateOptions(files.fs))
+			requireNoError(t, err)
+		}
+		m, err := files.readManifest(nil)
+		if requireNoError(t, err); len(m.packs) != 2 {
+			t.Errorf("the manifest has %d packs, expected 2", len(m.packs))
+		}
+		requireRestoredCopy(t, files.fs, source)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,7 +59,17 @@ func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
 			}
 			itemBytes := getPackedBytes(&item.ObjectInfo)
 			isFirstRecord := keyspace.IsHidden(item.Key) && !objects.hasHiddenRecords()
-			if isFirstRecord || len(objects) == maxPackObjectCount || packBytes+itemBytes > maxPackBytes || saved.hasBoundaryBefore(item.Key) {
+			isFull := func() bool { return len(objects) == maxPackObjectCount || packBytes+itemBytes > maxPackBytes }
+			if isFull() && saved.isWithinPack(item.Key) {
+				// A pack that stayed full would leave another small one at each update that inserts into it.
+				firstHalf := slices.Clone(objects[:len(objects)/2])
+				w.submitObjects(ctx, submit, firstHalf, saved)
+				objects = objects[len(firstHalf):]
+				for index := range firstHalf {
+					packBytes -= getPackedBytes(&firstHalf[index])
+				}
+			}
+			if isFirstRecord || isFull() || saved.hasBoundaryBefore(item.Key) {
 				w.submitObjects(ctx, submit, objects, saved)
 				objects, packBytes = nil, 0
 			}
