@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -87,7 +88,11 @@ func (c *storeChecker) requireNoError(err error) {
 
 func (c *storeChecker) reopenStore() {
 	var err error
+	// The log and its tail marker are synced concurrently.
+	var mutex sync.Mutex
 	c.store, err = openStore(errorfs.Wrap(c.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && c.random.IntN(4) == 0 {
 			c.images = append(c.images, c.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: c.random.IntN(101), RNG: c.random}))
 		}
