@@ -114,3 +114,23 @@ func TestTransactWaitsForAnOverloadUntilItsDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitForTheFirstLockDoesNotCountTowardTheRetryTimeout(t *testing.T) {
+	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+		const conflictCount = 2
+		commitCount := 0
+		mock.setInterceptor(func(_ context.Context, call mockCall, serve func() (any, error)) (any, error) {
+			switch call.method {
+			case "TakeTurn":
+				time.Sleep(11 * time.Second)
+			case "Commit":
+				if commitCount++; commitCount <= conflictCount {
+					return &quirev1.CommitResponse{Outcome: &quirev1.Outcome{Reason: quire.ReasonConflict}, ConflictKey: "source/a"}, nil
+				}
+			}
+			return serve()
+		})
+		_, err := client.DeletePrefix(t.Context(), "source/")
+		requireNoError(t, err)
+	})
+}

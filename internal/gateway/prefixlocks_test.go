@@ -344,7 +344,7 @@ func TestSpanningWritesAndSlowTransactionsAllCommit(t *testing.T) {
 				tx.Put(fmt.Sprintf("acme/team-%d/notices/a", index%folderCount), nil)
 			}
 			return nil
-		}, quire.LimitRetriesToTimeout())
+		})
 		return err
 	}
 	moveParent := func(tx *quire.Tx, number int) {
@@ -355,7 +355,7 @@ func TestSpanningWritesAndSlowTransactionsAllCommit(t *testing.T) {
 		"all folders": func(ctx context.Context, f *fixture, _ int) error { return putIntoFolders(ctx, f, 0, 1, 2, 3) },
 		"two folders": func(ctx context.Context, f *fixture, number int) error { return putIntoFolders(ctx, f, 0, number) },
 		"move": func(ctx context.Context, f *fixture, number int) error {
-			_, err := f.client.Transact(ctx, func(tx *quire.Tx) error { moveParent(tx, number); return nil }, quire.LimitRetriesToTimeout())
+			_, err := f.client.Transact(ctx, func(tx *quire.Tx) error { moveParent(tx, number); return nil })
 			return err
 		},
 		"move from Begin": func(ctx context.Context, f *fixture, number int) error {
@@ -373,13 +373,16 @@ func TestSpanningWritesAndSlowTransactionsAllCommit(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if testing.Short() && name != "move" {
+				t.Skip("each case simulates over a minute")
+			}
 			runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 				commitCounts := make([]atomic.Int64, folderCount)
 				defer f.startSlowWorkers(commitCounts, functionDuration).Stop()
 				for index := range commitCounts {
 					commitCounts[index].Store(0)
 				}
-				ctx, cancel := context.WithTimeout(f.Context(), 50*functionDuration)
+				ctx, cancel := context.WithTimeout(f.Context(), 100*functionDuration)
 				defer cancel()
 				for number, folderIndex := 0, 0; folderIndex < folderCount; number++ {
 					if err := sendWrite(ctx, f, number); err != nil {
