@@ -14,7 +14,7 @@ A limit for one document that follows `--memory-mib` was rejected, since nodes w
 **Second fix.** Bodies, the decoded copies of mail and PDFium's memory map unlinked files once they exceed an eighth of the node's memory. Most of the compiler's memory went to one function of 350 KB,
 which only the exports that save a file can reach, and which names the tables of a font. It is taken to plan font subsets, which Quire never requests, and is replaced by a trap. Removing all code of those exports
 was tried first, but the check of encrypted files needs one. The child's peaks fell to 303 MiB for the large file and 134 MiB for a small one. Bodies of about 120 MiB took 137 and 359 MiB as HTML, 249 MiB as RTF, and 371 MiB as a mail with a PDF file.
-These figures include reclaimable pages. No run had a cgroup limit.
+These figures include reclaimable pages. In the reproduction script `large-pdf-exceeds-memory`, the anonymous memory of the node and its child together fell from 867 to 211 MiB. No run had a cgroup limit.
 
 **Cost.** On a small node, a large document waits for another one, also of another tenant, and may write up to about 1 GiB to the disk. That was not timed. Nothing spills on a nearly full disk, or outside Linux.
 
@@ -47,7 +47,7 @@ that it fails asks the successors. Exempting the second copy from the limit was 
 
 **Cost.** Within a sixteenth of the limit, a round passes over all leaves; this was not timed. A successor's content table is exempt until the predecessor stops. A restart during the handover loads separate copies.
 
-**Tests.** `TestSplitWithoutMemoryForTwoCopiesKeepsAnswering` failed before. See also `TestSuccessorsAnswerForAnEvictedPredecessor`, `TestClippedSetAndItsSourceAdvanceIndependently` and `TestCompactionFreesMemoryAndKeepsEveryVersion`.
+**Tests.** `TestSplitWithoutMemoryForTwoCopiesKeepsAnswering` failed before, and the reproduction script `rebuild-evicts-serving-index` passes with `--split`. See also `TestSuccessorsAnswerForAnEvictedPredecessor`, `TestClippedSetAndItsSourceAdvanceIndependently` and `TestCompactionFreesMemoryAndKeepsEveryVersion`.
 
 ## Text queries
 

@@ -54,4 +54,4 @@ The same tester saw that a postponed cancellation was not retried before the nex
 
 **Fix.** A postponement now protects only the documents of the version that the tenant awaits. Newer ones without a key are dropped when they next leave the queue.
 
-**Test.** `TestPostponedCancellationExtractsNoNewerDeletedDocuments` failed before.
+**Test.** `TestPostponedCancellationExtractsNoNewerDeletedDocuments` failed before. The reproduction scripts `postponed-cancellation-is-not-retried` and `canceled-extractions-block-rebuild` pass.

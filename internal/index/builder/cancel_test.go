@@ -87,6 +87,9 @@ func TestScopeAdvancesWhileOverwritesOutpaceExtraction(t *testing.T) {
 }
 
 func TestPostponedCancellationExtractsNoNewerDeletedDocuments(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test extracts over 40 MB of text")
+	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16)) // A tenant then has two extraction slots.
 	runSerialClusterTest(t, slowSpillOptions, func(f *fixture) {
 		const initialCount = slowDocumentCount

@@ -53,7 +53,11 @@ func TestRebuildDoesNotWaitForDeletedDocuments(t *testing.T) {
 // runWithEachSlotCount runs test with slowSpillOptions and 1, 2 and 4 extraction slots for a tenant.
 // It is not parallel, since those follow from GOMAXPROCS.
 func runWithEachSlotCount(t *testing.T, test func(f *fixture)) {
-	for _, processorCount := range []int{8, 16, 32} {
+	processorCounts := []int{16, 8, 32}
+	if testing.Short() {
+		processorCounts = processorCounts[:1]
+	}
+	for _, processorCount := range processorCounts {
 		t.Run(fmt.Sprint("GOMAXPROCS=", processorCount), func(t *testing.T) {
 			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
 			runSerialClusterTest(t, slowSpillOptions, test)

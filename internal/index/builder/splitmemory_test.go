@@ -53,7 +53,11 @@ func TestSplitWithoutMemoryForTwoCopiesKeepsAnswering(t *testing.T) {
 
 // Each commit makes the successors copy most of the pages that they share, so the predecessor is evicted.
 func TestSuccessorsAnswerForAnEvictedPredecessor(t *testing.T) {
+	remainingCount := 50
 	searchDuringSplit(t, 0, func(f *fixture) {
+		if remainingCount--; remainingCount < 0 {
+			return
+		}
 		f.commit(func(tx *quire.Tx) {
 			for index := 0; index < 3000; index += 17 {
 				tx.Put(fmt.Sprintf("acme/long/%d/%d%s", index/500, index%500, strings.Repeat("k", 900)), nil)

@@ -67,6 +67,9 @@ func TestVersionBeforeTheFirstPendingBodyOfATenantStaysSearchable(t *testing.T) 
 }
 
 func expectProgressBeyondTheCheckpointLimit(t *testing.T, scope string) {
+	if testing.Short() {
+		t.Skip("the test extracts over 40 MB of text")
+	}
 	options := testcluster.Options{ConfigureNode: func(index int, config *node.Config) {
 		configureSmallMemory(index, config)
 		config.FS = slowSpillFS{config.FS}
