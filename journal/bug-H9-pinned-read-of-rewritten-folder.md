@@ -12,3 +12,15 @@ survived a restart, but need a new format and would not cover stored history.
 
 The cost is 32 bytes of memory for each page and a map entry for each run. After a restart, the first read of a chain still decodes
 all of it and may time out. It leaves the shortcuts for its retry.
+
+## Single writes beside the hot key
+
+A model-made test of recorded histories rewrote the manifests of 200 folders 12,250 times, and each other file once. The listing at an earlier pin then always timed out.
+Each run of 256 records had one needed value, so no shortcut applied.
+
+A shortcut now lists the eight records of its run with the oldest values, and a read that needs no others visits only those. A replica also ends its part of a pinned
+listing after 250 ms, and the router asks for the rest, so that a long scan does not exceed the timeout of one call. Shorter public pages were rejected, since the scan would stay as slow.
+
+`TestSingleWritesBesideAHotKeyKeepItsShortcuts` needed 24,594 file reads before, and now under 2,000. `TestSlowPinnedListingIsDividedIntoCalls` failed before too.
+The reproduction script `pinned-listing-times-out` passes, with a listing of 0.3 s. The cost is about 180 bytes of memory for each run, and 32 for each page.
+The first read after a restart still visits the whole chain.

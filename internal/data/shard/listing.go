@@ -2,6 +2,7 @@ package shard
 
 import (
 	"strings"
+	"time"
 	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -16,6 +17,8 @@ const (
 	// The blocks that hold the keys and descriptors of a page double between these sizes.
 	minListingBlockBytes = 4 << 10
 	maxListingBlockBytes = 32 << 10
+	// maxPinnedScanDuration keeps one call within callTimeout while it reads a long history. The router continues the page.
+	maxPinnedScanDuration = 250 * time.Millisecond
 )
 
 // listingBuilder fills a page. The limits in options count down.
@@ -25,6 +28,8 @@ type listingBuilder struct {
 	// packer receives the entries if options.IsPacked. Otherwise they are copied to block.
 	packer *object.ListingPacker
 	block  []byte
+	// deadline, unless it is zero, ends the page after the next item.
+	deadline time.Time
 }
 
 // newListingBuilder returns a builder for a scan up to end. The caller calls finishPage.
@@ -54,7 +59,7 @@ func (b *listingBuilder) addEntry(entry object.Entry) (resumeAt string) {
 		b.storeEntry(entry)
 		b.options.MaxBytes -= store.GetEntryBytes(entry)
 	}
-	if b.options.Limit--; b.options.Limit > 0 && b.options.MaxBytes > 0 {
+	if b.options.Limit--; b.options.Limit > 0 && b.options.MaxBytes > 0 && (b.deadline.IsZero() || time.Now().Before(b.deadline)) {
 		return resumeAt
 	}
 	if b.page.NextStart = resumeAt; !isWitness {

@@ -150,6 +150,9 @@ func (r *Replica) listEntries(version keyspace.Version, options ListOptions) (Pa
 		func(state *rangeState) error { return r.checkRange(state, scanned, version) },
 		func() error {
 			builder = newListingBuilder(options, scanned.End)
+			if version < r.env.View.GetState().Watermarks.ReadFloor {
+				builder.deadline = time.Now().Add(maxPinnedScanDuration)
+			}
 			return errors.Join(r.store.Scan(version, scanned, builder.addEntry), builder.finishPage())
 		})
 	if builder.page.NextStart >= options.Range.End {

@@ -10,8 +10,8 @@ import (
 )
 
 // A read at version V needs only the old values that start at or below V, which is at most one for each key.
-// Shortcuts let it skip the runs of records without such a value. They are only in memory: the writer adds
-// them to new records, and a read adds them to the records from before a restart.
+// Shortcuts let it skip the runs of records without such a value, or read only a few records of a run. They are only
+// in memory: the writer adds them to new records, and a read adds them to the records from before a restart.
 
 // A run ends at one of these sizes.
 const (
@@ -19,11 +19,38 @@ const (
 	maxRunBytes       = 512 << 10
 )
 
+const maxOutlierCount = 8
+
+// outlier is one of the records of a run with the oldest values, such as the only write of a key beside a hot one.
+type outlier struct {
+	address  uint64
+	minStart keyspace.Version
+}
+
+// outlierSet has every record of a run whose minStart is below restMinStart.
+type outlierSet struct {
+	// outliers is in ascending order of minStart.
+	outliers     []outlier
+	restMinStart keyspace.Version
+}
+
+func (s *outlierSet) addOutlier(added outlier) {
+	if added.minStart >= s.restMinStart {
+		return
+	}
+	index := sort.Search(len(s.outliers), func(index int) bool { return s.outliers[index].minStart > added.minStart })
+	s.outliers = slices.Insert(slices.Grow(s.outliers, maxOutlierCount+1-len(s.outliers)), index, added)
+	if len(s.outliers) > maxOutlierCount {
+		s.outliers, s.restMinStart = s.outliers[:maxOutlierCount], s.outliers[maxOutlierCount].minStart
+	}
+}
+
 // shortcut describes the records of a chain from one address up to, and excluding, target.
 type shortcut struct {
 	target link
 	// minStart and maxEnd bound the intervals of their old values.
 	minStart, maxEnd keyspace.Version
+	outlierSet
 }
 
 // shortcutTable holds the shortcuts of one segment by the address of their newest record.
@@ -61,13 +88,23 @@ type recordRun struct {
 	origin                 link
 	minStart, maxEnd       keyspace.Version
 	recordCount, byteCount uint32
+	outlierSet
+}
+
+func (r *recordRun) buildShortcut(target link) shortcut {
+	return shortcut{target: target, minStart: r.minStart, maxEnd: r.maxEnd, outlierSet: r.outlierSet}
 }
 
 // addRecord reports whether the record ends the run. origin is used if the record begins one.
-func (r *recordRun) addRecord(origin link, minStart, maxEnd keyspace.Version, byteCount int) (isComplete bool) {
+func (r *recordRun) addRecord(origin link, address uint64, minStart, maxEnd keyspace.Version, byteCount int) (isComplete bool) {
 	if r.recordCount == 0 {
-		*r = recordRun{origin: origin, minStart: minStart}
+		// Most pages never complete a run, so the first one allocates no outliers.
+		isFirst := r.maxEnd == 0
+		if *r = (recordRun{origin: origin, minStart: minStart}); !isFirst {
+			r.restMinStart = math.MaxUint64
+		}
 	}
+	r.addOutlier(outlier{address: address, minStart: minStart})
 	r.minStart, r.recordCount, r.byteCount = min(r.minStart, minStart), r.recordCount+1, r.byteCount+uint32(byteCount)
 	r.maxEnd = max(r.maxEnd, maxEnd)
 	if isComplete = r.recordCount >= maxRunRecordCount || r.byteCount >= maxRunBytes; isComplete {
@@ -91,9 +128,14 @@ func (r *chainReader) advanceChain(s *Store, c *chainCursor, visit func(oldValue
 	// Most chains are short, and would only contend for the tables.
 	if c.stepCount++; c.stepCount > shortChainLength {
 		if found, exists := s.history.findShortcut(source.address); exists {
-			if c.run.recordCount = 0; found.minStart > c.maxStart {
+			if c.run.recordCount = 0; max(found.minStart, found.restMinStart) > c.maxStart {
+				for _, next := range found.outliers {
+					if next.minStart <= c.maxStart && err == nil {
+						_, err = r.visitRecord(s, link{address: next.address}, visit)
+					}
+				}
 				c.current = found.target
-				return nil
+				return err
 			}
 		}
 	}
@@ -102,8 +144,8 @@ func (r *chainReader) advanceChain(s *Store, c *chainCursor, visit func(oldValue
 		minStart, maxEnd, byteCount = min(minStart, value.start), max(maxEnd, value.end), byteCount+len(value.descriptor)
 		visit(value)
 	})
-	if err == nil && c.stepCount > shortChainLength && c.run.addRecord(source, minStart, maxEnd, byteCount) {
-		s.history.addShortcut(c.run.origin.address, shortcut{target: c.current, minStart: c.run.minStart, maxEnd: c.run.maxEnd})
+	if err == nil && c.stepCount > shortChainLength && c.run.addRecord(source, source.address, minStart, maxEnd, byteCount) {
+		s.history.addShortcut(c.run.origin.address, c.run.buildShortcut(c.current))
 	}
 	return err
 }

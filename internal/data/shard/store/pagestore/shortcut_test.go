@@ -115,3 +115,41 @@ func checkHotKeyExport(t *testing.T, importedVersion keyspace.Version, isReopene
 		t.Errorf("the export ended above version %d after %d file reads, expected 1 and at most %d", expectedVersion, count, maxReadCount)
 	}
 }
+
+func TestSingleWritesBesideAHotKeyKeepItsShortcuts(t *testing.T) {
+	const fileCount, hotWriteCount, maxReadCount = 49, 250, 2000
+	var readCount atomic.Int64
+	open, fs := Options{HistoryBytes: 1, SegmentBytes: 128}.Open, newReadCountingFS(&readCount)
+	subject := openStore(t, open, fs, "store")
+	defer func() { requireNoError(t, subject.Close()) }()
+	version := keyspace.Version(keyspace.InitialVersion)
+	putKey := func(key string) {
+		version++
+		requireNoError(t, subject.Apply([]object.Commit{{Version: version, Mutations: []object.Mutation{{Key: key, Descriptor: make([]byte, 60)}}}}))
+	}
+	expectedEntries := map[keyspace.Version][]object.Entry{}
+	for index := range 2 * fileCount {
+		putKey(string(rune('0' + index%fileCount)))
+		for range hotWriteCount * (index / fileCount) {
+			putKey("manifest")
+		}
+		if index%12 == 0 {
+			expectedEntries[version] = scanRange(t, subject, version, keyspace.FullRange)
+		}
+	}
+	for _, isReopened := range []bool{false, true} {
+		if isReopened {
+			writeCheckpoint(t, subject, nil)
+			requireNoError(t, subject.Close())
+			subject = openStore(t, open, fs, "store")
+			scanRange(t, subject, keyspace.InitialVersion, keyspace.FullRange)
+		}
+		for pinnedVersion, expected := range expectedEntries {
+			readCount.Store(0)
+			isEqual := storetest.AreEntriesEqual(scanRange(t, subject, pinnedVersion, keyspace.FullRange), expected)
+			if count := readCount.Load(); !isEqual || count > maxReadCount {
+				t.Errorf("isReopened %v: the scan at version %d has isEqual %v after %d file reads, expected at most %d", isReopened, pinnedVersion, isEqual, count, maxReadCount)
+			}
+		}
+	}
+}

@@ -176,8 +176,8 @@ func (w *worker) publishEdit(p *page, result editResult, hasHistory bool) error 
 		if image.head, isSealed = w.history.appendRecord(w.records.finishRecord(), w.records.version, w.records.referencedFile); isSealed {
 			w.flushSignal.Send()
 		}
-		if p.run.addRecord(p.head, w.records.minStart, w.records.maxEnd, len(w.records.buffer)) {
-			w.history.addShortcut(image.head.address, shortcut{target: p.run.origin, minStart: p.run.minStart, maxEnd: p.run.maxEnd})
+		if p.run.addRecord(p.head, image.head.address, w.records.minStart, w.records.maxEnd, len(w.records.buffer)) {
+			w.history.addShortcut(image.head.address, p.run.buildShortcut(p.run.origin))
 		}
 		if cap(w.records.buffer) > maxPooledBytes {
 			w.records = recordBuilder{}
