@@ -37,6 +37,9 @@ After those fixes, puts stayed refused, and what the deletes dirtied stayed in m
 Small puts join that patch, up to half of the cache's size. The old version refers to the stored page, whose file is kept until it expires.
 A checkpoint then writes only the directory. Further ones move as many sparse files as fit, and each frees the space for the next.
 
+The first version used the free space of the last poll. A delete directly after another program had filled the disk still dirtied every page, and the test passed
+only if the journal expired in time. The space is now measured again as pages become dirty.
+
 Where that does not help, as on a full minority that still receives puts, the replica stops applying at three times its cache, or at twice its budget of old versions.
 Checkpoints after a change of ranges or journal damage now wait for space before they take a lock, and count the old versions.
 

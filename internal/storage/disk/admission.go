@@ -66,13 +66,17 @@ func (g *Guard) GetPendingBytes() int64 {
 }
 
 // EstimateSpace returns the free space after the pending bytes and the writes since the last poll, and the reserve.
-// It makes no system call. A nil Guard is allowed.
+// Another program may have taken space, so it measures again for each 16th of the reserve in new pending bytes. A nil Guard is allowed.
 func (g *Guard) EstimateSpace() (freeBytes, reservedBytes int64) {
 	usage := g.GetUsage()
 	if usage.TotalBytes == 0 {
 		return math.MaxInt64, 0
 	}
-	return g.maxWrittenBytes.Load() - g.writtenBytes.Load() - g.pendingBytes.Load(), int64(GetReservedBytes(usage))
+	pendingBytes, reservedBytes := g.pendingBytes.Load(), int64(GetReservedBytes(usage))
+	if pendingBytes-g.measuredPendingBytes.Load() > reservedBytes/16 {
+		_, _ = g.measureUsage() // After an error the previous result applies.
+	}
+	return g.maxWrittenBytes.Load() - g.writtenBytes.Load() - pendingBytes, reservedBytes
 }
 
 // HasRoomForCopy reports whether the free space and the ballast suffice for byteCount bytes, and for the logs

@@ -40,8 +40,9 @@ type Guard struct {
 	writtenBytes atomic.Int64
 	pendingBytes atomic.Int64
 	recentPuts   recentPuts
-	// maxWrittenBytes is the value of writtenBytes at which the free space of the last poll is used up.
-	maxWrittenBytes atomic.Int64
+	// maxWrittenBytes is the value of writtenBytes at which the free space of the last measureUsage is used up.
+	// measuredPendingBytes is the value of pendingBytes at that call.
+	maxWrittenBytes, measuredPendingBytes atomic.Int64
 	// ballastBytes is the size of the last allocation, or 0 if the ballast has shrunk since. ballastLock is a
 	// semaphore for changes of the file.
 	ballastBytes     atomic.Int64
@@ -92,14 +93,22 @@ func (g *Guard) StartMonitoring() {
 // Stop ends the monitoring, and makes the writes that wait for space fail. Files stay usable.
 func (g *Guard) Stop() { g.tasks.Stop() }
 
+func (g *Guard) measureUsage() (vfs.DiskUsage, error) {
+	writtenBytes := g.writtenBytes.Load()
+	g.measuredPendingBytes.Store(g.pendingBytes.Load())
+	usage, err := g.GetDiskUsage(g.config.Directory)
+	if err == nil {
+		g.maxWrittenBytes.Store(writtenBytes + int64(usage.AvailBytes))
+	}
+	return usage, err
+}
+
 func (g *Guard) pollUsage() {
 	defer g.recentPuts.beginInterval()
-	writtenBytes := g.writtenBytes.Load()
-	measured, err := g.GetDiskUsage(g.config.Directory)
+	measured, err := g.measureUsage()
 	if err != nil {
 		return
 	}
-	g.maxWrittenBytes.Store(writtenBytes + int64(measured.AvailBytes))
 	usage := g.computeEffectiveUsage(measured)
 	previous := g.usage.Swap(&usage)
 	if level := GetSpaceLevel(usage); level > GetSpaceLevel(*previous) {

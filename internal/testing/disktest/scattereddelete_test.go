@@ -44,6 +44,7 @@ func TestNodeRestartsWithoutSpaceForItsDirtyPages(t *testing.T) {
 func TestScatteredDeletesFreeSpace(t *testing.T) {
 	runIdleCluster(t, 64<<20, newCollectionOptions(1), func(_ *testing.T, c *idleCluster) {
 		c.dirtyAllPages()
-		c.requireSuccessWithin(5*time.Minute, func() error { return c.putMetadataObjects("later/", []string{"text"}) })
+		// The expiry of the journal would free space two minutes later.
+		c.requireNoError(c.putMetadataObjects("later/", []string{"text"}))
 	})
 }
