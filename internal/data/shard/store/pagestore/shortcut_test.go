@@ -122,7 +122,7 @@ func TestSingleWritesBesideAHotKeyKeepItsShortcuts(t *testing.T) {
 	open, fs := Options{HistoryBytes: 1, SegmentBytes: 128}.Open, newReadCountingFS(&readCount)
 	subject := openStore(t, open, fs, "store")
 	defer func() { requireNoError(t, subject.Close()) }()
-	version := keyspace.Version(keyspace.InitialVersion)
+	version := keyspace.InitialVersion
 	putKey := func(key string) {
 		version++
 		requireNoError(t, subject.Apply([]object.Commit{{Version: version, Mutations: []object.Mutation{{Key: key, Descriptor: make([]byte, 60)}}}}))
