@@ -82,6 +82,13 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func
 // they wait for.
 func (c *Client) RecoverCluster(ctx context.Context, request *quirev1.RecoverClusterRequest) (*quirev1.RecoverClusterResponse, error) {
 	plan := c.planRecovery(ctx)
+	if plan.Leader == 0 && plan.Obstacle != "" {
+		// A fenced node reaches only its own side.
+		silentIDs := slices.DeleteFunc(slices.Clone(c.env.View.GetState().Map.GetVoterIDs()), func(id topology.NodeID) bool { return slices.Contains(plan.voterIDs, id) })
+		if err := callEach(ctx, silentIDs, c.fence.CheckNotFencedBy); err != nil {
+			return nil, err
+		}
+	}
 	if len(request.AbandonedVoters) == 0 || plan.Leader != 0 {
 		return plan.RecoverClusterResponse, nil
 	}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
@@ -41,6 +43,18 @@ func (f *Fence) pollFencedPeer(ctx context.Context) {
 	if peerGap != nil && (ownGap == nil || cmp.Or(cmp.Compare(peerGap.TimeMs, ownGap.TimeMs), cmp.Compare(peerGap.Id, ownGap.Id)) > 0) {
 		_ = f.adoptRecoveries(ctx, answer, offer) // The next contact retries.
 	}
+}
+
+// CheckNotFencedBy returns Unavailable if the member id answers in time, with this node's recoveries and further ones.
+func (f *Fence) CheckNotFencedBy(ctx context.Context, id topology.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryPollInterval)
+	defer cancel()
+	own := f.getRecoveries()
+	answer, err := f.exchangeRecoveries(ctx, f.env.Peers.GetPeer(id).GetTarget(), own)
+	if err == nil && answer.ClusterId == own.ClusterId && len(subtractRecoveries(answer, own)) > 0 && len(subtractRecoveries(own, answer)) == 0 {
+		return errcode.New(errcode.Unavailable, "node %d has missed a forced recovery of node %d; send the request to that node", f.env.NodeID, id)
+	}
+	return nil
 }
 
 // findLastGap returns the last version gap of clusterMap whose recovery is in set and not in excluded, or nil.

@@ -64,6 +64,29 @@ func TestForcedRecoveryFencesAQuorumOfLaterVoters(t *testing.T) {
 	}
 }
 
+func TestFencedNodeDoesNotPlanARecovery(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		indexes := f.listLeaderFirst()
+		image := f.CopyDisk(indexes[1])
+		f.Kill(indexes[2])
+		f.putObjects(3)
+		time.Sleep(3 * time.Second)
+		f.CutPower(indexes[:2]...)
+		f.ReplaceDisk(indexes[1], image)
+		f.restartNodes(indexes[1:]...)
+		f.forceRecovery(indexes[1])
+		time.Sleep(3 * time.Second)
+		f.CutPower(indexes[1:]...)
+		f.restartNodes(indexes...)
+		time.Sleep(5 * time.Second)
+		if plan, err := f.Connect(indexes[0]).PlanRecovery(t.Context()); err == nil && plan.Obstacle != "" {
+			t.Errorf("the fenced node reports the obstacle %q, expected unavailable or the plan of a recovered node", plan.Obstacle)
+		}
+		f.forceRecovery()
+		f.requireCommit(f.Connect())
+	})
+}
+
 func TestKnownIssueLaterVotersCommitUntilTheyLearnOfARecovery(t *testing.T) {
 	knownissue.ExpectFailure(t, "expected unavailable")
 	runRecoveryBesideLaterVoters(t, false, func(f *fixture, others []int) {
