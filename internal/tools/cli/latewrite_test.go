@@ -16,15 +16,40 @@ import (
 	"github.com/palisade-docs/quire/internal/testing/commitdelay"
 )
 
-func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
+func startNodeWithListener(t *testing.T, listener *commitdelay.Listener) quire.Config {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
-	listener, config := &commitdelay.Listener{Listener: socket, ExemptText: ".quire-import", RequiredText: "target/key"}, quire.Config{Endpoints: []string{socket.Addr().String()}}
+	listener.Listener = socket
+	config := quire.Config{Endpoints: []string{socket.Addr().String()}}
 	started, err := node.Start(node.Config{DataDirectory: "/data", FS: vfs.NewMem(), Listener: listener})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = started.Close() })
 	_, err = quire.InitCluster(t.Context(), config, quire.InitOptions{})
 	requireNoError(t, err)
+	return config
+}
+
+func interruptAtCommit(t *testing.T, listener *commitdelay.Listener, args ...string) (_ *commitdelay.Delay, exitCode int) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	delay := listener.DelayNextCommit(t.Context())
+	go func() {
+		delay.WaitForCommit()
+		interrupt()
+	}()
+	return delay, Run(ctx, append(args, "--endpoint", listener.Addr().String()), strings.NewReader("late"), io.Discard, io.Discard)
+}
+
+func TestImportWithAnUndecidedFenceExitsAsIncomplete(t *testing.T) {
+	listener := &commitdelay.Listener{RequiredText: ".quire-import"}
+	startNodeWithListener(t, listener)
+	if _, exitCode := interruptAtCommit(t, listener, "import", t.TempDir(), "target"); exitCode != exitFailure {
+		t.Errorf("exit code %d, expected %d", exitCode, exitFailure)
+	}
+}
+
+func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
+	listener := &commitdelay.Listener{ExemptText: ".quire-import", RequiredText: "target/key"}
+	config := startNodeWithListener(t, listener)
 	client, err := quire.Connect(t.Context(), config)
 	requireNoError(t, err)
 	defer client.Close()
@@ -35,15 +60,12 @@ func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
 	requireNoError(t, os.WriteFile(filepath.Join(largeDirectory, "key"), make([]byte, 1<<20+1), 0o666))
 	requestPath := filepath.Join(t.TempDir(), "request.json")
 	requireNoError(t, os.WriteFile(requestPath, []byte(`{"writes": [{"op": "delete", "key": "target/key"}]}`), 0o666))
+	recursiveRequestPath := filepath.Join(t.TempDir(), "recursive.json")
+	requireNoError(t, os.WriteFile(recursiveRequestPath, []byte(`{"writes": [{"op": "copy", "from": "source/", "to": "target/", "recursive": true, "overwrite": true}]}`), 0o666))
 
 	interruptCommand := func(args ...string) *commitdelay.Delay {
-		ctx, interrupt := context.WithCancel(t.Context())
-		delay := listener.DelayNextCommit(t.Context())
-		go func() {
-			delay.WaitForCommit()
-			interrupt()
-		}()
-		if exitCode := Run(ctx, append(args, "--endpoint", config.Endpoints[0]), strings.NewReader("late"), io.Discard, io.Discard); exitCode == exitSuccess {
+		delay, exitCode := interruptAtCommit(t, listener, args...)
+		if exitCode == exitSuccess {
 			t.Fatalf("quire %q: exit code %d, expected a failure", args, exitCode)
 		}
 		return delay
@@ -51,6 +73,7 @@ func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
 	for _, args := range [][]string{
 		{"rm", "target/key"},
 		{"txn", requestPath},
+		{"txn", recursiveRequestPath},
 		{"rm", "--recursive", "target"},
 		{"put", "target/key", "-"},
 		{"import", smallDirectory, "target"},

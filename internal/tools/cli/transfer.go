@@ -10,11 +10,8 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
+	"github.com/palisade-docs/quire/internal/tools/cli/txnrequest"
 )
-
-// maxDestinationDependencyCount keeps the record of a recursive transfer within its size limit. A repeated
-// command writes all destinations, so any one of them aborts the earlier request.
-const maxDestinationDependencyCount = 1000
 
 // transferMethod is Move, MovePrefix, Copy or CopyPrefix of quire.Tx.
 type transferMethod func(tx *quire.Tx, from, to string, options ...quire.TransferOption)
@@ -55,7 +52,7 @@ goes to the same relative path under TO, all in one transaction.`,
 			options = append(options, quire.Overwrite())
 		}
 		result, err := client.Transact(ctx, func(tx *quire.Tx) (err error) {
-			err = dependOnDestinations(ctx, client, tx, from, to, *isRecursive)
+			_, err = txnrequest.DependOnDestinations(ctx, client, tx, txnrequest.Write{From: from, To: to, IsRecursive: *isRecursive}, 0)
 			transfer(tx, from, to, options...)
 			return err
 		}, quire.LimitRetriesToTimeout())
@@ -70,22 +67,6 @@ goes to the same relative path under TO, all in one transaction.`,
 		return inv.printCommit(result)
 	})
 	return command
-}
-
-// dependOnDestinations keeps a request that arrives after the command has failed from undoing newer writes.
-func dependOnDestinations(ctx context.Context, client *quire.Client, tx *quire.Tx, from, to string, isRecursive bool) error {
-	if !isRecursive {
-		tx.DependOnDestination(to)
-		return nil
-	}
-	sources, err := client.List(ctx, from, quire.Recursive(), quire.WithLimit(maxDestinationDependencyCount))
-	if err != nil {
-		return err
-	}
-	for _, source := range sources.Entries {
-		tx.DependOnDestination(to + source.Key[len(from):])
-	}
-	return nil
 }
 
 func checkTransferArguments(from, to string, isRecursive bool) error {

@@ -61,7 +61,9 @@ func Import(ctx context.Context, client *quire.Client, directory, prefix string,
 		return Summary{}, err
 	}
 	i := importer{client: client, progress: options.Progress}
-	if i.fenceKey, err = i.deleteFenceKey(ctx, prefix); err != nil {
+	if i.fenceKey, err = i.deleteFenceKey(ctx, prefix); errors.Is(err, quire.ErrOutcomeUnknown) {
+		return Summary{}, fmt.Errorf("%w: %w", ErrIncomplete, err)
+	} else if err != nil {
 		return Summary{}, err
 	}
 	summary, err := transferEntries(ctx, "Importing", scans.scanSecondPass, i.importBatch, options)

@@ -46,10 +46,14 @@ func (r *Request) Commit(ctx context.Context, client *quire.Client) (quire.Resul
 	if r.ID == "" && r.Snapshot == 0 && len(r.Reads) == 0 && len(r.Writes) > 0 {
 		// An interrupted command leaves no id to resolve, so its late request must conflict with a newer write.
 		return client.Transact(ctx, func(tx *quire.Tx) error {
+			dependencyCount := 0
 			for index, write := range r.Writes {
-				if write.addTo(tx, uploads[index]); index < maxWriteDependencyCount && !write.IsRecursive {
-					tx.DependOnDestination(cmp.Or(write.To, write.Key))
+				addedCount, err := DependOnDestinations(ctx, client, tx, write, dependencyCount)
+				if err != nil {
+					return err
 				}
+				dependencyCount += addedCount
+				write.addTo(tx, uploads[index])
 			}
 			return nil
 		}, quire.LimitRetriesToTimeout())
@@ -149,4 +153,24 @@ func (w Write) addTransferTo(transferKey, transferPrefix func(from, to string, o
 	} else {
 		transferKey(w.From, w.To, options...)
 	}
+}
+
+// DependOnDestinations keeps a request that arrives after its command has failed from undoing newer writes.
+// earlierCount is the sum of the results of the earlier calls for tx.
+func DependOnDestinations(ctx context.Context, client *quire.Client, tx *quire.Tx, write Write, earlierCount int) (addedCount int, err error) {
+	switch {
+	case earlierCount >= maxWriteDependencyCount, write.IsRecursive && write.Operation == OperationDelete: // A recursive delete reads its prefix.
+		return 0, nil
+	case !write.IsRecursive:
+		tx.DependOnDestination(cmp.Or(write.To, write.Key))
+		return 1, nil
+	}
+	sources, err := client.List(ctx, write.From, quire.Recursive(), quire.WithLimit(maxWriteDependencyCount-earlierCount))
+	if err != nil {
+		return 0, err
+	}
+	for _, source := range sources.Entries {
+		tx.DependOnDestination(write.To + source.Key[len(write.From):])
+	}
+	return len(sources.Entries), nil
 }

@@ -1,0 +1,13 @@
+# The late recursive copy of a killed `quire txn` undid a newer put
+
+**Found by** a model-made test of the clients, with a proxy that delayed the commit. The command was repeated, a put followed, and the first request then overwrote it.
+
+**Cause.** `txn` and `cp` each had their own code for depending on destinations, and that of `txn` skipped recursive writes.
+
+**Fix.** Both call `txnrequest.DependOnDestinations`.
+
+**Cost.** One listing for each recursive copy or move, until the transaction has 1,000 such dependencies.
+
+**Test.** The new case of `TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite` fails without the fix. The reproduction script `late-txn-copy-undoes-newer-put` passes.
+
+The same test saw `import` exit with 5, where the manual says 1. The unknown outcome of the delete of its fence key was not marked as an incomplete transfer: `TestImportWithAnUndecidedFenceExitsAsIncomplete`.
