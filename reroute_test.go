@@ -2,6 +2,7 @@ package quire_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -88,21 +89,38 @@ func TestClientBehindABalancerLeavesAnIsolatedNode(t *testing.T) {
 	})
 }
 
+// addForeignSeed adds the node of a new cluster to the endpoints of config.
+func addForeignSeed(t *testing.T, config quire.Config) quire.Config {
+	const foreignAddress = "127.0.0.1:1"
+	foreign, dial := testcluster.Start(t, oneNode).GetClientConfig(0), config.Dial
+	config.Endpoints = append(config.Endpoints, foreignAddress)
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if address == foreignAddress {
+			return foreign.Dial(ctx, foreign.Endpoints[0])
+		}
+		return dial(ctx, address)
+	}
+	return config
+}
+
+func TestSeedsOfTwoClustersThatAcceptTheClientAreRefused(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, cluster *testcluster.Cluster, _ *quire.Client) {
+		client, err := quire.Connect(t.Context(), addForeignSeed(t, cluster.GetClientConfig(0)))
+		if err == nil {
+			_ = client.Close()
+		}
+		if !errors.Is(err, quire.ErrInvalidArgument) {
+			t.Errorf("error %v, expected ErrInvalidArgument", err)
+		}
+	})
+}
+
 func TestSeedOfAnotherClusterIsSkipped(t *testing.T) {
 	runWithCluster(t, oneNode, func(t *testing.T, cluster *testcluster.Cluster, root *quire.Client) {
-		const foreignAddress = "127.0.0.1:1"
-		foreign := testcluster.Start(t, oneNode).GetClientConfig(0)
 		token, err := root.CreateToken(t.Context(), quire.TokenOptions{})
 		requireNoError(t, err)
-		config := cluster.GetClientConfig(0)
-		dial := config.Dial
-		config.Token, config.Endpoints = token.GetCredential(), append(config.Endpoints, foreignAddress)
-		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			if address == foreignAddress {
-				return foreign.Dial(ctx, foreign.Endpoints[0])
-			}
-			return dial(ctx, address)
-		}
+		config := addForeignSeed(t, cluster.GetClientConfig(0))
+		config.Token = token.GetCredential()
 		for range 30 {
 			client, err := quire.Connect(t.Context(), config)
 			requireNoError(t, err)

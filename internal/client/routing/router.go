@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,6 +67,9 @@ func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 			err = nil
 		}
 	}
+	if err == nil {
+		err = r.compareSeeds(ctx, response.ClusterId)
+	}
 	if err != nil {
 		return err
 	}
@@ -80,23 +82,6 @@ func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 		r.tasks.Start(r.runLocation)
 	}
 	return nil
-}
-
-// queryAllSeeds returns the first answer within probeTimeout, or nil.
-func (r *Router) queryAllSeeds(ctx context.Context) *quirev1.GetEndpointsResponse {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var first atomic.Pointer[quirev1.GetEndpointsResponse]
-	var queries sync.WaitGroup
-	for _, target := range r.list.Load().all {
-		queries.Go(func() {
-			if response, err := api.GetEndpoints.Call(ctx, target.peer, &quirev1.GetEndpointsRequest{}); err == nil && first.CompareAndSwap(nil, response) {
-				cancel()
-			}
-		})
-	}
-	queries.Wait()
-	return first.Load()
 }
 
 // IsClosed reports whether the client's tasks have been stopped.
