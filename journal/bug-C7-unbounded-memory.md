@@ -40,7 +40,9 @@ Applying a commit in pieces was rejected: its bundle is fetched, verified, journ
 Three caches also had 64 MiB on any node. Copies of 240,000 long keys took one node of 512 MiB to 661 MiB, and to 432 MiB once each cache had a 32nd of the memory.
 
 **Cost.** One small member lowers the size limit of commits, and may shorten the conflict window, for the whole cluster. Nodes below 2 GiB cache less.
-The limits are not stored, so they omit a member that has not reported to the leader's process.
+
+**Open.** Admission cannot cover a limit that the leader has not heard: that of a new node, of one that returns with less memory, or of one that has been down since the leader started.
+A node that returned with 512 MiB after eight commits of 64 MB used 745 to 896 MiB; see `TestKnownIssueMemberThatReturnsWithLessMemoryExceedsIt`. No fix was tried. Its holder, replica and index would have to share one budget for such bundles.
 
 **Tests.** Before the fix, the load of `TestSmallMemberStaysWithinItsMemory` took 563 MiB. Sixteen commits just below the new limit take 322 MiB. See also `TestLeaderUsesTheBudgetOfTheSmallestVoter`.
 
