@@ -176,6 +176,19 @@ func IsSuspected(clusterMap *topologypb.ClusterMap, id topology.NodeID, health N
 	})
 }
 
+// keepZonesWritable withdraws the suspicions in each zone that has no other node for new data. A group without
+// that zone could acknowledge writes in a single one, while two have nodes up.
+func (p *planner) keepZonesWritable() {
+	for _, m := range filterItems(p.members, func(m *member) bool {
+		return m.isSuspected && !slices.ContainsFunc(p.members, func(other *member) bool {
+			return other.zone == m.zone && other.IsStorage == m.IsStorage && other.IsUp && !other.IsDraining && other.acceptsData() &&
+				(m.IsStorage || other.DeclaredRole == m.DeclaredRole)
+		})
+	}) {
+		m.isSuspected = false
+	}
+}
+
 // updateHostTolerance lowers the map's host tolerance at once, and raises it as far as the placement provides it.
 func (p *planner) updateHostTolerance() {
 	// Further voters on the same hosts may give fewer hosts a majority.

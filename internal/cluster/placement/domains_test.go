@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -393,5 +394,28 @@ func TestStalledNodesCountTowardTheMajorityInARemoval(t *testing.T) {
 	m.input.Map.BlobGroups = filterItems(m.input.Map.BlobGroups, func(group *topologypb.BlobGroup) bool { return !group.IsForBundles })
 	if _, err := RemoveNode(m.input, 9, false); err != nil {
 		t.Errorf("the removal returned %v, expected nil", err)
+	}
+}
+
+func TestOverdueHeartbeatsOpenNoGroupInOneZone(t *testing.T) {
+	for _, zones := range []string{"abcaab", "abcaabb"} {
+		m := newModelWithLayout(t, 1, len(zones), 1, new(uint32(1)), func(index int, node *topologypb.Node) {
+			if node.DeclaredRole, node.Host, node.Zone = RoleVoter, fmt.Sprint("host", index), zones[index:index+1]; index >= 3 {
+				node.DeclaredRole = RoleStorage
+			}
+		})
+		m.settle()
+		var overdueIDs []uint64
+		for _, node := range m.input.Map.Nodes {
+			if health := m.input.Health[node.Id]; node.IsStorage && node.Zone == "b" {
+				health.Silence = time.Second
+				m.input.Health[node.Id], overdueIDs = health, append(overdueIDs, node.Id)
+			}
+		}
+		for _, group := range PlanNextMap(m.input).GetBlobGroups() {
+			if !group.IsForBundles && len(subtractItems(group.Members, overdueIDs...)) >= int(group.WriteQuorum) {
+				t.Errorf("zones %s: group %v has a write quorum in zone a", zones, group)
+			}
+		}
 	}
 }

@@ -154,6 +154,7 @@ func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 			m.host = m.index + 1
 		}
 	}
+	p.keepZonesWritable()
 	p.capacity = countCapacity(next.Nodes, next.StatedFaultTolerance)
 	p.targetTolerance = p.computeTargetTolerance()
 	p.targetHostCount = p.capacity.getWriteHostCount(p.targetTolerance)
