@@ -181,6 +181,10 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	if offer.ClusterId != own.ClusterId || offer.IsConfirmed && (request == nil || sumRecoveryIDs(request) != sumRecoveryIDs(own)) {
 		return nil
 	}
+	if offer.IsConfirmed && f.compareHistories(own, offer) > 0 {
+		// Abandoned voters have elected that leader (otherhistory.go).
+		return nil
+	}
 	// A later recovery may have put a discarded one into effect before its voters learned of that. Only a confirmed offer has a map.
 	if slices.ContainsFunc(own.DiscardedIds, func(id uint64) bool { return hasRecovery(offer, id) && !topology.HasVersionGap(offer.Map, id) }) {
 		// The peer learns of that from this exchange.

@@ -63,8 +63,14 @@ func (m *Member) CheckLineageHeader(header http.Header) error {
 func (m *Member) observeLineage(peer *membershippb.Lineage) error {
 	own := m.describeLineage()
 	if !areComparable(own, peer) {
-		if own.Map.ClusterId != "" && own.Map.ClusterId == peer.GetMap().GetClusterId() && peer.RecoveryDigest != 0 {
-			m.fencedPeer.Store(&fencedPeer{address: peer.Address, seenAt: time.Now()})
+		if own.Map.ClusterId != "" && own.Map.ClusterId == peer.GetMap().GetClusterId() {
+			next := &fencedPeer{address: peer.Address}
+			if peer.RecoveryDigest != 0 {
+				next.seenAt = time.Now()
+			} else if previous := m.fencedPeer.Load(); previous != nil {
+				next.seenAt = previous.seenAt
+			}
+			m.fencedPeer.Store(next)
 		}
 		return nil
 	}

@@ -1,8 +1,8 @@
 package membership
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -21,7 +21,8 @@ const exchangeWaitDuration = listenDuration + recoveryPollInterval + exchangeTim
 // fencedPeer is a node of this cluster that has shown another set of recoveries.
 type fencedPeer struct {
 	address string
-	seenAt  time.Time
+	// seenAt is the last time at which such a peer had a recovery.
+	seenAt time.Time
 }
 
 // pollFencedPeer adopts the recoveries of the latest fencedPeer, if they supersede the node's own history.
@@ -38,9 +39,7 @@ func (f *Fence) pollFencedPeer(ctx context.Context) {
 	if err != nil || !answer.IsConfirmed {
 		return
 	}
-	ownGap, peerGap := findLastGap(f.member.getIdentity().Map, offer, answer), findLastGap(answer.Map, answer, offer)
-	// Both sides compute the same order, so only one of them yields.
-	if peerGap != nil && (ownGap == nil || cmp.Or(cmp.Compare(peerGap.TimeMs, ownGap.TimeMs), cmp.Compare(peerGap.Id, ownGap.Id)) > 0) {
+	if f.compareHistories(offer, answer) < 0 {
 		_ = f.adoptRecoveries(ctx, answer, offer) // The next contact retries.
 	}
 }
@@ -57,12 +56,28 @@ func (f *Fence) CheckNotFencedBy(ctx context.Context, id topology.NodeID) error 
 	return nil
 }
 
-// findLastGap returns the last version gap of clusterMap whose recovery is in set and not in excluded, or nil.
-func findLastGap(clusterMap *topologypb.ClusterMap, set, excluded *membershippb.Recoveries) (last *topologypb.VersionGap) {
+// compareHistories is positive if an operator chose the history of own after that of the confirmed answer, and negative
+// for the reverse. Both sides compute the same order, so only one of them yields.
+func (f *Fence) compareHistories(own, answer *membershippb.Recoveries) int {
+	return slices.Compare(rankHistory(f.member.getIdentity().Map, own, answer), rankHistory(answer.Map, answer, own))
+}
+
+// rankHistory returns the time and a tiebreaker of the last command that chose the history of clusterMap and set over
+// that of other, or nil. That is a forced recovery which has taken effect, or the removal of a voter that other has forced.
+func rankHistory(clusterMap *topologypb.ClusterMap, set, other *membershippb.Recoveries) (rank []uint64) {
 	for _, gap := range clusterMap.GetVersionGaps() {
-		if hasRecovery(set, gap.Id) && !hasRecovery(excluded, gap.Id) {
-			last = gap
+		if hasRecovery(set, gap.Id) && !hasRecovery(other, gap.Id) {
+			rank = []uint64{gap.TimeMs, gap.Id}
 		}
 	}
-	return last
+	isRemoved := func(id topology.NodeID) bool {
+		return id < clusterMap.GetNextNodeId() && findNode(&membershippb.Identity{NodeId: id, Map: clusterMap}) == nil
+	}
+	removalRank := []uint64{clusterMap.GetLastRemovalTimeMs()}
+	for _, recovery := range subtractRecoveries(other, set) {
+		if removalRank[0] != 0 && slices.Compare(removalRank, rank) > 0 && slices.ContainsFunc(recovery.VoterIds, isRemoved) {
+			return removalRank
+		}
+	}
+	return rank
 }

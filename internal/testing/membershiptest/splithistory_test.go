@@ -64,6 +64,60 @@ func TestForcedRecoveryFencesAQuorumOfLaterVoters(t *testing.T) {
 	}
 }
 
+// listOtherIndexes returns the indexes of the nodes outside excluded.
+func (f *fixture) listOtherIndexes(excluded []int) (indexes []int) {
+	for index := range f.GetNodeCount() {
+		if !slices.Contains(excluded, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func TestAbandonedVotersThatStartFirstDoNotUndoARecovery(t *testing.T) {
+	runRecoveryBesideLaterVoters(t, true, func(f *fixture, others []int) {
+		recovered := f.listOtherIndexes(others)
+		// The abandoned voter becomes dormant, so the recovered ones can restart without it.
+		time.Sleep(80 * time.Second)
+		f.CutPower(recovered...)
+		f.Heal()
+		f.restartNodes(others...)
+		for _, index := range recovered {
+			time.Sleep(10 * time.Second)
+			f.Restart(index)
+		}
+		time.Sleep(30 * time.Second)
+		f.waitUntilSettled(5)
+		if _, err := f.Connect().Stat(f.t.Context(), "dropped"); !errors.Is(err, quire.ErrNotFound) {
+			f.t.Errorf("Stat of an object of the dropped history returned %v, expected not_found", err)
+		}
+	})
+}
+
+func TestRemovedNodesDoNotImposeTheirRecovery(t *testing.T) {
+	runRecoveryBesideLaterVoters(t, true, func(f *fixture, others []int) {
+		recovered := f.listOtherIndexes(others)
+		f.CutPower(recovered...)
+		f.Heal()
+		f.restartNodes(others...)
+		client := f.Connect(others...)
+		f.requireCommit(client)
+		for _, index := range recovered {
+			id := f.getNodeStatus(index).ID
+			f.retryUntilSuccess(func() error { return client.RemoveNode(f.t.Context(), id, quire.RemoveOptions{Force: true}) })
+		}
+		f.requireCommit(client)
+		f.restartNodes(recovered...)
+		time.Sleep(30 * time.Second)
+		if removed, err := quire.Connect(f.t.Context(), f.GetClientConfig(recovered...)); err == nil {
+			removed.Close()
+			f.t.Errorf("one of the removed nodes %v still runs", recovered)
+		}
+		f.waitUntilSettled(3)
+		f.requireObjects()
+	})
+}
+
 func TestFencedNodeDoesNotPlanARecovery(t *testing.T) {
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		indexes := f.listLeaderFirst()

@@ -114,6 +114,8 @@ type ClusterMap struct {
 	RestartMarks []*RestartMark `protobuf:"bytes,60,rep,name=restart_marks,json=restartMarks,proto3" json:"restart_marks,omitempty"`
 	// The addresses of the latest members that an operator has removed, oldest first.
 	RetiredAddresses []string `protobuf:"bytes,61,rep,name=retired_addresses,json=retiredAddresses,proto3" json:"retired_addresses,omitempty"`
+	// The leader's wall clock at the latest of those removals, or 0.
+	LastRemovalTimeMs uint64 `protobuf:"varint,62,opt,name=last_removal_time_ms,json=lastRemovalTimeMs,proto3" json:"last_removal_time_ms,omitempty"`
 	// Ascending by end.
 	VersionGaps []*VersionGap `protobuf:"bytes,80,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
 	// Set from a BeginHistory request until the last page of outcomes.
@@ -299,6 +301,13 @@ func (x *ClusterMap) GetRetiredAddresses() []string {
 		return x.RetiredAddresses
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetLastRemovalTimeMs() uint64 {
+	if x != nil {
+		return x.LastRemovalTimeMs
+	}
+	return 0
 }
 
 func (x *ClusterMap) GetVersionGaps() []*VersionGap {
@@ -2492,7 +2501,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xaf\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xe0\n" +
 	"\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
@@ -2520,7 +2529,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokens\x12I\n" +
 	"\rformer_tokens\x18- \x03(\v2$.quire.internal.topology.AccessTokenR\fformerTokens\x12I\n" +
 	"\rrestart_marks\x18< \x03(\v2$.quire.internal.topology.RestartMarkR\frestartMarks\x12+\n" +
-	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddresses\x12F\n" +
+	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddresses\x12/\n" +
+	"\x14last_removal_time_ms\x18> \x01(\x04R\x11lastRemovalTimeMs\x12F\n" +
 	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGaps\x12M\n" +
 	"\x0eoutcome_import\x18Q \x01(\v2&.quire.internal.topology.OutcomeImportR\routcomeImport\x12*\n" +
 	"\x11needs_initial_gap\x18R \x01(\bR\x0fneedsInitialGapB\x19\n" +
