@@ -4,7 +4,7 @@
 
 **Cause.** `txn` and `cp` each had their own code for depending on destinations, and that of `txn` skipped recursive writes.
 
-**Fix.** Both call `txnrequest.DependOnDestinations`.
+**Fix.** Both call `txnrequest.DependOnDestinations`. Its first version did not add a missing final slash. A later model-made test showed that it then guarded the wrong keys, and listed outside a token's prefix.
 
 **Cost.** One listing for each recursive copy or move, until the transaction has 1,000 such dependencies.
 

@@ -61,7 +61,7 @@ func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
 	requestPath := filepath.Join(t.TempDir(), "request.json")
 	requireNoError(t, os.WriteFile(requestPath, []byte(`{"writes": [{"op": "delete", "key": "target/key"}]}`), 0o666))
 	recursiveRequestPath := filepath.Join(t.TempDir(), "recursive.json")
-	requireNoError(t, os.WriteFile(recursiveRequestPath, []byte(`{"writes": [{"op": "copy", "from": "source/", "to": "target/", "recursive": true, "overwrite": true}]}`), 0o666))
+	requireNoError(t, os.WriteFile(recursiveRequestPath, []byte(`{"writes": [{"op": "copy", "from": "source", "to": "target/", "recursive": true, "overwrite": true}]}`), 0o666))
 
 	interruptCommand := func(args ...string) *commitdelay.Delay {
 		delay, exitCode := interruptAtCommit(t, listener, args...)

@@ -149,10 +149,16 @@ func (w Write) addTransferTo(transferKey, transferPrefix func(from, to string, o
 		options = append(options, quire.Overwrite())
 	}
 	if w.IsRecursive {
-		transferPrefix(filetree.NormalizePrefix(w.From), filetree.NormalizePrefix(w.To), options...)
+		from, to := w.getPrefixes()
+		transferPrefix(from, to, options...)
 	} else {
 		transferKey(w.From, w.To, options...)
 	}
+}
+
+// getPrefixes returns those of a recursive move or copy.
+func (w Write) getPrefixes() (from, to string) {
+	return filetree.NormalizePrefix(w.From), filetree.NormalizePrefix(w.To)
 }
 
 // DependOnDestinations keeps a request that arrives after its command has failed from undoing newer writes.
@@ -165,12 +171,13 @@ func DependOnDestinations(ctx context.Context, client *quire.Client, tx *quire.T
 		tx.DependOnDestination(cmp.Or(write.To, write.Key))
 		return 1, nil
 	}
-	sources, err := client.List(ctx, write.From, quire.Recursive(), quire.WithLimit(maxWriteDependencyCount-earlierCount))
+	from, to := write.getPrefixes()
+	sources, err := client.List(ctx, from, quire.Recursive(), quire.WithLimit(maxWriteDependencyCount-earlierCount))
 	if err != nil {
 		return 0, err
 	}
 	for _, source := range sources.Entries {
-		tx.DependOnDestination(write.To + source.Key[len(write.From):])
+		tx.DependOnDestination(to + source.Key[len(from):])
 	}
 	return len(sources.Entries), nil
 }
