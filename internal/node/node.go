@@ -140,6 +140,9 @@ func (n *Node) openDirectoryAndServe() error {
 		}
 		config.Logger.Info("the data directory is empty; waiting for cluster init or for a seed", "address", config.AdvertiseAddress, "seeds", config.Seeds)
 	}
+	if err := n.enforceKeyRequirement(); err != nil {
+		return err
+	}
 	n.public = publicapi.NewServer(publicapi.Config{
 		Logger: config.Logger, Metrics: n.registry, MemoryBytes: memoryBytes, InitCluster: n.member.InitCluster,
 	})
