@@ -33,12 +33,13 @@ If the dropped history had also removed all members, nobody took that data. The 
 **A long dropped history.** A node that ran for longer than the read window after the first dropped commit has reclaimed the values that later commits overwrote, and the
 traces of deletes. No rewind can restore them. It used to stop, with its chunks. It now rejoins without those ranges, keeps their files, and is a problem in the status.
 
-## What remains
+**An entry that never committed.** The retained log may end with an entry that the dropped history replaced, and whose bundle it reclaimed. Its shards stayed unavailable for good.
+The version gap now marks the commits that no reachable node had seen as unconfirmed, and their outcomes are withheld. The leader confirms each that a replica has applied. It discards one
+if all its replicas are stuck below it, all storage nodes and holders are up, none of the running nodes has its batch, and no commit that stays has a snapshot that includes it.
+The feed then omits it, and its outcome is an abort.
 
-If the retained log ends with a commit that the dropped history never had, that history may have reclaimed its bundle, so no disk has it. Its shards then stay
-unavailable, which the status reports. This is **open** (`TestKnownIssueRetainedEntryWithoutABundleStopsItsShards`). Two fixes were rejected on paper. Dropping the log's unconfirmed tail would lose acknowledged
-commits on current disks. Skipping the commit would contradict its stored outcome, and any shard that has applied it.
-A returning node can prove that the dropped history never acknowledged the commit, but by then `ResolveOutcome` may have reported it. A safe skip would have to withhold those outcomes until their bundles are found.
+Deciding before the recovery was rejected on paper. Holders that have reclaimed the bundle have usually seen dropped commits, so the recovery runs only while they are silent, and an acknowledged
+last entry then looks the same. Dropping the tail would lose that commit, and refusing would leave no command that works.
 
 ## Evidence
 
@@ -47,6 +48,9 @@ A returning node can prove that the dropped history never acknowledged the commi
 restart has ended their log segment. `TestRandomForcedRecoveries` has no early end any more, requires that every
 node rejoins, and passed 300 seeds. The reproduction scripts `recover-fences-all-holders` and `recovery-stops-node-without-dropped-commit` pass.
 
+`TestRetainedEntryWithoutABundleIsDiscarded` shows the last case, in simulation only.
+
 ## Cost
 
+The outcomes of the last retained commits are unavailable until a replica has applied each of them.
 The node copies its shard store once. Under load, each node rewrites its identity once in each conflict window. Watches cannot resume before the recovery if all replicas were rewound.

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
 
@@ -35,6 +36,7 @@ type Config struct {
 	Log         *consensus.Node
 	Machine     *certifier.Machine
 	Sequencer   *sequencer.Server
+	Feed        *feed.Server
 	Heartbeats  *heartbeat.Tracker
 	RestartGate *RestartGate
 	GapGate     *GapGate
@@ -81,6 +83,7 @@ func Start(config Config) *Controller {
 	c.tasks.Start(c.runHandovers)
 	c.tasks.StartPeriodic(heartbeat.ProbeInterval, config.Heartbeats.ProbeMembers)
 	c.tasks.Start(c.runPasses)
+	c.tasks.StartPeriodic(confirmationInterval, c.confirmRetainedCommits)
 	return c
 }
 

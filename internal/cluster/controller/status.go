@@ -14,6 +14,12 @@ import (
 
 func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusRequest) (*quirev1.GetClusterStatusResponse, error) {
 	input, err := c.readInput(ctx)
+	if gap := c.config.GapGate.findMissingGap(); err == nil && gap != nil && gap.Id != initialGapID {
+		// The status must not show a version that a forced recovery is about to skip.
+		if _, err = c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) { return input.Map, nil }); err == nil {
+			input, err = c.readInput(ctx)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -77,6 +77,7 @@ func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
 		if gap := c.config.GapGate.findMissingGap(); err == nil && gap != nil {
 			if gap.Id != initialGapID {
 				gap.TermEnds, gap.NextNodeId = topology.ListTermEnds(input.Watermarks), input.Map.NextNodeId
+				gap.HasUnconfirmedCommits = input.Watermarks.Version > gap.LastShared
 			}
 			err = c.proposeMap(ctx, input.Map, appendVersionGap(input, gap, gap.LastShared))
 		}

@@ -55,6 +55,9 @@ func findSharedVersion(seen SeenState, termEnds []*topologypb.TermEnd, recovery 
 		if seen.Position.Term <= recovery.Retained.GetTerm() {
 			version = max(version, min(gap.LastAssigned, seen.Position.Version))
 		}
+		if len(gap.DiscardedVersions) > 0 {
+			version = min(version, gap.DiscardedVersions[0]-1)
+		}
 	}
 	return version
 }

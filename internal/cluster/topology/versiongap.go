@@ -83,3 +83,18 @@ func GetLastRetainedVersion(clusterMap *topologypb.ClusterMap) keyspace.Version 
 	}
 	return 0
 }
+
+// IsCommitDiscarded reports whether version is among the DiscardedVersions of a gap.
+func IsCommitDiscarded(clusterMap *topologypb.ClusterMap, version keyspace.Version) bool {
+	return slices.ContainsFunc(clusterMap.GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
+		_, isFound := slices.BinarySearch(gap.DiscardedVersions, version)
+		return isFound
+	})
+}
+
+// IsCommitUnconfirmed reports whether the leader may still discard the commit of version.
+func IsCommitUnconfirmed(clusterMap *topologypb.ClusterMap, version keyspace.Version) bool {
+	return slices.ContainsFunc(clusterMap.GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
+		return gap.HasUnconfirmedCommits && gap.LastShared < version && version <= gap.LastAssigned
+	})
+}

@@ -42,6 +42,7 @@ func (h *Holder) registerHandlers() {
 		h.requestComparison(request.GroupId, false)
 		return &blobpb.Empty{}, nil
 	})
+	findMissingMethod.Handle(server, h.handleFindMissing)
 	sweepMethod.Handle(server, h.handleSweep)
 }
 

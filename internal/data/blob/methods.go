@@ -28,5 +28,6 @@ var (
 	getVerificationMethod = transport.NewMethod[blobpb.GetVerificationRequest, blobpb.GetVerificationResponse]("blob.GetVerification", transport.LaneBulk)
 	handOffMethod         = transport.NewMethod[blobpb.HandOffRequest, blobpb.HandOffResponse]("blob.HandOff", transport.LaneBulk)
 	compareMethod         = transport.NewMethod[blobpb.CompareRequest, blobpb.Empty]("blob.Compare", transport.LaneBulk)
+	findMissingMethod     = transport.NewMethod[blobpb.FetchRequest, blobpb.FindMissingResponse]("blob.FindMissing", transport.LaneBundle)
 	sweepMethod           = transport.NewMethod[blobpb.SweepRequest, blobpb.Empty]("blob.Sweep", transport.LaneBulk)
 )

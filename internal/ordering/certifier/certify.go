@@ -193,6 +193,7 @@ func (m *Machine) fillOutcome(outcome *Outcome, record *decodedRecord, v verdict
 	switch {
 	case v.isDuplicate:
 		outcome.Version, outcome.WritesDigest = v.version, v.writesDigest
+		outcome.reviseRetainedCommit(m.state.Map)
 	case v.status == StatusCommitted:
 		outcome.Version, outcome.WritesDigest = m.state.Watermarks.Version, record.writesDigest
 	case v.status == StatusAborted:
@@ -242,5 +243,6 @@ func (m *Machine) LookupOutcome(id TransactionID) (Outcome, error) {
 	} else if !isDecided && isSuspended {
 		outcome.Status = StatusSuspended
 	}
+	outcome.reviseRetainedCommit(m.GetMap())
 	return outcome, nil
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
 // TransactionID is the fixed-size form of a principal's transaction id.
@@ -48,10 +50,12 @@ const (
 	StatusSuspended
 	// StatusForeignResend reports a request that another principal has committed. No decision is made.
 	StatusForeignResend
+	// StatusWithheld stands for a commit that a forced recovery has retained, and that may still be discarded. No verdict has it.
+	StatusWithheld
 )
 
 func (s Status) String() string {
-	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend"}[min(s, StatusForeignResend)]
+	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend", "withheld"}[min(s, StatusWithheld)]
 }
 
 // Reason is the cause of an abort. The numbers are stored on disk.
@@ -91,6 +95,17 @@ type Outcome struct {
 	// that this record decided.
 	ConflictKey   string
 	ConflictRange keyspace.Range
+}
+
+// reviseRetainedCommit replaces the stored outcome of a commit that clusterMap has discarded, or has not yet confirmed.
+func (o *Outcome) reviseRetainedCommit(clusterMap *topologypb.ClusterMap) {
+	switch {
+	case !o.IsDuplicate || o.Status != StatusCommitted:
+	case topology.IsCommitDiscarded(clusterMap, o.Version):
+		*o = Outcome{Status: StatusAborted, Reason: ReasonResolved, IsDuplicate: true}
+	case topology.IsCommitUnconfirmed(clusterMap, o.Version):
+		*o = Outcome{Status: StatusWithheld}
+	}
 }
 
 // Result is what Machine.Apply returns for an entry.

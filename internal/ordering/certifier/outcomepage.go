@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
 // An outcome page holds decisions of chosen ids for a backup. It is the format version, and for each
@@ -30,6 +31,11 @@ func (m *Machine) ExportOutcomes(version keyspace.Version, cursor []byte) (page,
 	for _, entry := range entries {
 		if entry.Version > version {
 			continue
+		}
+		if clusterMap := m.GetMap(); Reason(entry.Reason) == ReasonNone && topology.IsCommitDiscarded(clusterMap, entry.Version) {
+			entry.Reason, entry.WritesDigest = uint8(ReasonResolved), [8]byte{}
+		} else if Reason(entry.Reason) == ReasonNone && topology.IsCommitUnconfirmed(clusterMap, entry.Version) {
+			return nil, nil, errcode.New(errcode.Unavailable, "no shard replica has applied commit %d since a forced recovery", entry.Version)
 		}
 		if page == nil {
 			page = []byte{outcomePageFormat}

@@ -247,11 +247,15 @@ func (r EncodedRecord) isLarge() bool { return len(r) > 0 && r[0]&flagIsLarge !=
 func (r EncodedRecord) IsBulk() bool { return r.isLarge() && r[0]&flagIsBulk != 0 }
 
 // GetBundleHash returns the hash of the record's bundle.
-func (r EncodedRecord) GetBundleHash() object.BundleHash {
+func (r EncodedRecord) GetBundleHash() object.BundleHash { return r.decodeHeader().bundleHash }
+
+// GetSnapshot returns Record.Snapshot.
+func (r EncodedRecord) GetSnapshot() keyspace.Version { return r.decodeHeader().snapshot }
+
+func (r EncodedRecord) decodeHeader() (header recordHeader) {
 	reader := codec.NewReader(r)
-	var header recordHeader
 	header.decode(&reader)
-	return header.bundleHash
+	return header
 }
 
 var keyBufferPool = sync.Pool{New: func() any { return new([keyspace.MaxKeyBytes]byte) }}

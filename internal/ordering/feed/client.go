@@ -84,6 +84,10 @@ func (c *Client) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awa
 			commits[index].Content = slices.Clone(bundle)
 		}
 	}
+	if after < topology.GetLastRetainedVersion(state.Map.ClusterMap) {
+		// A node with an older map cannot fetch the bundles of these commits, and polls again.
+		commits = slices.DeleteFunc(commits, func(commit Commit) bool { return topology.IsCommitDiscarded(state.Map.ClusterMap, commit.Version) })
+	}
 	return Page{Commits: commits, Through: result.Through}, err
 }
 

@@ -2,6 +2,7 @@ package membershiptest
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -14,7 +15,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -231,7 +231,7 @@ func runRecoveryWithAnUncommittedEntry(t *testing.T, checkCluster func(*testing.
 		f.Partition([]int{leader}, []int{lagging, abandoned})
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		if _, err := client.Put(ctx, "unacknowledged", nil); err == nil {
+		if commitWithID(ctx, client, "unacknowledged") == nil {
 			t.Fatal("a leader without a quorum acknowledged a put")
 		}
 		leaderImage := f.CopyDisk(leader)
@@ -249,7 +249,14 @@ func runRecoveryWithAnUncommittedEntry(t *testing.T, checkCluster func(*testing.
 		f.ReplaceDisk(lagging, laggingImage)
 		f.restartNodes(leader, lagging)
 		f.forceRecovery(lagging)
-		f.restartNodes(abandoned, 3, 4, 5)
+		f.Restart(abandoned)
+		f.Restart(3)
+		time.Sleep(30 * time.Second)
+		// The other storage nodes may have the bundle.
+		if outcome, err := client.GetOutcome(t.Context(), "unacknowledged"); err == nil || !strings.Contains(err.Error(), "undecided") {
+			t.Errorf("GetOutcome returned %v and error %v, expected an undecided outcome", outcome, err)
+		}
+		f.restartNodes(4, 5)
 		time.Sleep(30 * time.Second)
 		checkCluster(t, f, client)
 	})
@@ -266,14 +273,48 @@ func TestRewindPreservesAReplicaThatMayHaveRetainedCommits(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRetainedEntryWithoutABundleStopsItsShards(t *testing.T) {
-	knownissue.ExpectFailure(t, "has a wrong body, or error")
+func TestRetainedEntryWithoutABundleIsDiscarded(t *testing.T) {
 	runRecoveryWithAnUncommittedEntry(t, func(t *testing.T, f *fixture, client *quire.Client) {
 		if status := f.getStatus(); status.Healthy {
 			_, err := client.Stat(t.Context(), "a/0")
 			f.requireNoError(err)
 		}
 		f.requireObjects()
+		f.requireCommit(client)
+		f.CutPower(0, 1, 2, 3, 4, 5)
+		f.restartNodes(0, 1, 2, 3, 4, 5)
+		f.waitUntilSettled(6)
+		if outcome, err := client.GetOutcome(t.Context(), "unacknowledged"); err != nil || outcome.Committed {
+			t.Errorf("GetOutcome returned %v and error %v, expected an abort", outcome, err)
+		}
+		if commitWithID(t.Context(), client, "unacknowledged") == nil {
+			t.Error("a resend of the discarded commit succeeded")
+		}
+		if _, err := client.Stat(t.Context(), "unacknowledged"); !errors.Is(err, quire.ErrNotFound) {
+			t.Errorf("Stat of the discarded put returned %v, expected not_found", err)
+		}
+	})
+}
+
+// commitWithID puts the key id in the transaction id.
+func commitWithID(ctx context.Context, client *quire.Client, id string) error {
+	transaction := client.Begin(quire.WithID(id))
+	transaction.Put(id, nil)
+	_, err := transaction.Commit(ctx)
+	return err
+}
+
+func TestRecoveryReportsTheOutcomeOfTheLastCommitWithoutTheLostNode(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		indexes := f.listLeaderFirst()
+		client := f.Connect(indexes[1:]...)
+		f.requireNoError(commitWithID(t.Context(), client, "last"))
+		f.CutPower(indexes...)
+		f.restartNodes(indexes[1:]...)
+		f.forceRecovery(indexes[1])
+		if outcome, err := client.GetOutcome(t.Context(), "last"); err != nil || !outcome.Committed {
+			t.Errorf("GetOutcome returned %v and error %v, expected a commit", outcome, err)
+		}
 	})
 }
 

@@ -350,9 +350,13 @@ type VersionGap struct {
 	// For a recovery: the terms of the versions above last_shared, through last_assigned.
 	TermEnds []*TermEnd `protobuf:"bytes,7,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	// For a recovery: the first node id that the retained log had not assigned, or 0 if unknown.
-	NextNodeId    uint64 `protobuf:"varint,8,opt,name=next_node_id,json=nextNodeId,proto3" json:"next_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextNodeId uint64 `protobuf:"varint,8,opt,name=next_node_id,json=nextNodeId,proto3" json:"next_node_id,omitempty"`
+	// For a recovery: a commit above last_shared may still be discarded, so their outcomes are withheld.
+	HasUnconfirmedCommits bool `protobuf:"varint,9,opt,name=has_unconfirmed_commits,json=hasUnconfirmedCommits,proto3" json:"has_unconfirmed_commits,omitempty"`
+	// The ascending versions of those commits whose bundles are lost, and that no replica has applied. They count as aborted.
+	DiscardedVersions []uint64 `protobuf:"varint,10,rep,packed,name=discarded_versions,json=discardedVersions,proto3" json:"discarded_versions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VersionGap) Reset() {
@@ -439,6 +443,20 @@ func (x *VersionGap) GetNextNodeId() uint64 {
 		return x.NextNodeId
 	}
 	return 0
+}
+
+func (x *VersionGap) GetHasUnconfirmedCommits() bool {
+	if x != nil {
+		return x.HasUnconfirmedCommits
+	}
+	return false
+}
+
+func (x *VersionGap) GetDiscardedVersions() []uint64 {
+	if x != nil {
+		return x.DiscardedVersions
+	}
+	return nil
 }
 
 // TermEnd states that the entries which produced the versions through version are a prefix of the log of
@@ -2534,7 +2552,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGaps\x12M\n" +
 	"\x0eoutcome_import\x18Q \x01(\v2&.quire.internal.topology.OutcomeImportR\routcomeImport\x12*\n" +
 	"\x11needs_initial_gap\x18R \x01(\bR\x0fneedsInitialGapB\x19\n" +
-	"\x17_stated_fault_tolerance\"\x95\x02\n" +
+	"\x17_stated_fault_tolerance\"\xfc\x02\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
@@ -2546,7 +2564,10 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\x12=\n" +
 	"\tterm_ends\x18\a \x03(\v2 .quire.internal.topology.TermEndR\btermEnds\x12 \n" +
 	"\fnext_node_id\x18\b \x01(\x04R\n" +
-	"nextNodeId\"7\n" +
+	"nextNodeId\x126\n" +
+	"\x17has_unconfirmed_commits\x18\t \x01(\bR\x15hasUnconfirmedCommits\x12-\n" +
+	"\x12discarded_versions\x18\n" +
+	" \x03(\x04R\x11discardedVersions\"7\n" +
 	"\aTermEnd\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\\\n" +

@@ -1273,6 +1273,61 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{20}
 }
 
+// FindMissingResponse answers a FetchRequest with ascending ids, without reading the items.
+type FindMissingResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Encoded ids of the items of which the node has no copy.
+	Ids []byte `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
+	// The node may have one of them in data that it cannot read.
+	HasUnreadableData bool `protobuf:"varint,2,opt,name=has_unreadable_data,json=hasUnreadableData,proto3" json:"has_unreadable_data,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FindMissingResponse) Reset() {
+	*x = FindMissingResponse{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindMissingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindMissingResponse) ProtoMessage() {}
+
+func (x *FindMissingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindMissingResponse.ProtoReflect.Descriptor instead.
+func (*FindMissingResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FindMissingResponse) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *FindMissingResponse) GetHasUnreadableData() bool {
+	if x != nil {
+		return x.HasUnreadableData
+	}
+	return false
+}
+
 var File_internal_data_blob_blobpb_blob_proto protoreflect.FileDescriptor
 
 const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
@@ -1363,7 +1418,10 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\blive_ids\x18\x04 \x01(\fR\aliveIds\x12\x1f\n" +
 	"\vheld_epochs\x18\x05 \x03(\x04R\n" +
 	"heldEpochs\"\a\n" +
-	"\x05Empty*&\n" +
+	"\x05Empty\"W\n" +
+	"\x13FindMissingResponse\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\x12.\n" +
+	"\x13has_unreadable_data\x18\x02 \x01(\bR\x11hasUnreadableData*&\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_CHUNK\x10\x00\x12\x0e\n" +
@@ -1383,7 +1441,7 @@ func file_internal_data_blob_blobpb_blob_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_data_blob_blobpb_blob_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_data_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_data_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_data_blob_blobpb_blob_proto_goTypes = []any{
 	(Kind)(0),                       // 0: quire.internal.blob.Kind
 	(*Item)(nil),                    // 1: quire.internal.blob.Item
@@ -1407,6 +1465,7 @@ var file_internal_data_blob_blobpb_blob_proto_goTypes = []any{
 	(*CompareRequest)(nil),          // 19: quire.internal.blob.CompareRequest
 	(*SweepRequest)(nil),            // 20: quire.internal.blob.SweepRequest
 	(*Empty)(nil),                   // 21: quire.internal.blob.Empty
+	(*FindMissingResponse)(nil),     // 22: quire.internal.blob.FindMissingResponse
 }
 var file_internal_data_blob_blobpb_blob_proto_depIdxs = []int32{
 	0,  // 0: quire.internal.blob.PutRequest.kind:type_name -> quire.internal.blob.Kind
@@ -1437,7 +1496,7 @@ func file_internal_data_blob_blobpb_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_blob_blobpb_blob_proto_rawDesc), len(file_internal_data_blob_blobpb_blob_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
