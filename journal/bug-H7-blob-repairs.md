@@ -12,16 +12,19 @@ A replacement at the same address does not do that by itself, since the status w
 
 `TestSurvivingCopyIsRepairedAfterForcedRemovals` and the reproduction script `forced-removal-never-repairs` pass.
 
-## After a peer's restart: partly fixed
+## After a peer's restart
 
 A storage node dies, and a peer restarts cleanly before the repair. All data is repaired, but `cluster remove` needs `--force`.
 
 A chunk may have been on only those two nodes, and the peer cannot tell its disk from an old image, so the refusal is true. Two proofs were rejected on paper. A counter in heartbeats misses the writes
 after the last one. A token from the clean shutdown is also on an image of the stopped node, unless each start commits its withdrawal before it acknowledges a write.
 
-The members now prove that they need nothing from the dead node. The map records a lease epoch above its chunks. Once those leases have ended, a collection lists every live chunk, and each member checks that it has them all.
-The handoff ends if a write quorum has, and if the node's bundles are below the bundle floor or every commit is durable in the shards.
-`TestRemovalAfterAPeerRestartNeedsNoForceOnceLeasesEnd` and `TestAuditKeepsADeadNodeWithTheOnlyCopy` show it. While a chunk is really missing, collections repeat at their highest rate.
+The members now prove that they need nothing from the dead node. The map records a lease epoch above its chunks. A collection lists every live chunk below it, and each member checks that it has them all.
+The handoff ends if a write quorum has, and if the node's bundles are below the bundle floor or every commit is durable in the shards. While a chunk is really missing, collections repeat at their highest rate.
 
-Until those leases end, an uncommitted upload may be only on the dead node, so the refusal stays. Ending such uploads early was rejected, since they nearly always can commit.
-`TestKnownIssuePeerRestartMakesARemovalNeedForce` and the reproduction script `peer-restart-needs-forced-removal` wait for less than the default lease, and still fail. The script passes with a lease of 10 s.
+A first fix waited until those leases had ended, since an uncommitted upload may be only on the dead node. Ending such uploads early was rejected, since they nearly always can commit.
+A gateway now asks the group's members for each such chunk before it commits it, and its record names the newest check that it knew. From 6 s after the map change, the certifier
+makes no decision on a record that missed the check, and the gateway answers `unavailable`. The collection starts then. A forced removal that may lose chunks enforces the same check at once, which stops a gateway with the old map.
+
+`TestRemovalAfterAPeerRestartNeedsNoForce`, `TestUploadThatWasOnlyOnARemovedNodeDoesNotCommit`, `TestAuditKeepsADeadNodeWithTheOnlyCopy` and `TestUploadsThatMissedACheckGetNoDecision` show it.
+The reproduction script `peer-restart-needs-forced-removal` passes. The cost is one call for each affected group in such a commit, and an optional field in the record.

@@ -68,6 +68,9 @@ func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, writt
 			body.descriptor.Chunks = []object.ChunkRef{chunks[index]}
 		}
 	}
+	if err := g.checkNewChunks(ctx, attempt, written); err != nil {
+		return err
+	}
 	attempt.changeTime = g.newChangeTime(0)
 	return encodeBodies(attempt, written)
 }

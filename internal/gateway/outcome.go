@@ -44,6 +44,8 @@ func encodeOutcome(id string, outcome certifier.Outcome) (*quirev1.Outcome, erro
 	case certifier.StatusForeignResend:
 		return nil, errcode.New(errcode.PermissionDenied, "another token has committed transaction %q with the same writes; "+
 			"resend it with a token that replaces that one, or use another id or a separate token to commit them again", id)
+	case certifier.StatusUncheckedUpload:
+		return nil, errcode.New(errcode.Unavailable, "the holders of the bodies of transaction %q changed during its commit; send it again", id)
 	case certifier.StatusWithheld:
 		return nil, errcode.New(errcode.Unavailable, "a forced recovery has retained transaction %q, whose outcome is undecided until a shard replica has applied it or all storage nodes are up", id)
 	default:

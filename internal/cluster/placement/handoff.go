@@ -80,8 +80,8 @@ func (p *planner) finishHandoffs() {
 		}
 		set := p.newGroupSet(group)
 		if group.HandoffLeaseEpoch == 0 {
-			// The leader's clock may be ahead of the log time that it has applied.
-			group.HandoffLeaseEpoch, group.HandoffVersion = p.Watermarks.GetLogTimeMs()/1000+2, p.Watermarks.GetVersion()
+			p.addUploadCheck(group, uploadCheckDelayMs)
+			group.HandoffLeaseEpoch, group.HandoffVersion = group.CheckedLeaseEpoch, p.Watermarks.GetVersion()
 		}
 		isAudited := p.isAudited(set)
 		pending := filterItems(set.pendingHandoffs, func(m *member) bool {

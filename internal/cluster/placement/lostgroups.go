@@ -35,6 +35,7 @@ func (p *planner) acceptLostItems(id topology.NodeID) (isChanged bool) {
 		}
 		set.endMove(holders, 1)
 		group.MinIntactLeaseEpoch = p.Watermarks.GetLogTimeMs()/1000 + 1
+		p.addUploadCheck(group, 0)
 		isChanged = true
 	}
 	return isChanged

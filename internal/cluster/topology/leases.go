@@ -51,6 +51,14 @@ func (m *Map) MayHaveLostChunks(groupID, leaseEpoch uint64) bool {
 	return leaseEpoch < group.MinIntactLeaseEpoch || retiredCount >= group.WriteQuorum
 }
 
+// GetLastUploadCheck returns the lease epoch of the newest UploadCheck of clusterMap, or 0.
+func GetLastUploadCheck(clusterMap *topologypb.ClusterMap) uint64 {
+	if checks := clusterMap.GetUploadChecks(); len(checks) > 0 {
+		return checks[len(checks)-1].LeaseEpoch
+	}
+	return 0
+}
+
 // CanAuditHandoffs reports whether group, which may be nil, has pending handoffs all of whose chunks are below leaseFloor.
 func CanAuditHandoffs(group *topologypb.BlobGroup, leaseFloor uint64) bool {
 	return len(group.GetPendingHandoffs()) > 0 && group.MoveEpoch == 0 && group.HandoffLeaseEpoch != 0 && group.HandoffLeaseEpoch <= leaseFloor

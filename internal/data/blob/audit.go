@@ -3,7 +3,8 @@ package blob
 import "github.com/palisade-docs/quire/internal/cluster/topology"
 
 // A sweep lists every live chunk of a group below its lease floor. Once that floor has passed the writes of a former
-// member, a member that has all listed chunks needs no handoff from it.
+// member, a member that has all listed chunks needs no handoff from it. The audit floor serves as well: a chunk below it
+// is committed later only if a member has it.
 
 // groupAudit says that the node had every live chunk below completeBelow, in sweeps at one epoch of the group.
 type groupAudit struct {

@@ -45,6 +45,9 @@ func (h *Holder) sweepRange(ctx context.Context, groupID, leaseFloor uint64, sta
 	defer cancel()
 	return h.useChunks(func(chunks *chunkStore) error {
 		boundedEnd := slices.MinFunc([]itemID{end, {epoch: leaseFloor}}, compareItemIDs)
+		if compareItemIDs(start, boundedEnd) >= 0 {
+			return nil // The page has only ids for an audit.
+		}
 		sweptCount, err := chunks.sweepRange(ctx, groupID, leaseFloor, start, boundedEnd, isLive)
 		h.metrics.sweptChunks.Add(float64(sweptCount))
 		// Compaction reads the whole index, so the sweeps of a node's groups share it.
@@ -111,7 +114,7 @@ func (h *Holder) handleSweep(ctx context.Context, request *blobpb.SweepRequest) 
 		// liveIDs lacks the uncommitted chunks of the held epochs.
 		leaseFloor := slices.Min(append([]uint64{request.LeaseFloor}, request.HeldEpochs...))
 		return errors.Join(chunks.extendSweepProof(request.GroupId, leaseFloor, bounds[0], bounds[1], liveIDs),
-			h.extendAudit(chunks, request.GroupId, leaseFloor, bounds[0], bounds[1], liveIDs))
+			h.extendAudit(chunks, request.GroupId, max(leaseFloor, request.AuditFloor), bounds[0], bounds[1], liveIDs))
 	})
 	if err != nil {
 		return nil, err
@@ -141,6 +144,11 @@ func (e *PartialSweepError) Error() string {
 // Sweep is Holder.Sweep on every member and joining node of the group, except that they compact in
 // the background. liveIDs is sorted by CompareChunkIDs. The chunks of heldEpochs, a topology.EpochSet, stay too.
 func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs []object.ChunkID, heldEpochs ...uint64) error {
+	return c.SweepAndAudit(ctx, groupID, leaseFloor, 0, liveIDs, heldEpochs)
+}
+
+// SweepAndAudit is Sweep with liveIDs that also cover the epochs below auditFloor, a Watermarks.CheckedLeaseEpoch.
+func (c *Client) SweepAndAudit(ctx context.Context, groupID, leaseFloor, auditFloor uint64, liveIDs []object.ChunkID, heldEpochs []uint64) error {
 	if !slices.IsSortedFunc(liveIDs, CompareChunkIDs) {
 		return errcode.New(errcode.InvalidArgument, "live ids of blob group %d are not in ascending order", groupID)
 	}
@@ -151,7 +159,7 @@ func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs 
 	errs := make([]error, len(holders))
 	var waitGroup sync.WaitGroup
 	for index, holder := range holders {
-		waitGroup.Go(func() { errs[index] = c.sweepHolder(ctx, holder, groupID, leaseFloor, liveIDs, heldEpochs) })
+		waitGroup.Go(func() { errs[index] = c.sweepHolder(ctx, holder, groupID, leaseFloor, auditFloor, liveIDs, heldEpochs) })
 	}
 	waitGroup.Wait()
 	partial := &PartialSweepError{GroupID: groupID, Cause: errors.Join(errs...)}
@@ -166,7 +174,7 @@ func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs 
 	return partial
 }
 
-func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor uint64, liveIDs []object.ChunkID, heldEpochs []uint64) error {
+func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor, auditFloor uint64, liveIDs []object.ChunkID, heldEpochs []uint64) error {
 	if c.env.View.GetState().IsDown(holder) {
 		return errcode.New(errcode.Unavailable, "node %d is down", holder)
 	}
@@ -175,7 +183,7 @@ func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor ui
 		if len(liveIDs) > sweepPageIDs {
 			page, end = liveIDs[:sweepPageIDs], convertChunkID(liveIDs[sweepPageIDs])
 		}
-		request := &blobpb.SweepRequest{GroupId: groupID, LeaseFloor: leaseFloor, HeldEpochs: heldEpochs, Bounds: appendItemIDs(nil, start, end)}
+		request := &blobpb.SweepRequest{GroupId: groupID, LeaseFloor: leaseFloor, AuditFloor: auditFloor, HeldEpochs: heldEpochs, Bounds: appendItemIDs(nil, start, end)}
 		for _, id := range page {
 			request.LiveIds = appendItemIDs(request.LiveIds, convertChunkID(id))
 		}

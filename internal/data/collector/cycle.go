@@ -120,7 +120,7 @@ func (c *cycle) markShards(ctx context.Context, shards []*topologypb.Shard) erro
 		var calls sync.WaitGroup
 		for id, nodeShards := range assigned {
 			request := &collectorpb.MarkRequest{
-				CycleId: c.id, TaskIndex: taskCount, LogIndex: c.marks.LogIndex, Version: c.marks.Version, LeaseFloor: topology.GetSweepFloor(c.marks),
+				CycleId: c.id, TaskIndex: taskCount, LogIndex: c.marks.LogIndex, Version: c.marks.Version, LeaseFloor: max(topology.GetSweepFloor(c.marks), c.marks.CheckedLeaseEpoch),
 			}
 			taskCount++
 			for _, shard := range nodeShards {
@@ -155,6 +155,7 @@ func (c *cycle) sweepGroups(ctx context.Context) (missedHolders []topology.NodeI
 		sweepers.Go(func() error {
 			for taskIndex := sweeperIndex; taskIndex < taskCount; taskIndex += len(c.markTasks) {
 				request := &collectorpb.SweepRequest{CycleId: c.id, LeaseFloor: topology.GetSweepFloor(c.marks), Tasks: c.markTasks, HeldEpochs: c.marks.HeldEpochs}
+				request.AuditFloor = c.marks.CheckedLeaseEpoch
 				for index := taskIndex; index < len(groups); index += taskCount {
 					request.GroupIds = append(request.GroupIds, groups[index].Id)
 				}

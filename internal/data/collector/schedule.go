@@ -53,6 +53,9 @@ type schedule struct {
 	missedHolders []topology.NodeID
 	// A cycle runs no earlier than earliest, and at latest even without a hint.
 	earliest, latest time.Time
+	// auditFloor is that of the last cycle. A higher one may start a cycle from earliestAudit, which only limits the scan rate.
+	auditFloor    uint64
+	earliestAudit time.Time
 }
 
 // newSchedule assumes every hint that an earlier leader may have had.
@@ -74,6 +77,13 @@ func (s *schedule) addHints(removalVersion, uploadEpochBound uint64) {
 func (s *schedule) isDue(state *topology.State, now time.Time) bool {
 	marks := state.Watermarks
 	sweepFloor := topology.GetSweepFloor(marks)
+	// The first audit of a handoff does not wait for the pause between cycles.
+	if slices.ContainsFunc(state.Map.BlobGroups, func(group *topologypb.BlobGroup) bool {
+		return topology.CanAuditHandoffs(group, max(marks.LeaseFloor, marks.CheckedLeaseEpoch)) && slices.ContainsFunc(group.PendingHandoffs, state.IsDown) &&
+			(!now.Before(s.earliest) || group.HandoffLeaseEpoch > s.auditFloor && !now.Before(s.earliestAudit))
+	}) {
+		return true
+	}
 	if sweepFloor == 0 || now.Before(s.earliest) {
 		return false
 	}
@@ -83,10 +93,7 @@ func (s *schedule) isDue(state *topology.State, now time.Time) bool {
 			return pin.Version <= previous.Version && topology.DecodeRange(pin.Range).Covers(keyRange)
 		})
 	}
-	needsAudit := func(group *topologypb.BlobGroup) bool {
-		return topology.CanAuditHandoffs(group, marks.LeaseFloor) && slices.ContainsFunc(group.PendingHandoffs, state.IsDown)
-	}
-	return !now.Before(s.latest) || slices.ContainsFunc(state.Map.BlobGroups, needsAudit) || s.readFloors.isReached(marks.ReadFloor) || s.leaseFloors.isReached(sweepFloor) ||
+	return !now.Before(s.latest) || s.readFloors.isReached(marks.ReadFloor) || s.leaseFloors.isReached(sweepFloor) ||
 		!topology.EpochSet(marks.HeldEpochs).ContainsSet(s.heldEpochs) ||
 		slices.ContainsFunc(s.pins, isReleased) || slices.ContainsFunc(s.missedHolders, func(id topology.NodeID) bool { return !state.IsDown(id) })
 }
@@ -95,7 +102,7 @@ func (s *schedule) isDue(state *topology.State, now time.Time) bool {
 func (s *schedule) beginCycle(state *topology.State) {
 	s.removalVersion = max(s.removalVersion, s.readFloors.removeThrough(state.Watermarks.ReadFloor))
 	s.leaseFloors.removeThrough(topology.GetSweepFloor(state.Watermarks))
-	s.heldEpochs = state.Watermarks.HeldEpochs
+	s.heldEpochs, s.auditFloor = state.Watermarks.HeldEpochs, max(state.Watermarks.LeaseFloor, state.Watermarks.CheckedLeaseEpoch)
 	s.pins = slices.DeleteFunc(slices.Clone(state.Watermarks.Pins), func(pin *topologypb.Pin) bool { return pin.Version >= s.removalVersion })
 }
 
@@ -105,5 +112,6 @@ func (s *schedule) endCycle(state *topology.State, result cycleResult, now time.
 		s.latest = now
 	}
 	pause := time.Duration(result.maxScannedBytes/meanScanRate) * time.Second
+	s.earliestAudit = now.Add(min(pause, maxPause))
 	s.earliest = now.Add(min(max(pause, getMinPause(state)), maxPause))
 }

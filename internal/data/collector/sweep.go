@@ -49,7 +49,7 @@ func (c *Collector) handleSweep(ctx context.Context, request *collectorpb.SweepR
 	sweepers.SetLimit(maxParallelCalls)
 	for _, groupID := range request.GroupIds {
 		sweepers.Go(func() error {
-			err := c.config.Blobs.Sweep(ctx, groupID, request.LeaseFloor, sortDistinct(live[groupID]), request.HeldEpochs...)
+			err := c.config.Blobs.SweepAndAudit(ctx, groupID, request.LeaseFloor, request.AuditFloor, sortDistinct(live[groupID]), request.HeldEpochs)
 			partial, isPartial := errors.AsType[*blob.PartialSweepError](err)
 			if !isPartial {
 				return err

@@ -137,6 +137,8 @@ func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict
 		return verdict{status: StatusAborted, reason: ReasonSnapshotTooOld}, nil
 	case record.hasUploads && m.state.isLeaseExpired(record.oldestLeaseEpoch) || slices.ContainsFunc(record.laterLeaseEpochs, m.state.isLeaseExpired):
 		return verdict{status: StatusAborted, reason: ReasonUploadExpired}, nil
+	case record.hasUploads && max(record.oldestLeaseEpoch, record.checkedLeaseEpoch) < marks.CheckedLeaseEpoch:
+		return verdict{status: StatusUncheckedUpload}, nil
 	}
 	if index := m.findConflict(record); index >= 0 {
 		return verdict{status: StatusAborted, reason: ReasonConflict, conflictIndex: uint64(index)}, nil

@@ -50,12 +50,14 @@ const (
 	StatusSuspended
 	// StatusForeignResend reports a request that another principal has committed. No decision is made.
 	StatusForeignResend
+	// StatusUncheckedUpload reports uploads whose gateway did not know of an enforced UploadCheck. No decision is made.
+	StatusUncheckedUpload
 	// StatusWithheld stands for a commit that a forced recovery has retained, and that may still be discarded. No verdict has it.
 	StatusWithheld
 )
 
 func (s Status) String() string {
-	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend", "withheld"}[min(s, StatusWithheld)]
+	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend", "unchecked_upload", "withheld"}[min(s, StatusWithheld)]
 }
 
 // Reason is the cause of an abort. The numbers are stored on disk.

@@ -20,6 +20,7 @@ import (
 //	request hash                if flagsRequestHash
 //	(a resolve record ends here)
 //	oldest lease epoch          if flagHasUploads
+//	checked lease epoch         if the oldest has hasCheckedEpochBit
 //	later lease epochs          if the oldest has hasLaterEpochsBit: count; each is its distance from the oldest
 //	bundle hash, writes digest
 //	write keys                  count; each is shared length << 1 | is read, suffix (see writekeys.go)
@@ -45,8 +46,9 @@ const (
 	flagsRequestHash = flagSameIDSnapshot | flagOtherIDSnapshot
 
 	precheckOffset = 1
-	// hasLaterEpochsBit is above every lease epoch. The flags have no free bit.
-	hasLaterEpochsBit = 1 << 63
+	// These bits are above every lease epoch. The flags have no free bit.
+	hasLaterEpochsBit  = 1 << 63
+	hasCheckedEpochBit = 1 << 62
 )
 
 // Record is what the log holds of a transaction.
@@ -65,7 +67,9 @@ type Record struct {
 	HasUploads       bool
 	OldestLeaseEpoch uint64
 	LaterLeaseEpochs []uint64
-	BundleHash       object.BundleHash
+	// CheckedLeaseEpoch is that of the newest UploadCheck to which the gateway has subjected the uploads.
+	CheckedLeaseEpoch uint64
+	BundleHash        object.BundleHash
 	// WritesDigest identifies the logical writes, so that a gateway can detect a reused id.
 	WritesDigest [8]byte
 	// RequestHash identifies a chosen id and its writes without their principal. At most one record commits with each
@@ -154,10 +158,18 @@ func appendRecordHeader(buffer []byte, record *Record) []byte {
 }
 
 func appendLeaseEpochs(buffer []byte, record *Record) []byte {
-	if len(record.LaterLeaseEpochs) == 0 {
-		return binary.AppendUvarint(buffer, record.OldestLeaseEpoch)
+	head := record.OldestLeaseEpoch
+	if len(record.LaterLeaseEpochs) > 0 {
+		head |= hasLaterEpochsBit
 	}
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, record.OldestLeaseEpoch|hasLaterEpochsBit), uint64(len(record.LaterLeaseEpochs)))
+	if record.CheckedLeaseEpoch > record.OldestLeaseEpoch {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, head|hasCheckedEpochBit), record.CheckedLeaseEpoch)
+	} else {
+		buffer = binary.AppendUvarint(buffer, head)
+	}
+	if len(record.LaterLeaseEpochs) > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(len(record.LaterLeaseEpochs)))
+	}
 	for _, epoch := range record.LaterLeaseEpochs {
 		buffer = binary.AppendUvarint(buffer, epoch-record.OldestLeaseEpoch)
 	}
@@ -196,6 +208,7 @@ type recordHeader struct {
 	isLarge, isImported              bool
 	precheck                         precheck
 	oldestLeaseEpoch                 uint64
+	checkedLeaseEpoch                uint64
 	laterLeaseEpochs                 []uint64
 	bundleHash                       object.BundleHash
 	writesDigest                     [8]byte
@@ -226,6 +239,10 @@ func (h *recordHeader) decode(reader *codec.Reader) {
 	}
 	if h.hasUploads {
 		h.oldestLeaseEpoch = reader.ReadUvarint()
+	}
+	if h.oldestLeaseEpoch&hasCheckedEpochBit != 0 {
+		h.oldestLeaseEpoch &^= hasCheckedEpochBit
+		h.checkedLeaseEpoch = reader.ReadUvarint()
 	}
 	if h.oldestLeaseEpoch&hasLaterEpochsBit != 0 {
 		h.oldestLeaseEpoch &^= hasLaterEpochsBit

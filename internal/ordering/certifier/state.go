@@ -105,6 +105,11 @@ func (s *state) advanceFloors() {
 	marks.OutcomeFloor = max(marks.OutcomeFloor, s.ChosenIdFloor)
 	marks.JournalFloor = advanceWindow(s.JournalWindow, settings.JournalRetentionMs, now)
 	s.advanceLeaseFloors()
+	for _, check := range s.Map.GetUploadChecks() {
+		if check.StartMs <= now {
+			marks.CheckedLeaseEpoch = max(marks.CheckedLeaseEpoch, check.LeaseEpoch)
+		}
+	}
 }
 
 // advanceBundleFloor adopts the conflict floor of the latest sampled index whose version the feed
@@ -134,7 +139,7 @@ func (s *state) copyWatermarks() *topologypb.Watermarks {
 		LogIndex: marks.LogIndex, Version: marks.Version, LogTimeMs: marks.LogTimeMs,
 		ConflictFloor: marks.ConflictFloor, ReadFloor: marks.ReadFloor, FeedFloor: marks.FeedFloor,
 		BundleFloor: marks.BundleFloor, LeaseFloor: marks.LeaseFloor, OutcomeFloor: marks.OutcomeFloor,
-		UnheldLeaseFloor: marks.UnheldLeaseFloor, HeldEpochs: marks.HeldEpochs,
+		UnheldLeaseFloor: marks.UnheldLeaseFloor, HeldEpochs: marks.HeldEpochs, CheckedLeaseEpoch: marks.CheckedLeaseEpoch,
 		JournalFloor: marks.JournalFloor, Pins: marks.Pins, LastGapEnd: marks.LastGapEnd,
 		EntryTerm: marks.EntryTerm, TermEnds: marks.TermEnds,
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -89,11 +88,4 @@ func (f *fixture) requireCommit() {
 	if err := retryUntilSuccess(func() error { return f.putObject("probe", 2000) }); err != nil {
 		f.t.Fatalf("%s of %v: %v", noCommitMessage, recoveryTimeout, err)
 	}
-}
-
-func (f *fixture) getNodeStatus(index int) quire.NodeStatus {
-	f.t.Helper()
-	hasAddress := func(member quire.NodeStatus) bool { return member.Endpoint == f.GetAddress(index) }
-	status := f.WaitForStatus(recoveryTimeout, func(status *quire.ClusterStatus) bool { return slices.ContainsFunc(status.Nodes, hasAddress) })
-	return status.Nodes[slices.IndexFunc(status.Nodes, hasAddress)]
 }

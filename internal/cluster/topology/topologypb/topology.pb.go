@@ -116,6 +116,8 @@ type ClusterMap struct {
 	RetiredAddresses []string `protobuf:"bytes,61,rep,name=retired_addresses,json=retiredAddresses,proto3" json:"retired_addresses,omitempty"`
 	// The leader's wall clock at the latest of those removals, or 0.
 	LastRemovalTimeMs uint64 `protobuf:"varint,62,opt,name=last_removal_time_ms,json=lastRemovalTimeMs,proto3" json:"last_removal_time_ms,omitempty"`
+	// Ascending by lease epoch. Those that are enforced may be dropped, except the last.
+	UploadChecks []*UploadCheck `protobuf:"bytes,63,rep,name=upload_checks,json=uploadChecks,proto3" json:"upload_checks,omitempty"`
 	// Ascending by end.
 	VersionGaps []*VersionGap `protobuf:"bytes,80,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
 	// Set from a BeginHistory request until the last page of outcomes.
@@ -308,6 +310,13 @@ func (x *ClusterMap) GetLastRemovalTimeMs() uint64 {
 		return x.LastRemovalTimeMs
 	}
 	return 0
+}
+
+func (x *ClusterMap) GetUploadChecks() []*UploadCheck {
+	if x != nil {
+		return x.UploadChecks
+	}
+	return nil
 }
 
 func (x *ClusterMap) GetVersionGaps() []*VersionGap {
@@ -1230,6 +1239,8 @@ type BlobGroup struct {
 	// With pending_handoffs: those nodes stored only chunks below this lease epoch, and batches through this version. 0 if not yet known.
 	HandoffLeaseEpoch uint64 `protobuf:"varint,20,opt,name=handoff_lease_epoch,json=handoffLeaseEpoch,proto3" json:"handoff_lease_epoch,omitempty"`
 	HandoffVersion    uint64 `protobuf:"varint,21,opt,name=handoff_version,json=handoffVersion,proto3" json:"handoff_version,omitempty"`
+	// A gateway commits a new chunk of a lease epoch below this one only after a member has confirmed its copy.
+	CheckedLeaseEpoch uint64 `protobuf:"varint,22,opt,name=checked_lease_epoch,json=checkedLeaseEpoch,proto3" json:"checked_lease_epoch,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1362,6 +1373,67 @@ func (x *BlobGroup) GetHandoffVersion() uint64 {
 	return 0
 }
 
+func (x *BlobGroup) GetCheckedLeaseEpoch() uint64 {
+	if x != nil {
+		return x.CheckedLeaseEpoch
+	}
+	return 0
+}
+
+// UploadCheck orders a rise of BlobGroup.checked_lease_epoch against the commits of gateways with an older map.
+type UploadCheck struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LeaseEpoch uint64                 `protobuf:"varint,1,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
+	// The log time from which the certifier enforces it.
+	StartMs       uint64 `protobuf:"varint,2,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadCheck) Reset() {
+	*x = UploadCheck{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadCheck) ProtoMessage() {}
+
+func (x *UploadCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadCheck.ProtoReflect.Descriptor instead.
+func (*UploadCheck) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UploadCheck) GetLeaseEpoch() uint64 {
+	if x != nil {
+		return x.LeaseEpoch
+	}
+	return 0
+}
+
+func (x *UploadCheck) GetStartMs() uint64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
 type IndexPartition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1381,7 +1453,7 @@ type IndexPartition struct {
 
 func (x *IndexPartition) Reset() {
 	*x = IndexPartition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1465,7 @@ func (x *IndexPartition) String() string {
 func (*IndexPartition) ProtoMessage() {}
 
 func (x *IndexPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1478,7 @@ func (x *IndexPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartition.ProtoReflect.Descriptor instead.
 func (*IndexPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexPartition) GetId() uint64 {
@@ -1466,7 +1538,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1550,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1563,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pin) GetId() string {
@@ -1551,6 +1623,8 @@ type Watermarks struct {
 	UnheldLeaseFloor uint64 `protobuf:"varint,47,opt,name=unheld_lease_floor,json=unheldLeaseFloor,proto3" json:"unheld_lease_floor,omitempty"`
 	// An EpochSet of bounded size that has every held epoch below unheld_lease_floor.
 	HeldEpochs []uint64 `protobuf:"varint,48,rep,packed,name=held_epochs,json=heldEpochs,proto3" json:"held_epochs,omitempty"`
+	// The highest enforced UploadCheck. A chunk below this epoch is committed only by a gateway that knows of that check.
+	CheckedLeaseEpoch uint64 `protobuf:"varint,49,opt,name=checked_lease_epoch,json=checkedLeaseEpoch,proto3" json:"checked_lease_epoch,omitempty"`
 	// A transaction whose snapshot is below this version may have lost its outcome.
 	OutcomeFloor uint64 `protobuf:"varint,9,opt,name=outcome_floor,json=outcomeFloor,proto3" json:"outcome_floor,omitempty"`
 	// Change journals may drop the commits up to this version.
@@ -1568,7 +1642,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1654,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1667,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Watermarks) GetLogIndex() uint64 {
@@ -1666,6 +1740,13 @@ func (x *Watermarks) GetHeldEpochs() []uint64 {
 	return nil
 }
 
+func (x *Watermarks) GetCheckedLeaseEpoch() uint64 {
+	if x != nil {
+		return x.CheckedLeaseEpoch
+	}
+	return 0
+}
+
 func (x *Watermarks) GetOutcomeFloor() uint64 {
 	if x != nil {
 		return x.OutcomeFloor
@@ -1722,7 +1803,7 @@ type CommitPosition struct {
 
 func (x *CommitPosition) Reset() {
 	*x = CommitPosition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1815,7 @@ func (x *CommitPosition) String() string {
 func (*CommitPosition) ProtoMessage() {}
 
 func (x *CommitPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1828,7 @@ func (x *CommitPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
 func (*CommitPosition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitPosition) GetVersion() uint64 {
@@ -1849,7 +1930,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1942,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1955,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -2141,7 +2222,7 @@ type NodeSignals struct {
 
 func (x *NodeSignals) Reset() {
 	*x = NodeSignals{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2234,7 @@ func (x *NodeSignals) String() string {
 func (*NodeSignals) ProtoMessage() {}
 
 func (x *NodeSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2247,7 @@ func (x *NodeSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSignals.ProtoReflect.Descriptor instead.
 func (*NodeSignals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeSignals) GetRoundTrips() []*RoundTrip {
@@ -2214,7 +2295,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2307,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2320,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoundTrip) GetVoterId() uint64 {
@@ -2273,7 +2354,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2366,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2379,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -2346,7 +2427,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2439,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2452,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -2397,7 +2478,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2490,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2503,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -2449,7 +2530,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2542,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2555,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -2519,8 +2600,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xe0\n" +
-	"\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xab\v\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2548,7 +2628,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rformer_tokens\x18- \x03(\v2$.quire.internal.topology.AccessTokenR\fformerTokens\x12I\n" +
 	"\rrestart_marks\x18< \x03(\v2$.quire.internal.topology.RestartMarkR\frestartMarks\x12+\n" +
 	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddresses\x12/\n" +
-	"\x14last_removal_time_ms\x18> \x01(\x04R\x11lastRemovalTimeMs\x12F\n" +
+	"\x14last_removal_time_ms\x18> \x01(\x04R\x11lastRemovalTimeMs\x12I\n" +
+	"\rupload_checks\x18? \x03(\v2$.quire.internal.topology.UploadCheckR\fuploadChecks\x12F\n" +
 	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGaps\x12M\n" +
 	"\x0eoutcome_import\x18Q \x01(\v2&.quire.internal.topology.OutcomeImportR\routcomeImport\x12*\n" +
 	"\x11needs_initial_gap\x18R \x01(\bR\x0fneedsInitialGapB\x19\n" +
@@ -2637,7 +2718,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rcreated_at_ms\x18\b \x01(\x04R\vcreatedAtMs\x12'\n" +
 	"\x0finherited_bytes\x18\t \x01(\x04R\x0einheritedBytes\x12%\n" +
 	"\x0einherited_load\x18\n" +
-	" \x01(\x04R\rinheritedLoad\"\xe0\x03\n" +
+	" \x01(\x04R\rinheritedLoad\"\x90\x04\n" +
 	"\tBlobGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2654,7 +2735,12 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x10pending_handoffs\x18\v \x03(\x04R\x0fpendingHandoffs\x123\n" +
 	"\x16min_intact_lease_epoch\x18\f \x01(\x04R\x13minIntactLeaseEpoch\x12.\n" +
 	"\x13handoff_lease_epoch\x18\x14 \x01(\x04R\x11handoffLeaseEpoch\x12'\n" +
-	"\x0fhandoff_version\x18\x15 \x01(\x04R\x0ehandoffVersion\"\x90\x02\n" +
+	"\x0fhandoff_version\x18\x15 \x01(\x04R\x0ehandoffVersion\x12.\n" +
+	"\x13checked_lease_epoch\x18\x16 \x01(\x04R\x11checkedLeaseEpoch\"I\n" +
+	"\vUploadCheck\x12\x1f\n" +
+	"\vlease_epoch\x18\x01 \x01(\x04R\n" +
+	"leaseEpoch\x12\x19\n" +
+	"\bstart_ms\x18\x02 \x01(\x04R\astartMs\"\x90\x02\n" +
 	"\x0eIndexPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
@@ -2667,7 +2753,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xd7\x04\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x87\x05\n" +
 	"\n" +
 	"Watermarks\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x18\n" +
@@ -2683,7 +2769,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"leaseFloor\x12,\n" +
 	"\x12unheld_lease_floor\x18/ \x01(\x04R\x10unheldLeaseFloor\x12\x1f\n" +
 	"\vheld_epochs\x180 \x03(\x04R\n" +
-	"heldEpochs\x12#\n" +
+	"heldEpochs\x12.\n" +
+	"\x13checked_lease_epoch\x181 \x01(\x04R\x11checkedLeaseEpoch\x12#\n" +
 	"\routcome_floor\x18\t \x01(\x04R\foutcomeFloor\x12#\n" +
 	"\rjournal_floor\x18\n" +
 	" \x01(\x04R\fjournalFloor\x120\n" +
@@ -2783,7 +2870,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
@@ -2797,52 +2884,54 @@ var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*Node)(nil),                 // 9: quire.internal.topology.Node
 	(*Shard)(nil),                // 10: quire.internal.topology.Shard
 	(*BlobGroup)(nil),            // 11: quire.internal.topology.BlobGroup
-	(*IndexPartition)(nil),       // 12: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 13: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 14: quire.internal.topology.Watermarks
-	(*CommitPosition)(nil),       // 15: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 16: quire.internal.topology.NodeReport
-	(*NodeSignals)(nil),          // 17: quire.internal.topology.NodeSignals
-	(*RoundTrip)(nil),            // 18: quire.internal.topology.RoundTrip
-	(*IndexPartitionReport)(nil), // 19: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 20: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 21: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 22: quire.internal.topology.ShardReport
+	(*UploadCheck)(nil),          // 12: quire.internal.topology.UploadCheck
+	(*IndexPartition)(nil),       // 13: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 14: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 15: quire.internal.topology.Watermarks
+	(*CommitPosition)(nil),       // 16: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 17: quire.internal.topology.NodeReport
+	(*NodeSignals)(nil),          // 18: quire.internal.topology.NodeSignals
+	(*RoundTrip)(nil),            // 19: quire.internal.topology.RoundTrip
+	(*IndexPartitionReport)(nil), // 20: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 21: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 22: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 23: quire.internal.topology.ShardReport
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	8,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
 	9,  // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
 	10, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
 	11, // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	12, // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	13, // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
 	7,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
 	7,  // 6: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
 	5,  // 7: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
-	2,  // 8: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
-	4,  // 9: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
-	3,  // 10: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
-	0,  // 11: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
-	0,  // 12: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	12, // 13: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
-	0,  // 14: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	13, // 15: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	3,  // 16: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
-	0,  // 17: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	20, // 18: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	20, // 19: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	20, // 20: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	20, // 21: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
-	21, // 22: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	19, // 23: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	17, // 24: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	0,  // 25: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	18, // 26: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	22, // 27: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 8: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
+	2,  // 9: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
+	4,  // 10: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
+	3,  // 11: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
+	0,  // 12: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
+	0,  // 13: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
+	13, // 14: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	0,  // 15: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	14, // 16: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	3,  // 17: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
+	0,  // 18: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	21, // 19: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	21, // 20: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	21, // 21: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	21, // 22: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	22, // 23: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	20, // 24: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	18, // 25: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	0,  // 26: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	19, // 27: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	23, // 28: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -2857,7 +2946,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1167,7 +1167,9 @@ type SweepRequest struct {
 	// Encoded ids in ascending order.
 	LiveIds []byte `protobuf:"bytes,4,opt,name=live_ids,json=liveIds,proto3" json:"live_ids,omitempty"`
 	// A topology.EpochSet whose chunks all stay.
-	HeldEpochs    []uint64 `protobuf:"varint,5,rep,packed,name=held_epochs,json=heldEpochs,proto3" json:"held_epochs,omitempty"`
+	HeldEpochs []uint64 `protobuf:"varint,5,rep,packed,name=held_epochs,json=heldEpochs,proto3" json:"held_epochs,omitempty"`
+	// live_ids also has the committed chunks below this Watermarks.checked_lease_epoch, which may be 0.
+	AuditFloor    uint64 `protobuf:"varint,6,opt,name=audit_floor,json=auditFloor,proto3" json:"audit_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1237,13 @@ func (x *SweepRequest) GetHeldEpochs() []uint64 {
 		return x.HeldEpochs
 	}
 	return nil
+}
+
+func (x *SweepRequest) GetAuditFloor() uint64 {
+	if x != nil {
+		return x.AuditFloor
+	}
+	return 0
 }
 
 type Empty struct {
@@ -1409,7 +1418,7 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\vmissing_ids\x18\x01 \x01(\fR\n" +
 	"missingIds\"+\n" +
 	"\x0eCompareRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"\x9e\x01\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"\xbf\x01\n" +
 	"\fSweepRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
 	"\vlease_floor\x18\x02 \x01(\x04R\n" +
@@ -1417,7 +1426,9 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\x06bounds\x18\x03 \x01(\fR\x06bounds\x12\x19\n" +
 	"\blive_ids\x18\x04 \x01(\fR\aliveIds\x12\x1f\n" +
 	"\vheld_epochs\x18\x05 \x03(\x04R\n" +
-	"heldEpochs\"\a\n" +
+	"heldEpochs\x12\x1f\n" +
+	"\vaudit_floor\x18\x06 \x01(\x04R\n" +
+	"auditFloor\"\a\n" +
 	"\x05Empty\"W\n" +
 	"\x13FindMissingResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12.\n" +

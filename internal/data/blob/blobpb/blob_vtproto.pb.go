@@ -441,6 +441,7 @@ func (m *SweepRequest) CloneVT() *SweepRequest {
 	r := new(SweepRequest)
 	r.GroupId = m.GroupId
 	r.LeaseFloor = m.LeaseFloor
+	r.AuditFloor = m.AuditFloor
 	if rhs := m.Bounds; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1480,6 +1481,11 @@ func (m *SweepRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuditFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditFloor))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.HeldEpochs) > 0 {
 		var pksize2 int
 		for _, num := range m.HeldEpochs {
@@ -1994,6 +2000,9 @@ func (m *SweepRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AuditFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AuditFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4236,6 +4245,25 @@ func (m *SweepRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldEpochs", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditFloor", wireType)
+			}
+			m.AuditFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -6600,6 +6628,25 @@ func (m *SweepRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldEpochs", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditFloor", wireType)
+			}
+			m.AuditFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -277,7 +277,9 @@ type SweepRequest struct {
 	Tasks    []*MarkTask `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	GroupIds []uint64    `protobuf:"varint,4,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	// Watermarks.held_epochs, from the same message as lease_floor.
-	HeldEpochs    []uint64 `protobuf:"varint,5,rep,packed,name=held_epochs,json=heldEpochs,proto3" json:"held_epochs,omitempty"`
+	HeldEpochs []uint64 `protobuf:"varint,5,rep,packed,name=held_epochs,json=heldEpochs,proto3" json:"held_epochs,omitempty"`
+	// Watermarks.checked_lease_epoch, from the same message. The marks cover the epochs below it too.
+	AuditFloor    uint64 `protobuf:"varint,6,opt,name=audit_floor,json=auditFloor,proto3" json:"audit_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *SweepRequest) GetHeldEpochs() []uint64 {
 		return x.HeldEpochs
 	}
 	return nil
+}
+
+func (x *SweepRequest) GetAuditFloor() uint64 {
+	if x != nil {
+		return x.AuditFloor
+	}
+	return 0
 }
 
 type SweepResponse struct {
@@ -669,7 +678,7 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\bMarkTask\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"task_index\x18\x02 \x01(\rR\ttaskIndex\"\xc2\x01\n" +
+	"task_index\x18\x02 \x01(\rR\ttaskIndex\"\xe3\x01\n" +
 	"\fSweepRequest\x12\x19\n" +
 	"\bcycle_id\x18\x01 \x01(\x06R\acycleId\x12\x1f\n" +
 	"\vlease_floor\x18\x02 \x01(\x04R\n" +
@@ -677,7 +686,9 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\x05tasks\x18\x03 \x03(\v2\".quire.internal.collector.MarkTaskR\x05tasks\x12\x1b\n" +
 	"\tgroup_ids\x18\x04 \x03(\x04R\bgroupIds\x12\x1f\n" +
 	"\vheld_epochs\x18\x05 \x03(\x04R\n" +
-	"heldEpochs\"6\n" +
+	"heldEpochs\x12\x1f\n" +
+	"\vaudit_floor\x18\x06 \x01(\x04R\n" +
+	"auditFloor\"6\n" +
 	"\rSweepResponse\x12%\n" +
 	"\x0emissed_holders\x18\x01 \x03(\x04R\rmissedHolders\"}\n" +
 	"\fFetchRequest\x12\x19\n" +

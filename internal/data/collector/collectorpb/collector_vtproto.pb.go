@@ -114,6 +114,7 @@ func (m *SweepRequest) CloneVT() *SweepRequest {
 	r := new(SweepRequest)
 	r.CycleId = m.CycleId
 	r.LeaseFloor = m.LeaseFloor
+	r.AuditFloor = m.AuditFloor
 	if rhs := m.Tasks; rhs != nil {
 		tmpContainer := make([]*MarkTask, len(rhs))
 		for k, v := range rhs {
@@ -507,6 +508,11 @@ func (m *SweepRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AuditFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditFloor))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.HeldEpochs) > 0 {
 		var pksize2 int
@@ -986,6 +992,9 @@ func (m *SweepRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AuditFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AuditFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1781,6 +1790,25 @@ func (m *SweepRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldEpochs", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditFloor", wireType)
+			}
+			m.AuditFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -3134,6 +3162,25 @@ func (m *SweepRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldEpochs", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditFloor", wireType)
+			}
+			m.AuditFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
