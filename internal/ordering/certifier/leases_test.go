@@ -56,3 +56,23 @@ func TestHoldOfAnEarlierReleaseAlsoProtectsLaterEpochs(t *testing.T) {
 		requireEqual(t, "its published expiry", topology.IsLeaseExpired(voter.GetWatermarks(), 3), isExact)
 	}
 }
+
+func TestUploadsThatMissedACheckGetNoDecision(t *testing.T) {
+	voter := newTestVoter(t, &topologypb.Settings{})
+	next := voter.GetMap().CloneVT()
+	next.Epoch++
+	next.UploadChecks = []*topologypb.UploadCheck{{LeaseEpoch: 3, StartMs: 5000}}
+	requireNoError(t, voter.applyCommand(&certifierpb.SetMap{Map: next}))
+	commitUpload := func(sequence, leaseEpoch, checkedEpoch uint64) Status {
+		record := newGeneratedRecord(1, sequence)
+		record.HasUploads, record.OldestLeaseEpoch, record.LaterLeaseEpochs, record.CheckedLeaseEpoch = true, leaseEpoch, []uint64{4}, checkedEpoch
+		return voter.applyRecord(record).Status
+	}
+	requireEqual(t, "status before the start of the check", commitUpload(1, 2, 0), StatusCommitted)
+	voter.advanceSeconds(5)
+	requireEqual(t, "published epoch", voter.GetWatermarks().CheckedLeaseEpoch, 3)
+	requireEqual(t, "status without a check", commitUpload(2, 2, 0), StatusUncheckedUpload)
+	requireEqual(t, "status with an earlier check", commitUpload(2, 1, 2), StatusUncheckedUpload)
+	requireEqual(t, "status of the checked resend", commitUpload(2, 2, 3), StatusCommitted)
+	requireEqual(t, "status of a later upload", commitUpload(3, 3, 0), StatusCommitted)
+}

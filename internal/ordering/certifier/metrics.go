@@ -11,7 +11,7 @@ type metrics struct {
 	applySeconds, checkpointSeconds prometheus.Histogram
 	historyBytes, outcomeBytes      prometheus.Gauge
 	chosenIDCount                   prometheus.Gauge
-	recordsByStatus                 [StatusForeignResend + 1]prometheus.Counter
+	recordsByStatus                 [StatusWithheld + 1]prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -34,7 +34,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	records := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "quire_certifier_records_total", Help: "Applied records, including duplicates and replays, by status.",
 	}, []string{"status"})
-	for status := StatusCommitted; status <= StatusForeignResend; status++ {
+	for status := StatusCommitted; status <= StatusWithheld; status++ {
 		m.recordsByStatus[status] = records.WithLabelValues(status.String())
 	}
 	return m
@@ -43,7 +43,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 func (m *metrics) observeEntry(result *Result, historyBytes int, duration time.Duration) {
 	m.applySeconds.Observe(duration.Seconds())
 	m.historyBytes.Set(float64(historyBytes))
-	var counts [StatusForeignResend + 1]int
+	var counts [StatusWithheld + 1]int
 	for index := range result.Outcomes {
 		counts[result.Outcomes[index].Status]++
 	}

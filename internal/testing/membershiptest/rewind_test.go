@@ -256,6 +256,9 @@ func runRecoveryWithAnUncommittedEntry(t *testing.T, checkCluster func(*testing.
 		if outcome, err := client.GetOutcome(t.Context(), "unacknowledged"); err == nil || !strings.Contains(err.Error(), "undecided") {
 			t.Errorf("GetOutcome returned %v and error %v, expected an undecided outcome", outcome, err)
 		}
+		if outcome, err := client.ResolveOutcome(t.Context(), "unacknowledged", f.getStatus().Version); err == nil {
+			t.Errorf("ResolveOutcome returned %v, expected an undecided outcome", outcome)
+		}
 		f.restartNodes(4, 5)
 		time.Sleep(30 * time.Second)
 		checkCluster(t, f, client)
