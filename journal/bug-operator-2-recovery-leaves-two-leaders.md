@@ -14,7 +14,12 @@ A restarted voter waits up to 3.5 s for that exchange. Stopping the recovered si
 
 `TestForcedRecoveryFencesAQuorumOfLaterVoters` shows it. The reproduction script `recovery-leaves-two-leaders` passes in its three forms.
 
+The recovery is also refused while a voter has a silent seed that its map does not know (`TestRecoveryIsRefusedWhileAnUnknownSeedIsSilent`). A seed that answers with a newer map
+already caused a refusal. The cost is a restart without an unused address in `--join` before a recovery.
+
 ## Open
 
 Later voters that run behind a partition commit until the first contact, and then lose those commits (`TestKnownIssueLaterVotersCommitUntilTheyLearnOfARecovery`). No message reaches them, and they may have joined
 after the image, so the recovering side cannot always know of them. Refusing a recovery beside a silent majority was not built: it would also refuse one after the destruction of that majority.
+Without such a seed, the reachable disks and all messages are the same whether the silent nodes are destroyed or commit behind a partition, so no rule can tell the two apart.
+Later voters that restart beside recovered nodes without a leader serve too. Letting them yield to a node without a leader was rejected on paper, since one forgotten disk could then rewind a cluster.

@@ -87,7 +87,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	log, err := consensus.Open(consensus.Config{
 		Environment: env, Directory: n.getPath(voterDirectory, "log"), Machine: machine,
 		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart && !n.hasStoppedVoter,
-		DescribeMapWait: n.discovery.DescribeWait, Patches: n.logPatches,
+		DescribeMapWait: n.discovery.DescribeWait, Patches: n.logPatches, IsLogExpected: n.member.HasRaftLog(),
 	})
 	n.logPatches = nil
 	if err != nil {
@@ -95,6 +95,9 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	}
 	started.log, started.closers = log, append(started.closers, log.Close)
 	started.hasQuarantine = true
+	if err := n.member.RecordRaftLog(); err != nil {
+		return err
+	}
 
 	feedServer.Serve(env.Server, log, func(refs []object.BundleRef) [][]byte { return n.holder.Load().FindCachedBundles(refs) })
 	heartbeats := heartbeat.NewTracker(env, machine, log)
@@ -109,6 +112,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	started.deferClose(controller.Start(controller.Config{
 		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Feed: feedServer, Heartbeats: heartbeats, PlanNextMap: n.config.PlanNextMap,
 		RestartGate: restartGate, GapGate: gapGate, CheckLeaderMap: n.member.CheckLeaderMap, VerifyAddress: n.member.VerifyAddress, ResolveSeeds: n.member.ResolveSeeds,
+		ListSilentSeeds: n.discovery.ListSilentSeeds,
 	}).Close)
 	n.voter.Store(started)
 	return nil

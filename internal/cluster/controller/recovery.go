@@ -40,7 +40,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 	status, report := log.GetStatus(), log.GetRecoveryReport()
 	response := &controllerpb.DescribeVoterResponse{
 		LeaderId: status.LeaderID, Voters: status.Voters, WaitReason: status.WaitReason, Applied: heartbeat.GetAppliedPosition(c.config.Machine, log).Encode(),
-		MissingVoters: report.MissingVoters, DormantVoters: report.DormantVoters, RetainedLogIndex: report.RetainedPosition.Index,
+		MissingVoters: report.MissingVoters, DormantVoters: report.DormantVoters, RetainedLogIndex: report.RetainedPosition.Index, SilentSeeds: c.config.ListSilentSeeds(),
 		DamagedVoters: report.DamagedVoters, StoredCommit: topology.CommitPosition{Term: report.StoredCommit.Term, LogIndex: report.StoredCommit.Index}.Encode(),
 	}
 	for _, replica := range report.Replicas {

@@ -100,6 +100,13 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 	if plan.Obstacle = findRecoveryObstacle(plan.RecoverClusterResponse, configuration, slices.Clone(plan.voterIDs)); plan.Obstacle != "" {
 		return plan
 	}
+	for _, id := range plan.voterIDs {
+		if seeds := voters[id].SilentSeeds; len(seeds) > 0 {
+			plan.Obstacle = fmt.Sprintf("the seeds %v of voter %d do not answer, and may be later voters that still commit; start or reconnect them, "+
+				"or if they are not running nodes of this cluster, restart that voter without them in --join", seeds, id)
+			return plan
+		}
+	}
 	// A learner cannot be elected, so its log is not retained.
 	var last consensus.LogPosition
 	for _, id := range configuration {

@@ -188,6 +188,17 @@ func (m *Member) SaveMap(clusterMap *topologypb.ClusterMap, position topology.Co
 	return m.updateIdentity(func(next *membershippb.Identity) { setMap(next, clusterMap, position.Encode()) })
 }
 
+// HasRaftLog returns Identity.HasRaftLog.
+func (m *Member) HasRaftLog() bool { return m.getIdentity().GetHasRaftLog() }
+
+// RecordRaftLog sets Identity.HasRaftLog. The log must be durable.
+func (m *Member) RecordRaftLog() error {
+	if m.HasRaftLog() {
+		return nil
+	}
+	return m.updateIdentity(func(next *membershippb.Identity) { next.HasRaftLog = true })
+}
+
 // updateIdentity does not hold the mutex while it writes, since the disk may be stalled.
 func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 	m.updateSlot <- struct{}{}
@@ -197,6 +208,7 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 		NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: previous.Map, MapPosition: previous.MapPosition, Recoveries: previous.Recoveries, Rewind: previous.Rewind,
 		ForcedRecoveryIds: previous.ForcedRecoveryIds, RevokedRecoveryIds: previous.RevokedRecoveryIds, DiscardedRecoveryIds: previous.DiscardedRecoveryIds,
 		TermEnds: previous.TermEnds, DroppedHolderAddresses: previous.DroppedHolderAddresses, SeedAddresses: previous.SeedAddresses, UnusedSeeds: previous.UnusedSeeds,
+		HasRaftLog: previous.HasRaftLog,
 	}
 	change(next)
 	if err := writeIdentity(m.config.FS, m.config.Directory, next); err != nil {

@@ -94,6 +94,7 @@ func (m *Member) FinishRewind(ctx context.Context) (*membershippb.Identity, erro
 		setRecoveries(next, answer)
 		next.NodeId, next.Rewind, next.TermEnds = placement.FindNodeByDisk(answer.Map, diskID).Id, nil, nil
 		next.DroppedHolderAddresses = slices.Concat(next.DroppedHolderAddresses, listDroppedHolders(previous.Map, answer.Map))
+		next.HasRaftLog = false
 		setMap(next, answer.Map, answer.MapPosition)
 	})
 	return m.getIdentity(), err

@@ -102,14 +102,26 @@ func (d *Discovery) FillReport(report *topologypb.NodeReport) {
 	if clusterMap.FindNode(d.env.NodeID).GetNeedsSeed() {
 		report.Seeds = d.member.ResolveSeeds()
 	}
-	if !clusterMap.FindNode(d.env.NodeID).GetIsVoter() {
-		return
+	if clusterMap.FindNode(d.env.NodeID).GetIsVoter() {
+		report.UnknownSeeds = d.listUnknownSeeds(func(probe probeState) bool { return probe.answeredAt.Before(probe.completedAt) })
 	}
+}
+
+// ListSilentSeeds returns the seeds that may have joined after the node's map, and have not answered their last probe.
+func (d *Discovery) ListSilentSeeds() []string {
+	return d.listUnknownSeeds(func(probe probeState) bool {
+		return probe.answeredAt.IsZero() || probe.answeredAt.Before(probe.completedAt)
+	})
+}
+
+func (d *Discovery) listUnknownSeeds(isIncluded func(probeState) bool) (seeds []string) {
+	clusterMap := d.env.View.GetState().Map
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, seed := range d.member.config.Seeds {
-		if probe := d.probes[seed]; probe.answeredAt.Before(probe.completedAt) && d.member.isUnknownSeed(clusterMap, seed) {
-			report.UnknownSeeds = append(report.UnknownSeeds, seed)
+		if isIncluded(d.probes[seed]) && d.member.isUnknownSeed(clusterMap, seed) {
+			seeds = append(seeds, seed)
 		}
 	}
+	return seeds
 }

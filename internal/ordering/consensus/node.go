@@ -74,6 +74,8 @@ type Config struct {
 	InitialVoters []uint64
 	// IsFirstStart states that this process formatted the data directory, so it is not an old image.
 	IsFirstStart bool
+	// IsLogExpected is that of logstore.Options.
+	IsLogExpected bool
 	// DescribeMapWait, if set, returns why the map in View may be outdated, or "" if no node that could be
 	// reached since recoveryStart has a newer one. It must not block or call the Node.
 	DescribeMapWait func(recoveryStart time.Time) string
@@ -168,7 +170,7 @@ func Open(config Config) (*Node, error) {
 	}
 	checkpointIndex := config.Machine.GetCheckpointIndex()
 	store, err := logstore.Open(logstore.Options{
-		FS: config.FS, Directory: config.Directory, SegmentBytes: config.SegmentBytes, NodeID: config.NodeID,
+		FS: config.FS, Directory: config.Directory, SegmentBytes: config.SegmentBytes, NodeID: config.NodeID, IsLogExpected: config.IsLogExpected,
 		InitialVoters: config.InitialVoters, KnownVoters: config.View.GetState().Map.GetVoterIDs(), CheckpointIndex: checkpointIndex, Patches: config.Patches,
 	})
 	if err != nil {

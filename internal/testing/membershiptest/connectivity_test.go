@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -155,6 +156,29 @@ func TestVoterRestartsBesideAnUndialableVoter(t *testing.T) {
 		time.Sleep(dormancyDelay)
 		f.Restart(indexes[1])
 		f.requireCommit(f.Connect(indexes[0]))
+	})
+}
+
+func TestClientsAvoidANodeWithoutALinkToTheLeader(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return f.Network.NewDialer(testcluster.ClientAddress)(ctx, address)
+		}}}
+		for _, followerRank := range []int{1, 2} {
+			indexes, client := f.listLeaderFirst(), f.Connect()
+			f.Partition(indexes[:1], []int{indexes[followerRank]})
+			time.Sleep(5 * time.Second)
+			response, err := httpClient.Get("http://" + f.GetAddress(indexes[followerRank]) + "/readyz")
+			f.requireNoError(err)
+			if f.requireNoError(response.Body.Close()); response.StatusCode != http.StatusServiceUnavailable {
+				t.Errorf("/readyz has status %d, expected 503", response.StatusCode)
+			}
+			for range 10 {
+				f.requireNoError(f.putObject(client))
+			}
+			f.Heal()
+			f.waitUntilSettled(3)
+		}
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -171,5 +172,48 @@ func TestForcedRecoveryDropsADamagedUncommittedEntry(t *testing.T) {
 		f.restartNodes(0, 1, 2)
 		f.requireCommit(client)
 		f.requireObjects()
+	})
+}
+
+func TestMissingVoterDirectoryCountsAsDamage(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		indexes := f.listLeaderFirst()
+		time.Sleep(time.Second)
+		image, client := f.CopyDisk(indexes[1]), f.Connect()
+		f.Kill(indexes[2])
+		_, err := client.Put(t.Context(), "marker-key", nil)
+		f.requireNoError(err)
+		f.CutPower(indexes[:2]...)
+		currentDisk := f.CopyDisk(indexes[1])
+		f.ReplaceDisk(indexes[1], image)
+		f.requireNoError(f.GetFS(indexes[0]).RemoveAll(path.Join(testcluster.DataDirectory, "voter")))
+		f.restartNodes(indexes...)
+		time.Sleep(20 * time.Second)
+		if plan, err := client.PlanRecovery(t.Context()); err != nil || plan.Leader != 0 {
+			t.Fatalf("PlanRecovery returned %+v and error %v, expected no leader", plan, err)
+		}
+		f.ReplaceDisk(indexes[1], currentDisk)
+		f.Restart(indexes[1])
+		f.forceRecovery(indexes[1])
+		f.waitUntilSettled(3)
+		_, err = client.Stat(t.Context(), "marker-key")
+		f.requireNoError(err)
+	})
+}
+
+func TestKnownIssueDamagedVoterWithTheLongestLogLeavesNoLeader(t *testing.T) {
+	knownissue.ExpectFailure(t, "may have had entries that no other voter has")
+	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+		leader, client := f.FindLeader(), f.Connect(3)
+		f.requireCommit(client)
+		f.Partition([]int{leader}, []int{(leader + 1) % 3, (leader + 2) % 3})
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, _ = client.Put(ctx, "unacknowledged", nil) // Only the leader appends it.
+		f.CutPower(0, 1, 2)
+		f.Heal()
+		f.requireNoError(f.GetFS(leader).Remove(path.Join(testcluster.DataDirectory, "voter/log/metadata")))
+		f.restartNodes(0, 1, 2)
+		f.requireCommit(client)
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
@@ -53,6 +54,18 @@ func TestRewindAfterElectionKeepsRetainedCommits(t *testing.T) {
 func newSeparatedOptions(nodeCount int) testcluster.Options {
 	roles := append(slices.Repeat([]string{"voter"}, 3), slices.Repeat([]string{"storage"}, 6)...)
 	return testcluster.Options{NodeCount: nodeCount, Init: quire.InitOptions{FaultTolerance: new(1)}, ConfigureNode: assignRoles(roles...)}
+}
+
+// newOptionsWithoutLaterSeeds is newSeparatedOptions(6), whose voters list no added node. A silent one would prevent a recovery.
+func newOptionsWithoutLaterSeeds() testcluster.Options {
+	options := newSeparatedOptions(6)
+	assignRole := options.ConfigureNode
+	options.ConfigureNode = func(index int, config *node.Config) {
+		if assignRole(index, config); index == revertedIndex || index == laggingIndex {
+			config.Seeds = slices.DeleteFunc(slices.Clone(config.Seeds), func(seed string) bool { return seed >= "127.0.0.1:7406" })
+		}
+	}
+	return options
 }
 
 // recoverFromImage stops all nodes, and forces a recovery of laggingIndex and of revertedIndex on image.
@@ -114,7 +127,7 @@ func TestReplicaCopiesRetainedCommitsWithoutBundles(t *testing.T) {
 }
 
 func TestNodesWithDroppedJoinsReturnWithRetainedData(t *testing.T) {
-	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+	runCluster(t, newOptionsWithoutLaterSeeds(), func(t *testing.T, f *fixture) {
 		time.Sleep(5 * time.Second)
 		f.CutPower(laggingIndex)
 		image, admin := f.CopyDisk(revertedIndex), f.Connect(holderIndex)
@@ -322,7 +335,7 @@ func TestRecoveryReportsTheOutcomeOfTheLastCommitWithoutTheLostNode(t *testing.T
 }
 
 func TestDroppedRemovalOfAllStorageNodesStrandsNoData(t *testing.T) {
-	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+	runCluster(t, newOptionsWithoutLaterSeeds(), func(t *testing.T, f *fixture) {
 		time.Sleep(5 * time.Second)
 		f.CutPower(laggingIndex)
 		image, admin := f.CopyDisk(revertedIndex), f.Connect(holderIndex)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -15,6 +16,20 @@ func TestStopInASharedZoneDelaysNoWrite(t *testing.T) {
 
 func TestCrashInASharedZoneDelaysWritesBriefly(t *testing.T) {
 	checkWriteLatencyInASharedZone(t, func(f *fixture) { f.Kill(0) })
+}
+
+func TestKnownIssueManyPausesMakeACrashInASharedZoneDelayWrites(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected at most 1s")
+	checkWriteLatencyInASharedZone(t, func(f *fixture) {
+		client := f.Connect(1)
+		for range 40 {
+			f.Partition([]int{0}, []int{1, 2, 3})
+			f.requireCommit(client)
+			f.Heal()
+			time.Sleep(5 * time.Second)
+		}
+		f.Kill(0)
+	})
 }
 
 // Two of the three storage nodes share a zone, so each write needs all three.

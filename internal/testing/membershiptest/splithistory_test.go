@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -138,6 +139,31 @@ func TestFencedNodeDoesNotPlanARecovery(t *testing.T) {
 		}
 		f.forceRecovery()
 		f.requireCommit(f.Connect())
+	})
+}
+
+func TestRecoveryIsRefusedWhileAnUnknownSeedIsSilent(t *testing.T) {
+	const laterAddress = "127.0.0.1:7409"
+	hasLaterSeed := false
+	configureNode := func(_ int, config *node.Config) {
+		if hasLaterSeed {
+			config.Seeds = append(slices.Clone(config.Seeds), laterAddress)
+		}
+	}
+	runCluster(t, testcluster.Options{NodeCount: 3, ConfigureNode: configureNode}, func(t *testing.T, f *fixture) {
+		f.CutPower(0, 1, 2)
+		f.Restart(0)
+		hasLaterSeed = true
+		f.Restart(1)
+		time.Sleep(5 * time.Second)
+		admin := f.Connect(0)
+		plan, err := admin.PlanRecovery(t.Context())
+		f.requireNoError(err)
+		f.requireRefusal(admin.ForceRecovery(t.Context(), plan), laterAddress)
+		hasLaterSeed = false
+		f.Restart(1)
+		f.forceRecovery(0)
+		f.requireCommit(admin)
 	})
 }
 

@@ -192,7 +192,9 @@ type DescribeVoterResponse struct {
 	// The voters whose damaged logs may have had entries that no reachable log has.
 	DamagedVoters []uint64 `protobuf:"varint,10,rep,packed,name=damaged_voters,json=damagedVoters,proto3" json:"damaged_voters,omitempty"`
 	// The term and log index that the voter's damaged log shows as committed, or zeros.
-	StoredCommit  *topologypb.CommitPosition `protobuf:"bytes,11,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
+	StoredCommit *topologypb.CommitPosition `protobuf:"bytes,11,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
+	// The voter's seeds that its map does not know, and that do not answer.
+	SilentSeeds   []string `protobuf:"bytes,12,rep,name=silent_seeds,json=silentSeeds,proto3" json:"silent_seeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *DescribeVoterResponse) GetDamagedVoters() []uint64 {
 func (x *DescribeVoterResponse) GetStoredCommit() *topologypb.CommitPosition {
 	if x != nil {
 		return x.StoredCommit
+	}
+	return nil
+}
+
+func (x *DescribeVoterResponse) GetSilentSeeds() []string {
+	if x != nil {
+		return x.SilentSeeds
 	}
 	return nil
 }
@@ -724,7 +733,7 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x14DescribeVoterRequest\x12C\n" +
 	"\bretained\x18\x01 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12\x1f\n" +
 	"\vlost_voters\x18\x02 \x03(\x04R\n" +
-	"lostVoters\"\xeb\x03\n" +
+	"lostVoters\"\x8e\x04\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -738,7 +747,8 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x0edormant_voters\x18\t \x03(\x04R\rdormantVoters\x12%\n" +
 	"\x0edamaged_voters\x18\n" +
 	" \x03(\x04R\rdamagedVoters\x12L\n" +
-	"\rstored_commit\x18\v \x01(\v2'.quire.internal.topology.CommitPositionR\fstoredCommit\"\x17\n" +
+	"\rstored_commit\x18\v \x01(\v2'.quire.internal.topology.CommitPositionR\fstoredCommit\x12!\n" +
+	"\fsilent_seeds\x18\f \x03(\tR\vsilentSeeds\"\x17\n" +
 	"\x15DescribeMemberRequest\"\xb1\x01\n" +
 	"\x16DescribeMemberResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +

@@ -48,7 +48,9 @@ type Identity struct {
 	// The advertised address of a member that has answered at a seed, for each seed that differs from it.
 	SeedAddresses map[string]string `protobuf:"bytes,12,rep,name=seed_addresses,json=seedAddresses,proto3" json:"seed_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The seeds that were neither present nor former members in a leader's map. They stay listed after a join.
-	UnusedSeeds   []string `protobuf:"bytes,20,rep,name=unused_seeds,json=unusedSeeds,proto3" json:"unused_seeds,omitempty"`
+	UnusedSeeds []string `protobuf:"bytes,20,rep,name=unused_seeds,json=unusedSeeds,proto3" json:"unused_seeds,omitempty"`
+	// The node has created a Raft log, so a missing one is damage.
+	HasRaftLog    bool `protobuf:"varint,21,opt,name=has_raft_log,json=hasRaftLog,proto3" json:"has_raft_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *Identity) GetUnusedSeeds() []string {
 		return x.UnusedSeeds
 	}
 	return nil
+}
+
+func (x *Identity) GetHasRaftLog() bool {
+	if x != nil {
+		return x.HasRaftLog
+	}
+	return false
 }
 
 // Rewind lets a node that has seen dropped entries continue with the state that a forced recovery retained.
@@ -719,7 +728,7 @@ var File_internal_cluster_membership_membershippb_membership_proto protoreflect.
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xc1\x06\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xe3\x06\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
@@ -737,7 +746,9 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	" \x03(\v2 .quire.internal.topology.TermEndR\btermEnds\x128\n" +
 	"\x18dropped_holder_addresses\x18\v \x03(\tR\x16droppedHolderAddresses\x12]\n" +
 	"\x0eseed_addresses\x18\f \x03(\v26.quire.internal.membership.Identity.SeedAddressesEntryR\rseedAddresses\x12!\n" +
-	"\funused_seeds\x18\x14 \x03(\tR\vunusedSeeds\x1a@\n" +
+	"\funused_seeds\x18\x14 \x03(\tR\vunusedSeeds\x12 \n" +
+	"\fhas_raft_log\x18\x15 \x01(\bR\n" +
+	"hasRaftLog\x1a@\n" +
 	"\x12SeedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +

@@ -29,6 +29,7 @@ func (m *Identity) CloneVT() *Identity {
 	r := new(Identity)
 	r.NodeId = m.NodeId
 	r.Rewind = m.Rewind.CloneVT()
+	r.HasRaftLog = m.HasRaftLog
 	if rhs := m.InitialMap; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topologypb.ClusterMap }); ok {
 			r.InitialMap = vtpb.CloneVT()
@@ -365,6 +366,18 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRaftLog {
+		i--
+		if m.HasRaftLog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.UnusedSeeds) > 0 {
 		for iNdEx := len(m.UnusedSeeds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1242,6 +1255,9 @@ func (m *Identity) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HasRaftLog {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2107,6 +2123,26 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnusedSeeds = append(m.UnusedSeeds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRaftLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRaftLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4079,6 +4115,26 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnusedSeeds = append(m.UnusedSeeds, stringValue)
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRaftLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRaftLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

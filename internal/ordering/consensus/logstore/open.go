@@ -39,6 +39,8 @@ type Options struct {
 	CheckpointIndex uint64
 	// Patches repair the Store.Holes of an earlier Open.
 	Patches Patches
+	// IsLogExpected states that an earlier Open has created the log, so that a missing one counts as damaged.
+	IsLogExpected bool
 }
 
 // Store is an opened log.
@@ -136,7 +138,9 @@ func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool,
 	r.isMetadataCurrent = version == metadataFormatVersion
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		isNew = true
+		if isNew = true; options.IsLogExpected {
+			r.noteDamage(fmt.Errorf("%s is missing", metadataPath))
+		}
 	case errors.Is(err, durable.ErrCorrupt):
 		r.noteDamage(err)
 	case err != nil:
