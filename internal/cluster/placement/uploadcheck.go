@@ -13,11 +13,11 @@ const uploadCheckDelayMs = 6000
 func (p *planner) addUploadCheck(group *topologypb.BlobGroup, delayMs uint64) {
 	if lastEpoch := topology.GetLastUploadCheck(p.next); lastEpoch == topology.GetLastUploadCheck(p.Map) {
 		nowMs := p.Watermarks.GetLogTimeMs()
-		pending := filterItems(p.next.UploadChecks, func(check *topologypb.UploadCheck) bool {
+		p.next.UploadChecks = filterItems(p.next.UploadChecks, func(check *topologypb.UploadCheck) bool {
 			return check.LeaseEpoch > p.Watermarks.GetCheckedLeaseEpoch()
 		})
 		// The leader's clock may be ahead of the log time that it has applied.
-		p.next.UploadChecks = append(pending, &topologypb.UploadCheck{LeaseEpoch: max(nowMs/1000+2, lastEpoch+1), StartMs: nowMs + delayMs})
+		p.next.UploadChecks = append(p.next.UploadChecks, &topologypb.UploadCheck{LeaseEpoch: max(nowMs/1000+2, lastEpoch+1), StartMs: nowMs + delayMs})
 	}
 	group.CheckedLeaseEpoch = topology.GetLastUploadCheck(p.next)
 }
