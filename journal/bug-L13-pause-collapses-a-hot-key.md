@@ -12,3 +12,9 @@ The [check of prefix tombstones](bug-L13-stalled-body-and-partial-name.md) had a
 A second model-made test showed the same collapse at the S3 gateway, which still made that attempt. The lock of a key now remembers the newest version of it
 that a holder has read, and refuses each stalled write behind that version without any call. `TestOvertakenPutsLeaveTheQueueOfTheirKeyAtOnce` failed before,
 and the reproduction script `pause-collapses-s3-hot-key` passes.
+
+## Members that send no commit
+
+A model-made test found 503s with only 40 S3 clients: a group waited 150 ms for a copy whose source condition had failed, or for a delete that found
+that it removes the key that proves its bucket. A copy's class now includes its source conditions, and such a delete starts with the transaction that can put a marker.
+`TestCopyWithASourceConditionJoinsNoGroupOfOtherCopies` failed before, and both loads of the reproduction script `s3-group-waits-for-failed-members` pass.

@@ -143,6 +143,7 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 	witnessKey, err := r.findWitnessKey()
 	if isNoSuchBucket(err) {
 		// Only its record can hold the bucket.
+		r.restrictGroupClass("in an empty bucket")
 		return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
 			if _, err := r.readBucket(ctx, tx); err != nil {
 				return err
@@ -153,19 +154,24 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 	if err != nil {
 		return err
 	}
-	err = r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
-		if err := deleteKeys(ctx, tx); err != nil {
+	// A request with a group class deletes its key unconditionally.
+	if r.groupClass == "" || witnessKey != r.getObjectKey() {
+		r.restrictGroupClass("with witness " + witnessKey)
+		err = r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
+			if err := deleteKeys(ctx, tx); err != nil {
+				return err
+			}
+			_, err := tx.Stat(ctx, witnessKey)
+			if errors.Is(err, quire.ErrNotFound) {
+				return errWitnessDeleted
+			}
+			return err
+		})
+		if !errors.Is(err, errWitnessDeleted) {
 			return err
 		}
-		_, err := tx.Stat(ctx, witnessKey)
-		if errors.Is(err, quire.ErrNotFound) {
-			return errWitnessDeleted
-		}
-		return err
-	})
-	if !errors.Is(err, errWitnessDeleted) {
-		return err
 	}
+	r.restrictGroupClass("with a marker")
 	return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
 		if _, err := r.readBucket(ctx, tx); err != nil {
 			return err

@@ -3,6 +3,7 @@ package s3gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/url"
 	"strings"
@@ -54,7 +55,8 @@ func (r *request) copyObject() error {
 		return err
 	}
 	if r.queueWrite(); target.conditions == (conditions{}) && sourceKey != target.key {
-		r.groupClass = "copy " + sourceKey
+		// These parameters decide whether the copy fails without a commit, for which its group would wait.
+		r.groupClass = fmt.Sprintf("copy %q %v %q %q", sourceKey, r.parseConditions(copySourceHeader+"-"), replacement.contentType, r.getHeader("X-Amz-Checksum-Algorithm"))
 	}
 	var source quire.ObjectInfo
 	version, err := r.commitTransaction(func(ctx context.Context, tx *quire.Tx) (err error) {

@@ -102,6 +102,13 @@ func (r *request) queueWrite() {
 	r.writtenKeys, r.isQueued = []string{r.getObjectKey()}, true
 }
 
+// restrictGroupClass separates the request from those without qualifier, whose transactions have other reads.
+func (r *request) restrictGroupClass(qualifier string) {
+	if r.groupClass != "" {
+		r.groupClass += " " + qualifier
+	}
+}
+
 func newUnavailableError(cause error) error {
 	return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "%s", errcode.From(cause).Message)
 }

@@ -203,6 +203,39 @@ func TestBurstOfCopiesOfOneSourceThroughSeveralGatewaysCommits(t *testing.T) {
 	checkBurst(t, func(r *request, _ int) error { return copyFromSource(r, 0) })
 }
 
+func TestCopyWithASourceConditionJoinsNoGroupOfOtherCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		client, app := cluster.Connect(), fiber.New()
+		source, err := client.Put(t.Context(), "acme/sources/0", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		cluster.Network.SetDelay(time.Millisecond, 0)
+		server := &Server{callers: &callerCache{root: client}, queues: newQueues(1<<30, time.Minute)}
+		var writers sync.WaitGroup
+		startTime := time.Now()
+		for index := range 40 {
+			r := newRequest(t.Context(), server, app.AcquireCtx(&fasthttp.RequestCtx{}))
+			r.client, r.bucket, r.key, r.resources.caller = client, "acme", "key", &caller{}
+			r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), source.Version)
+			hasCondition := index%2 == 1
+			if hasCondition {
+				r.exchange.Request().Header.Set(copySourceHeader+"-If-Match", `"0"`)
+			}
+			writers.Go(func() {
+				if err := copyFromSource(r, 0); (err != nil) != hasCondition {
+					t.Errorf("copy %d returned %v", index, err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if writers.Wait(); time.Since(startTime) > time.Second {
+			t.Errorf("the copies took %v of simulated time, expected at most 1s", time.Since(startTime))
+		}
+	})
+}
+
 func TestKnownIssueBurstOfCopiesOfDifferentSourcesThroughSeveralGateways(t *testing.T) {
 	knownissue.ExpectFailure(t, "ServiceUnavailable")
 	checkBurst(t, copyFromSource)
