@@ -19,3 +19,8 @@ By the code, a read-only token's S3 put joined the write group of its key, which
 The gateway now refuses it before the body (`TestReadOnlyPutIsRefusedBeforeItJoinsAWriteGroup`), and does not queue such a delete. The delay was not measured.
 
 Recursive commits, retries and partial names were [fixed later](bug-L13-commits-without-an-id.md).
+
+## Directly after `cluster init`
+
+A model-made test once got the 503 of a starting node for a put that followed `cluster init`, which returned before the nodes had started. The command now waits until each node
+has read a snapshot (`TestInitWaitsForANodeThatStartsLate`). The 503 itself was not reproduced.

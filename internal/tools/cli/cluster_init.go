@@ -94,6 +94,7 @@ func (inv *invocation) runInit(ctx context.Context, flags *initFlags) error {
 	if err != nil {
 		return err
 	}
+	waitForNodes(ctx, config)
 	output := struct {
 		ClusterID      string `json:"cluster_id"`
 		FaultTolerance int    `json:"fault_tolerance"`
@@ -101,4 +102,19 @@ func (inv *invocation) runInit(ctx context.Context, flags *initFlags) error {
 	}{result.ClusterID, result.FaultTolerance, len(config.Endpoints)}
 	return inv.printResult(output, "Created cluster %s with %s and fault tolerance %d",
 		output.ClusterID, formatCount(output.NodeCount, "node"), output.FaultTolerance)
+}
+
+// waitForNodes returns once each of config.Endpoints has read a snapshot, or after nodeStartTimeout.
+// It reports no failure, because the cluster exists in any case.
+func waitForNodes(ctx context.Context, config quire.Config) {
+	const nodeStartTimeout = 30 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, nodeStartTimeout)
+	defer cancel()
+	for _, endpoint := range config.Endpoints {
+		config.Endpoints, config.DisableDiscovery = []string{endpoint}, true
+		if client, err := quire.Connect(ctx, config); err == nil {
+			_, _ = client.Read(ctx, quire.Reads{})
+			_ = client.Close()
+		}
+	}
 }
