@@ -16,9 +16,16 @@ Two tests of forced recoveries now write their objects 6 s apart instead of 5 s.
 A large commit could take a minute, and any record could be delayed on its way to the leader. A margin of a minute was rejected: every object from that minute would fail `If-Unmodified-Since` with its own date.
 
 A gateway now sets the time after it has stored the chunks, and the leader refuses the record 4.8 s later, by an [append deadline](bug-L13-commits-without-an-id.md).
-A large commit then gets a new time and is submitted again. With a bundle of over 1 MiB, that time lies ahead by the duration of the failed attempt, so a slow link still commits.
+A large commit then gets a new time and is submitted again. With a bundle of over 1 MiB, that time lies 2.4 s before its expected arrival.
 
 `TestCommitWithASlowBundleHasARecentChangeTime` fails without the deadline. It replaces an expected failure that sent no commit, and asserted a margin of 20 s.
 The reproduction script `stalled-small-commit-matches-date` passes.
 
-**Cost.** A bundle that takes over 4.8 s is stored twice, which can exceed the default timeout of a client. If the second attempt is faster, its change time is that much in the future.
+A model-made test showed that storing a slow bundle twice exceeded the default timeout of `quire cp -r`. From 8 MiB on, a gateway now first stores an eighth of the bundle,
+and chooses the time from that duration. It proposes no record before its change time. Assuming the lowest allowed rate was rejected: it would delay every large commit.
+The same test now bounds the duration, and the copy in the reproduction script `slow-bundle-is-stored-twice` takes 7.4 s instead of failing after 10.7 s.
+
+After a backward step of the voters' clocks, their stale samples kept change times ahead for up to 10 s. A node now polls each second while the samples are ahead of
+its own clock (`TestChangeTimesFollowABackwardStepOfAllClocks`).
+
+**Cost.** A large bundle takes an eighth longer. It is still stored twice if it arrives over 2.4 s later than expected.

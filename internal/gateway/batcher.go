@@ -229,9 +229,13 @@ func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 	return batch, index
 }
 
+func getStoreTimeout(byteCount int) time.Duration {
+	return storeTimeout + time.Duration(byteCount>>20)*storeTimeoutPerMiB
+}
+
 func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 	startTime := time.Now()
-	storeContext, cancelStore := context.WithTimeout(context.Background(), storeTimeout+time.Duration(firstItemBytes>>20)*storeTimeoutPerMiB)
+	storeContext, cancelStore := context.WithTimeout(context.Background(), getStoreTimeout(firstItemBytes))
 	defer cancelStore()
 	slots := batch.queue.slots
 	if firstItemBytes > maxBatchBytes {
@@ -294,6 +298,10 @@ func (b *batcher) collectRecords(batch *commitBatch) (records [][]byte, readyCou
 func (b *batcher) proposeRecords(batch *commitBatch, records [][]byte, deadline, appendDeadline time.Time) (result entryResult) {
 	if batch.storeErr != nil {
 		return entryResult{err: batch.storeErr}
+	}
+	if !appendDeadline.IsZero() {
+		// If the bundle was stored faster than expected, its change time is still in the future.
+		time.Sleep(time.Until(appendDeadline) - commitTimeout)
 	}
 	defer startStage(b.metrics.certifySeconds).stop()
 	ctx := context.Background()

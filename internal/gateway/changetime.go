@@ -7,7 +7,16 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+)
+
+const (
+	// minSampledBundleBytes is the size from which the store timeout of a bundle approaches commitTimeout.
+	minSampledBundleBytes = 8 << 20
+	// bundleSampleDivisor is the ratio of such a bundle to the sample that measures the links.
+	bundleSampleDivisor = 8
 )
 
 // changeTime is the time that a commit gives its objects. The record reaches the log within commitTimeout
@@ -55,10 +64,10 @@ func (c changeTime) replaceTimes(mutations []object.Mutation, previous changeTim
 	return err
 }
 
-// submitMutations sets the outcome of attempt. A large commit that misses the deadline of its change time is submitted
-// again with a new one. If its bundle is large too, that is the time at which it is expected to reach the log.
+// submitMutations sets the outcome of attempt. A large commit gets a new change time if it is expected to miss the deadline of the
+// first, or has missed one. If its bundle is large too, that is shortly before the time at which it is expected to reach the log.
 func (g *Gateway) submitMutations(ctx context.Context, attempt *commitAttempt, mutations []object.Mutation) error {
-	for {
+	for hasEstimate := false; ; hasEstimate = true {
 		startTime := time.Now()
 		item, err := g.encodeCommit(attempt, mutations)
 		if err = cmp.Or(err, checkPrepareDeadline(ctx)); err != nil {
@@ -67,16 +76,37 @@ func (g *Gateway) submitMutations(ctx context.Context, attempt *commitAttempt, m
 		if item.deadline = attempt.deadline; item.putBytes > 0 {
 			item.appendDeadline = attempt.changeTime.appendDeadline
 		}
-		if err = g.submitGuardedCommit(ctx, attempt, item); !attempt.deadline.IsZero() || !errors.Is(err, sequencer.ErrAppendRefused) {
-			return err
+		var expectedDuration time.Duration
+		if !hasEstimate && item.putBytes > 0 && len(item.bundle) >= minSampledBundleBytes {
+			expectedDuration = g.estimateStoreDuration(ctx, item)
 		}
-		previous, expectedDelay := attempt.changeTime, time.Duration(0)
-		if len(item.bundle) > maxBatchBytes {
-			expectedDelay = time.Since(startTime)
+		if expectedDuration <= commitTimeout/2 {
+			if err = g.submitBeforeDeadline(ctx, attempt, item); !attempt.deadline.IsZero() || !errors.Is(err, sequencer.ErrAppendRefused) {
+				return err
+			}
+			if len(item.bundle) > maxBatchBytes {
+				expectedDuration = time.Since(startTime)
+			}
 		}
-		attempt.changeTime = g.newChangeTime(expectedDelay)
+		previous := attempt.changeTime
+		attempt.changeTime = g.newChangeTime(max(expectedDuration-commitTimeout/2, 0))
 		if err := attempt.changeTime.replaceTimes(mutations, previous); err != nil {
 			return err
 		}
 	}
+}
+
+// estimateStoreDuration times the storing of a sample of the bundle of item, which no record names. It returns 0 after a failure.
+func (g *Gateway) estimateStoreDuration(ctx context.Context, item batchItem) time.Duration {
+	maxDuration := getStoreTimeout(len(item.bundle))
+	ctx, cancel := context.WithTimeout(ctx, getStoreTimeout(len(item.bundle)/bundleSampleDivisor))
+	defer cancel()
+	startTime := time.Now()
+	if _, err := g.config.Blobs.PutBatch(ctx, blob.Batch{
+		Bundles: [][]byte{item.bundle[:len(item.bundle)/bundleSampleDivisor]}, Recipients: [][]topology.NodeID{item.recipients},
+		NewestSnapshot: item.snapshot, PutBytes: item.putBytes / bundleSampleDivisor,
+	}); err != nil {
+		return 0
+	}
+	return min(time.Since(startTime)*bundleSampleDivisor, maxDuration)
 }

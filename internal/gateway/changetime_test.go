@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,8 +80,10 @@ func TestCommitWithASlowBundleHasARecentChangeTime(t *testing.T) {
 				_, _ = random.Read(value)
 				tx.Put(fmt.Sprint("acme/", index), nil, quire.WithMetadata(map[string]string{"name": hex.EncodeToString(value)}))
 			}
-			if _, err := tx.Commit(t.Context()); err != nil {
-				t.Error(err)
+			// Storing the bundle once takes 6 s.
+			startTime := time.Now()
+			if _, err := tx.Commit(t.Context()); err != nil || time.Since(startTime) > 10*time.Second {
+				t.Errorf("the commit returned %v after %v of simulated time, expected a success within 10s", err, time.Since(startTime))
 			}
 		})
 	})
@@ -95,6 +98,24 @@ func TestOneFastClockMovesNoChangeTimeOfAnotherNode(t *testing.T) {
 		}})
 		time.Sleep(15 * time.Second)
 		client := cluster.Connect(1)
+		_, putErr := client.Put(t.Context(), "acme/key", nil)
+		if info, err := client.Stat(t.Context(), "acme/key"); putErr != nil || err != nil || info.ChangeTime.After(time.Now()) {
+			t.Errorf("the change time is %v with errors %v and %v, expected at most %v", info.ChangeTime, putErr, err, time.Now())
+		}
+	})
+}
+
+func TestChangeTimesFollowABackwardStepOfAllClocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var offset atomic.Int64
+		offset.Store(int64(time.Hour))
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, ConfigureNode: func(_ int, config *node.Config) {
+			config.Clock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+		}})
+		client := cluster.Connect(1)
+		time.Sleep(13 * time.Second)
+		offset.Store(0)
+		time.Sleep(1500 * time.Millisecond)
 		_, putErr := client.Put(t.Context(), "acme/key", nil)
 		if info, err := client.Stat(t.Context(), "acme/key"); putErr != nil || err != nil || info.ChangeTime.After(time.Now()) {
 			t.Errorf("the change time is %v with errors %v and %v, expected at most %v", info.ChangeTime, putErr, err, time.Now())

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -118,9 +117,10 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 		}
 	}
 	if attempt.id == "" {
-		attempt.id = keyspace.FormatGeneratedID(record.Snapshot, rand.Uint32(), rand.Uint64())
+		attempt.generateID(ctx)
+	} else {
+		identifyRecord(ctx, record, attempt.id, writes)
 	}
-	identifyRecord(ctx, record, attempt.id, writes)
 
 	if record.Snapshot < g.config.View.GetState().Watermarks.ConflictFloor {
 		// The floor never falls, so the certifier cannot commit this record, whatever its keys.
@@ -134,7 +134,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if err != nil {
 		return err
 	}
-	err = g.submitMutations(ctx, attempt, mutations)
+	err = g.submitGuardedMutations(ctx, attempt, mutations)
 	if attempt.outcome.Status == certifier.StatusCommitted {
 		noteGarbage(g.config.Garbage, writes, attempt.outcome.Version)
 	} else if errcode.Has(err, errcode.OutcomeUnknown) {

@@ -70,7 +70,12 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if err := reads.expandListings(ctx, p.shards, p.snapshot, p.chargeBytes); err != nil {
 		return nil, err
 	}
-	tombstones := p.listTombstoneReads(g.getTokenScopes(), attempt.guard.needsDependencies())
+	scopes := g.getTokenScopes()
+	tombstones := p.listTombstoneReads(scopes, false)
+	var guardTombstones readSet
+	if attempt.guard != nil {
+		guardTombstones = p.listTombstoneReads(scopes, true)
+	}
 	timer.stop()
 
 	written := slices.DeleteFunc(p.states, func(state keyState) bool { return !state.isWritten })
@@ -86,12 +91,12 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 		record.ReadKeys = sortDistinct(append(record.ReadKeys, tombstones.keys...))
 		record.ReadRanges = keyspace.NewRangeSet(append(record.ReadRanges, tombstones.ranges...)...)
 	}
-	if attempt.guard.needsDependencies() {
-		if err := attempt.guard.addDependencies(ctx, record, written); err != nil {
+	if attempt.guard != nil {
+		if err := attempt.guard.planDependencies(ctx, record, written, guardTombstones); err != nil {
 			return nil, err
 		}
 	}
-	written = addTombstones(ctx, written, writes)
+	written = addTombstones(ctx, written, writes, scopes)
 	record.WriteKeys = make([]string, 0, len(written))
 	for _, state := range written {
 		record.WriteKeys = append(record.WriteKeys, state.key)

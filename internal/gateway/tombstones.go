@@ -7,14 +7,15 @@ import (
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
-// maxTombstoneReadCount is the number of folder tombstones above which a transaction depends on one range of them.
+// maxTombstoneReadCount is the number of folder tombstones above which a transaction depends on ranges of them.
 const maxTombstoneReadCount = 3072
 
 // addTombstones inserts the tombstones of the recursive deletes and moves among writes into written, which is sorted.
-func addTombstones(ctx context.Context, written []keyState, writes []write) []keyState {
+func addTombstones(ctx context.Context, written []keyState, writes []write, scopes *tokenScopes) []keyState {
 	var tombstones []string
 	for index := range writes {
 		if w := &writes[index]; w.isRecursive && w.kind != writeCopy && !keyspace.IsHidden(w.key) {
@@ -23,6 +24,7 @@ func addTombstones(ctx context.Context, written []keyState, writes []write) []ke
 			scope := keyspace.GetTombstoneScope(w.key)
 			if principal, _ := auth.GetPrincipal(ctx); !strings.HasPrefix(scope, principal.Prefix) {
 				scope = keyspace.TruncateTombstoneScope(principal.Prefix)
+				tombstones = append(tombstones, keyspace.FormatEpochTombstone(scopes.tokenEpoch))
 			}
 			tombstones = append(tombstones, keyspace.FolderTombstonePrefix+scope)
 		}
@@ -38,37 +40,47 @@ func addTombstones(ctx context.Context, written []keyState, writes []write) []ke
 // listTombstoneReads returns the tombstones of the scopes around each key that the plan writes, and on which it
 // depends as a range of one key. With includesAllPuts, it also does so for each key that gets a value.
 func (p *planner) listTombstoneReads(scopes *tokenScopes, includesAllPuts bool) (reads readSet) {
-	tombstones, commonPrefix := map[string]bool{}, ""
-	addKey := func(key string) {
-		if keyspace.IsHidden(key) {
-			return
-		}
-		if len(tombstones) == 0 {
-			commonPrefix = key
-		}
-		commonPrefix = key[:keyspace.GetCommonPrefixLength(commonPrefix, key)]
-		if len(tombstones) <= maxTombstoneReadCount {
-			addAncestorTombstones(tombstones, key)
-			scopes.addTombstones(tombstones, key)
-		}
-	}
+	var keys []string
 	for _, readRange := range p.reads.ranges {
 		if index, isKnown := p.findIndex(readRange.Start); isKnown && p.states[index].isWritten && readRange.End == keyspace.GetSuccessor(readRange.Start) {
-			addKey(readRange.Start)
+			keys = append(keys, readRange.Start)
 		}
 	}
 	for index := 0; includesAllPuts && index < len(p.states); index++ {
 		if state := &p.states[index]; state.isWritten && state.exists() {
-			addKey(state.key)
+			keys = append(keys, state.key)
 		}
 	}
-	if len(tombstones) > maxTombstoneReadCount {
-		clear(tombstones)
-		addKey(commonPrefix)
-		reads.ranges = []keyspace.Range{keyspace.NewPrefixRange(keyspace.FormatFolderTombstone(commonPrefix))}
+	if keys = slices.DeleteFunc(keys, keyspace.IsHidden); len(keys) == 0 {
+		return reads
 	}
-	reads.keys = slices.Collect(maps.Keys(tombstones))
+	var prefixes []string
+	if reads.keys = listEnclosingTombstones(keys, scopes); reads.keys == nil {
+		slices.Sort(keys)
+		prefixes = turn.SummarizeKeys(keys)
+		reads.keys = listEnclosingTombstones(prefixes, scopes)
+	}
+	if reads.keys == nil {
+		prefixes = []string{keys[0][:keyspace.GetCommonPrefixLength(keys[0], keys[len(keys)-1])]}
+		reads.keys = listEnclosingTombstones(prefixes, scopes)
+	}
+	for _, prefix := range prefixes {
+		reads.ranges = append(reads.ranges, keyspace.NewPrefixRange(keyspace.FolderTombstonePrefix+keyspace.TruncateTombstoneScope(prefix)))
+	}
+	reads.ranges = append(reads.ranges, scopes.laterEpochs)
 	return reads
+}
+
+// listEnclosingTombstones returns the tombstones of the scopes around keys, or nil if they exceed maxTombstoneReadCount.
+func listEnclosingTombstones(keys []string, scopes *tokenScopes) []string {
+	tombstones := map[string]bool{}
+	for _, key := range keys {
+		addAncestorTombstones(tombstones, key)
+		if scopes.addTombstones(tombstones, key); len(tombstones) > maxTombstoneReadCount {
+			return nil
+		}
+	}
+	return slices.Collect(maps.Keys(tombstones))
 }
 
 func addAncestorTombstones(tombstones map[string]bool, key string) {
@@ -88,7 +100,9 @@ type tokenScopes struct {
 	// The epochs are those of the view's map and of Config.GetTokens, which may be ahead of it.
 	mapEpoch, tokenEpoch uint64
 	scopes               map[string]bool
-	// lengths holds the distinct lengths of scopes.
+	// laterEpochs covers the epoch tombstones of the tokens that this node does not know yet.
+	laterEpochs keyspace.Range
+	// lengths holds the distinct lengths of the scopes.
 	lengths []int
 }
 
@@ -106,7 +120,9 @@ func (g *Gateway) getTokenScopes() *tokenScopes {
 	if latest := g.tokenScopes.Load(); latest != nil && latest.mapEpoch == clusterMap.Epoch && latest.tokenEpoch == tokenEpoch {
 		return latest
 	}
+	epoch := max(clusterMap.Epoch, tokenEpoch)
 	result := &tokenScopes{mapEpoch: clusterMap.Epoch, tokenEpoch: tokenEpoch, scopes: map[string]bool{}}
+	result.laterEpochs = keyspace.Range{Start: keyspace.FormatEpochTombstone(epoch + 1), End: keyspace.NewPrefixRange(keyspace.EpochTombstonePrefix).End}
 	for _, token := range slices.Concat(tokens, clusterMap.AccessTokens, clusterMap.FormerTokens) {
 		if scope := keyspace.TruncateTombstoneScope(token.Prefix); scope != keyspace.GetTombstoneScope(scope) {
 			if result.scopes[scope] = true; !slices.Contains(result.lengths, len(scope)) {

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,5 +31,29 @@ func TestKeyDependsOnExactlyTheTombstonesOfItsPrefixes(t *testing.T) {
 		if len(dependencies) != len(expected) {
 			t.Fatalf("key %q has %d dependencies, expected %d", key, len(dependencies), len(expected))
 		}
+	}
+}
+
+func TestWideCommitDependsOnNoUnrelatedTombstone(t *testing.T) {
+	p := planner{reads: &readSet{}}
+	p.writeKey("acme/release.manifest", value{body: &newBody{}})
+	for index := range maxTombstoneReadCount {
+		p.writeKey(fmt.Sprintf("acme/release/%d/file", index), value{body: &newBody{}})
+	}
+	reads := p.listTombstoneReads(&tokenScopes{}, true)
+	ranges := keyspace.NewRangeSet(reads.ranges...)
+	hasDependency := func(prefix string) bool {
+		tombstone := keyspace.FolderTombstonePrefix + keyspace.GetTombstoneScope(prefix)
+		return ranges.Contains(tombstone) || slices.Contains(reads.keys, tombstone)
+	}
+	for _, state := range p.states {
+		for length := range len(state.key) + 1 {
+			if !hasDependency(state.key[:length]) {
+				t.Fatalf("the commit does not depend on a delete of prefix %q", state.key[:length])
+			}
+		}
+	}
+	if hasDependency("acme/tmp/job/") {
+		t.Error(`the commit depends on a delete of prefix "acme/tmp/job/"`)
 	}
 }

@@ -3,27 +3,39 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
 
-// WriteGuard keeps one attempt of a commit from replacing a write that its caller has made after a timeout.
-// The record either reaches the log by AppendDeadline, or depends on every key that it writes.
+const (
+	// maxContendedKeyCount is the number of contended keys above which a record drops all dependencies of its guard.
+	maxContendedKeyCount = 2
+	// maxStalledRetryCount bounds the records that a commit submits after it has stalled.
+	maxStalledRetryCount = 5
+)
+
+// WriteGuard keeps a commit without an id from replacing a write that its caller has made after a failure of the call.
+// The record depends on every key that it writes. For a contended key, an append deadline replaces that dependency.
 type WriteGuard struct {
-	// AppendDeadline is the zero time for an attempt with dependencies. An attempt that misses it aborts as resolved.
-	AppendDeadline time.Time
-	// CheckSnapshot is called once the snapshot is chosen, and CheckKeys with the sorted keys of the plan. An error refuses the commit.
+	// GetAppendDeadline returns the time at which the request counts as stalled, or the zero time if it has stalled.
+	GetAppendDeadline func() time.Time
+	// CheckSnapshot is called for each snapshot, and then CheckKeys with the sorted keys of the plan. An error refuses the commit.
 	CheckSnapshot func(ctx context.Context, snapshot keyspace.Version) error
 	CheckKeys     func(ctx context.Context, snapshot keyspace.Version, writtenKeys []string) error
-	// HasConflict is set by Commit if the attempt has aborted on a dependency that the guard added.
-	HasConflict bool
 
-	addedKeys []string
+	writtenKeys []string
+	// addedReads holds the sorted dependencies that the transaction itself lacks. They count towards no limit.
+	addedReads readSet
+	// appendDeadline is the zero time while the record has all of addedReads.
+	appendDeadline time.Time
 }
 
 type writeGuardKey struct{}
@@ -39,33 +51,111 @@ func GetWriteGuard(ctx context.Context) *WriteGuard {
 	return guard
 }
 
-func (w *WriteGuard) needsDependencies() bool { return w != nil && w.AppendDeadline.IsZero() }
-
-// addDependencies makes record read each key of written, which is sorted. Such a read takes one bit, so it counts towards no limit.
-func (w *WriteGuard) addDependencies(ctx context.Context, record *certifier.Record, written []keyState) error {
-	keys := make([]string, len(written))
+// planDependencies sets addedReads to the keys of written, which is sorted, and to tombstones, unless record reads them.
+func (w *WriteGuard) planDependencies(ctx context.Context, record *certifier.Record, written []keyState, tombstones readSet) error {
+	w.writtenKeys = make([]string, len(written))
 	for index, state := range written {
-		keys[index] = state.key
-		if _, isRead := slices.BinarySearch(record.ReadKeys, state.key); !isRead && !keyspace.RangeSet(record.ReadRanges).Contains(state.key) {
-			w.addedKeys = append(w.addedKeys, state.key)
-		}
+		w.writtenKeys[index] = state.key
 	}
-	record.ReadKeys = sortDistinct(append(record.ReadKeys, w.addedKeys...))
-	return w.CheckKeys(ctx, record.Snapshot, keys)
+	w.addedReads.ranges = tombstones.ranges
+	w.addedReads.keys = slices.DeleteFunc(sortDistinct(slices.Concat(w.writtenKeys, tombstones.keys)), func(key string) bool {
+		_, isRead := slices.BinarySearch(record.ReadKeys, key)
+		return isRead || keyspace.RangeSet(record.ReadRanges).Contains(key)
+	})
+	return w.CheckKeys(ctx, record.Snapshot, w.writtenKeys)
 }
 
-// submitGuardedCommit is submitCommit under the guard of attempt, which may be nil.
-func (g *Gateway) submitGuardedCommit(ctx context.Context, attempt *commitAttempt, item batchItem) error {
-	guard := attempt.guard
+// hasCausedAbort reports whether outcome is due to addedReads or appendDeadline.
+func (w *WriteGuard) hasCausedAbort(outcome *certifier.Outcome) bool {
+	_, isAdded := slices.BinarySearch(w.addedReads.keys, outcome.ConflictKey)
+	return isAdded || len(w.addedReads.ranges) > 0 && strings.HasPrefix(outcome.ConflictRange.Start, keyspace.FolderTombstonePrefix) ||
+		!w.appendDeadline.IsZero() && outcome.Reason == certifier.ReasonResolved
+}
+
+// submitGuardedMutations is submitMutations under the guard of attempt, which may be nil. After an abort that the
+// guard has caused it submits the same mutations under a new id, so the commit keeps its plan, turn and lock.
+func (g *Gateway) submitGuardedMutations(ctx context.Context, attempt *commitAttempt, mutations []object.Mutation) error {
+	guard, record := attempt.guard, &attempt.record
 	if guard == nil {
+		return g.submitMutations(ctx, attempt, mutations)
+	}
+	ownReads, addedReads := readSet{keys: record.ReadKeys, ranges: record.ReadRanges}, guard.addedReads
+	for retryCount, stalledRetryCount := 0, 0; stalledRetryCount <= maxStalledRetryCount; retryCount++ {
+		record.ReadKeys = sortDistinct(slices.Concat(ownReads.keys, addedReads.keys))
+		record.ReadRanges = keyspace.NewRangeSet(slices.Concat(ownReads.ranges, addedReads.ranges)...)
+		if err := g.submitMutations(ctx, attempt, mutations); err != nil || !guard.hasCausedAbort(&attempt.outcome) {
+			return err
+		}
+		deadline, conflictKey := guard.GetAppendDeadline(), attempt.outcome.ConflictKey
+		if attempt.outcome = (certifier.Outcome{}); deadline.IsZero() {
+			stalledRetryCount++
+		}
+		switch {
+		case retryCount == 0 || deadline.IsZero():
+			addedReads, guard.appendDeadline = guard.addedReads, time.Time{}
+			if isAdvanced, err := g.advanceSnapshot(ctx, attempt, ownReads); err != nil || !isAdvanced {
+				return err
+			}
+		case retryCount <= maxContendedKeyCount && conflictKey != "":
+			// Commits that share this key would abort each other until all have stalled.
+			addedReads.keys = slices.DeleteFunc(slices.Clone(addedReads.keys), func(key string) bool { return key == conflictKey })
+			guard.appendDeadline = deadline
+		default:
+			addedReads, guard.appendDeadline = readSet{}, deadline
+		}
+		if err := guard.CheckSnapshot(ctx, record.Snapshot); err != nil {
+			return err
+		}
+		if err := guard.CheckKeys(ctx, record.Snapshot, guard.writtenKeys); err != nil {
+			return err
+		}
+		attempt.generateID(ctx)
+	}
+	return errcode.New(errcode.Unavailable, "the delayed transaction was not committed, because a newer write may have overtaken it; send it again, or give it an id")
+}
+
+// generateID identifies the record by a new id for its snapshot.
+func (a *commitAttempt) generateID(ctx context.Context) {
+	a.id = keyspace.FormatGeneratedID(a.record.Snapshot, rand.Uint32(), rand.Uint64())
+	identifyRecord(ctx, &a.record, a.id, nil)
+}
+
+// advanceSnapshot moves the aborted attempt to a recent snapshot, at which a record without writes has certified that
+// reads are unchanged. If that record aborts, its outcome becomes that of attempt.
+func (g *Gateway) advanceSnapshot(ctx context.Context, attempt *commitAttempt, reads readSet) (isAdvanced bool, err error) {
+	if len(reads.keys)+len(reads.ranges) == 0 {
+		attempt.record.Snapshot = max(attempt.record.Snapshot, attempt.nextSnapshot)
+		return true, nil
+	}
+	validation := &commitAttempt{record: certifier.Record{Snapshot: attempt.record.Snapshot, ReadKeys: reads.keys, ReadRanges: reads.ranges, WritesDigest: attempt.record.WritesDigest}}
+	validation.generateID(ctx)
+	item, err := g.encodeCommit(validation, nil)
+	if err != nil {
+		return false, err
+	}
+	item.deadline = attempt.deadline
+	outcome, nextSnapshot, err := g.batcher.submit(item)
+	switch {
+	case errcode.Has(err, errcode.OutcomeUnknown):
+		return false, errcode.New(errcode.Unavailable, "the transaction was not committed, because its reads could not be validated: %s", errcode.From(err).Message)
+	case err != nil:
+		return false, err
+	case outcome.Status != certifier.StatusCommitted:
+		attempt.id, attempt.outcome, attempt.nextSnapshot = validation.id, outcome, nextSnapshot
+		return false, nil
+	}
+	attempt.record.Snapshot = outcome.Version
+	return true, nil
+}
+
+// submitBeforeDeadline is submitCommit with the append deadline of the guard, if any. A record that misses it aborts as resolved.
+func (g *Gateway) submitBeforeDeadline(ctx context.Context, attempt *commitAttempt, item batchItem) error {
+	if attempt.guard == nil || attempt.guard.appendDeadline.IsZero() {
 		return g.submitCommit(ctx, attempt, item)
 	}
-	item.appendDeadline, item.isUrgent = selectEarlierDeadline(item.appendDeadline, guard.AppendDeadline), !guard.needsDependencies()
+	item.appendDeadline, item.isUrgent = selectEarlierDeadline(item.appendDeadline, attempt.guard.appendDeadline), true
 	err := g.submitCommit(ctx, attempt, item)
-	if guard.needsDependencies() {
-		_, isAdded := slices.BinarySearch(guard.addedKeys, attempt.outcome.ConflictKey)
-		guard.HasConflict = isAdded || strings.HasPrefix(attempt.outcome.ConflictKey+attempt.outcome.ConflictRange.Start, keyspace.FolderTombstonePrefix)
-	} else if errors.Is(err, sequencer.ErrAppendRefused) || errors.Is(err, sequencer.ErrResendRefused) {
+	if errors.Is(err, sequencer.ErrAppendRefused) || errors.Is(err, sequencer.ErrResendRefused) {
 		if outcome, version, resolveErr := g.resolveAttempt(attempt); resolveErr == nil {
 			attempt.outcome, attempt.nextSnapshot, err = outcome, version, nil
 		}

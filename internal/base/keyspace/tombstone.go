@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -13,9 +14,17 @@ const (
 	PrefixTombstonePrefix = HiddenPrefix + "/deleted-prefixes/"
 	// FolderTombstonePrefix starts the tombstones that name its GetTombstoneScope, on which a transaction can depend.
 	FolderTombstonePrefix = HiddenPrefix + "/deleted-folders/"
+	// EpochTombstonePrefix starts the tombstones that name a map epoch. A token with a scope of its own writes one for
+	// an epoch that has the token, which aborts the writes that were planned with an earlier map.
+	EpochTombstonePrefix = FolderTombstonePrefix + HiddenPrefix
 	// MaxRecordWriteCount is MaxWriteCount with the tombstones.
-	MaxRecordWriteCount = MaxWriteCount + 2*MaxRecursiveWriteCount
+	MaxRecordWriteCount = MaxWriteCount + 2*MaxRecursiveWriteCount + 1
 )
+
+// FormatEpochTombstone returns keys that sort by epoch.
+func FormatEpochTombstone(epoch uint64) string {
+	return fmt.Sprintf("%s%016x", EpochTombstonePrefix, epoch)
+}
 
 // FormatPrefixTombstone truncates a prefix that would exceed MaxKeyBytes.
 func FormatPrefixTombstone(prefix string) string {

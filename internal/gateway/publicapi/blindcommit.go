@@ -3,10 +3,10 @@ package publicapi
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
@@ -69,9 +69,7 @@ func (s *Server) serveCommit(ctx context.Context, request *quirev1.CommitRequest
 	return s.objects.commitWrite(ctx, nil, &objectWrite{key: key, isRPC: true, writes: request.Writes, guard: guard.Guard})
 }
 
-// runGuardedAttempts commits request under a gateway.WriteGuard. Commits that share a key would abort each other
-// until all have stalled, so after a conflict the stall deadline replaces the dependencies. It does so at once
-// for a stated snapshot, which may be far older than the request.
+// runGuardedAttempts commits request under a gateway.WriteGuard. Without a stated snapshot, it plans request again if an operand has changed.
 func (s *Server) runGuardedAttempts(ctx context.Context, request *quirev1.CommitRequest, guard *commitGuard) (*quirev1.CommitResponse, error) {
 	s.objects.waitForCancellations(ctx)
 	checkSnapshot := func(ctx context.Context, snapshot uint64) error {
@@ -81,22 +79,26 @@ func (s *Server) runGuardedAttempts(ctx context.Context, request *quirev1.Commit
 	checkKeys := func(ctx context.Context, snapshot uint64, keys []string) error {
 		return s.objects.checkJournal(ctx, guard.Guard, keys, snapshot)
 	}
-	// Each retry is admitted as a call of its own, so that the memory of the plans does not add up.
-	commit, prefersDeadline := s.serveCommit, request.Snapshot != 0
-	for deadline := time.Now().Add(retryTimeout); ; commit, prefersDeadline = s.objects.commit, true {
-		attempt := &gateway.WriteGuard{CheckSnapshot: checkSnapshot, CheckKeys: checkKeys}
-		if prefersDeadline && !guard.HasStalled() {
-			attempt.AppendDeadline = guard.GetStallDeadline()
+	getAppendDeadline := func() time.Time {
+		if guard.HasStalled() {
+			return time.Time{}
 		}
+		return guard.GetStallDeadline()
+	}
+	commit := s.serveCommit
+	if request.Snapshot == 0 && slices.ContainsFunc(request.Writes, hasOperands) {
+		// Each attempt is admitted as a call of its own, so that the memory of the plans does not add up.
+		commit = s.objects.commit
+	}
+	for {
+		attempt := &gateway.WriteGuard{GetAppendDeadline: getAppendDeadline, CheckSnapshot: checkSnapshot, CheckKeys: checkKeys}
 		response, err := commit(gateway.WithWriteGuard(ctx, attempt), request)
-		reason := response.GetOutcome().GetReason()
-		hasMissedDeadline := !attempt.AppendDeadline.IsZero() && reason == certifier.ReasonResolved.String()
-		hasChangedOperand := request.Snapshot == 0 && reason == certifier.ReasonConflict.String() && !guard.HasStalled()
-		if err != nil || !attempt.HasConflict && !hasMissedDeadline && !hasChangedOperand {
+		if request.Snapshot != 0 || response.GetOutcome().GetReason() != certifier.ReasonConflict.String() || guard.HasStalled() {
 			return response, err
 		}
-		if attempt.HasConflict && request.Snapshot != 0 || time.Now().After(deadline) {
-			return nil, errcode.New(errcode.Unavailable, "the delayed transaction was not committed, because a newer write may have overtaken it; send it again, or give it an id")
-		}
 	}
+}
+
+func hasOperands(write *quirev1.Write) bool {
+	return write.GetMove() != nil || write.GetCopy() != nil || write.GetDelete().GetRecursive()
 }

@@ -1,6 +1,8 @@
 package publicapi_test
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -202,5 +205,103 @@ func TestCommitWithAStalledBodyReplacesAnEarlierWriteThroughAnotherNode(t *testi
 			}
 			f.expectStored("acme/a", "new")
 		}
+	})
+}
+
+// checkEarlyTimeouts sends a commit of "acme/a" and "acme/b" to a follower with slow links, while another client keeps putting
+// contendedKey. The caller times out at each stage within the first second, and then puts "acme/a".
+func checkEarlyTimeouts(t *testing.T, hasSnapshot bool, contendedKey string) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.root = f.cluster.Connect(1, 2)
+		f.cluster.Kill(0)
+		time.Sleep(5 * time.Second)
+		f.cluster.Restart(0)
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.cluster.Network.SetSendDelay(f.cluster.GetAddress(0), 60*time.Millisecond)
+		for putCount := 1; putCount < 30 && !f.Failed(); putCount++ {
+			result, err := f.root.Put(f.Context(), "source/a", nil)
+			if f.requireNoError(err); !hasSnapshot {
+				result.Version = 0
+			}
+			body := fmt.Sprintf(`{"snapshot": %d, "writes": [{"put": {"key": "acme/a"}}, {"put": {"key": "acme/b"}}]}`, result.Version)
+			ctx, cancel := context.WithCancel(f.Context())
+			var request sync.WaitGroup
+			request.Go(func() {
+				if response, err := f.http.Do(f.newWriteRequest(http.MethodPost, body).WithContext(ctx)); err == nil {
+					_ = response.Body.Close()
+				}
+			})
+			for range putCount {
+				f.putText(contendedKey, "concurrent")
+				time.Sleep(23 * time.Millisecond)
+			}
+			cancel()
+			request.Wait()
+			f.putText("acme/a", "new")
+			time.Sleep(time.Second)
+			info, err := f.root.Stat(f.Context(), "acme/a")
+			if f.requireNoError(err); info.Size == 0 {
+				f.Errorf("the late commit replaced the newer put, after %d puts of %q", putCount, contendedKey)
+			}
+		}
+	})
+}
+
+func TestCommitWithAnEarlyTimeoutUndoesNoNewerWrite(t *testing.T) {
+	for _, hasSnapshot := range []bool{false, true} {
+		for _, contendedKey := range []string{"other/a", "acme/b"} {
+			t.Run(fmt.Sprint(hasSnapshot, " ", contendedKey), func(t *testing.T) { checkEarlyTimeouts(t, hasSnapshot, contendedKey) })
+		}
+	}
+}
+
+func TestKnownIssueCommitWithAnEarlyTimeoutUndoesAWriteOfAContendedKey(t *testing.T) {
+	knownissue.ExpectFailure(t, "the late commit replaced the newer put")
+	checkEarlyTimeouts(t, false, "acme/a")
+}
+
+func TestStalledCommitWithASnapshotConflictsOnlyOnItsReads(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		for earlierKey, expectedBody := range map[string]string{"other/a": "new", "source/a": "old"} {
+			result, err := f.root.Put(f.Context(), "source/a", nil)
+			f.requireNoError(err)
+			f.putText("acme/a", "old")
+			f.putText(earlierKey, "old")
+			body, sender := io.Pipe()
+			go func() {
+				defer sender.Close()
+				_, _ = fmt.Fprintf(sender, `{"snapshot": %d, "reads": [{"key": "source/a"}], `, result.Version)
+				time.Sleep(2 * time.Second)
+				_, _ = io.WriteString(sender, `"writes": [{"put": {"key": "acme/a", "body": "bmV3"}}, {"put": {"key": "source/a"}}]}`)
+			}()
+			response := f.sendRequest(f.newRequest(http.MethodPost, "/quire.v1.StoreService/Commit", body, "Content-Type: application/json"))
+			if f.expectStored("acme/a", expectedBody); response.status != http.StatusOK || strings.Contains(response.body, "source/a") != (expectedBody == "old") {
+				f.Errorf("the response after a put of %q is %d %s", earlierKey, response.status, response.body)
+			}
+		}
+	})
+}
+
+func TestSlowCommitWithoutAnIDKeepsItsPrefixLock(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		lockPrefix := func(prefix string, holdMs int) (turn struct{ Snapshot, Ticket string }) {
+			body := fmt.Sprintf(`{"prefixes": [%q], "hold_ms": %d}`, prefix, holdMs)
+			response := f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/TakeTurn", body, "Content-Type: application/json")
+			f.requireNoError(json.Unmarshal([]byte(response.body), &turn))
+			return turn
+		}
+		// The lock of the destination delays the move.
+		source, destination := lockPrefix("acme/", 4000), lockPrefix("moved/", 8000)
+		var writers sync.WaitGroup
+		writers.Go(func() { _, _ = f.root.Put(f.Context(), "acme/b", nil) })
+		writers.Go(func() {
+			const format = `{"snapshot": %q, "turn_ticket": %q, "writes": [{"move": {"from": "acme/", "to": "moved/", "recursive": true}}]}`
+			f.sendRequest(f.newWriteRequest(http.MethodPost, fmt.Sprintf(format, source.Snapshot, source.Ticket)))
+		})
+		time.Sleep(1300 * time.Millisecond)
+		f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/EndTurn", fmt.Sprintf(`{"ticket": %q}`, destination.Ticket), "Content-Type: application/json")
+		writers.Wait()
+		f.expectStored("moved/a", "shared word")
 	})
 }

@@ -144,7 +144,7 @@ func (b *Backend) commitRequest(ctx context.Context, request *quirev1.CommitRequ
 		return response, err
 	}
 	for _, read := range request.Reads {
-		if key := string(read.GetRange().GetStart()); strings.HasPrefix(key, folder) && string(read.GetRange().GetEnd()) == keyspace.GetSuccessor(key) {
+		if key := string(read.GetRange().GetStart()); (strings.HasPrefix(key, folder) || keyspace.IsHidden(folder)) && string(read.GetRange().GetEnd()) == keyspace.GetSuccessor(key) {
 			response.ConflictKey, response.ConflictRange, response.Contention = "", read.GetRange(), nil
 			break
 		}

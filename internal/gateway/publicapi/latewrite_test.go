@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -413,8 +412,7 @@ func TestBurstOfConditionalPutsThroughSeveralNodesCommits(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePutInFlightUndoesAPartialNameDeleteOfANewToken(t *testing.T) {
-	knownissue.ExpectFailure(t, "the read after the delete returned")
+func TestPutInFlightUndoesNoPartialNameDeleteOfANewToken(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		// The commit of the put waits for this turn.
 		f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/TakeTurn", `{"name": "acme/ab/", "hold_ms": 2000}`, "Content-Type: application/json")

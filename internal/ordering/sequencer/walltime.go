@@ -13,6 +13,9 @@ import (
 // clockPollInterval is the longest time between two samples of a voter's wall clock. The search for a leader takes others.
 const clockPollInterval = 10 * time.Second
 
+// clockToleranceMs is the lead of the samples over the local clock that causes no additional poll.
+const clockToleranceMs = 100
+
 // voterClocks extrapolates the latest sample of each voter's wall clock with the local monotonic clock.
 type voterClocks struct {
 	// startTime is constant.
@@ -38,19 +41,21 @@ func (v *voterClocks) addSample(voters []topology.NodeID, voter topology.NodeID,
 }
 
 // beginPoll reports whether clockPollInterval has passed since the last true result, or one of voters has no sample.
-func (v *voterClocks) beginPoll(voters []topology.NodeID) bool {
+// So it does while the samples are ahead of localTimeMs, because they may precede a backward step of the clocks.
+func (v *voterClocks) beginPoll(voters []topology.NodeID, localTimeMs int64) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if time.Since(v.pollTime) < clockPollInterval && !slices.ContainsFunc(voters, func(id topology.NodeID) bool { return v.startTimesMs[id] == 0 }) {
+	isAhead := v.medianMs+time.Since(v.startTime).Milliseconds() > localTimeMs+clockToleranceMs
+	if !isAhead && time.Since(v.pollTime) < clockPollInterval && !slices.ContainsFunc(voters, func(id topology.NodeID) bool { return v.startTimesMs[id] == 0 }) {
 		return false
 	}
 	v.pollTime = time.Now()
 	return true
 }
 
-func (t *leaderTracker) pollClocks(context.Context) {
+func (t *leaderTracker) pollClocks(localTimeMs int64) {
 	voters := t.view.GetState().Map.GetVoterIDs()
-	if !t.clocks.beginPoll(voters) {
+	if !t.clocks.beginPoll(voters, localTimeMs) {
 		return
 	}
 	for _, voter := range voters {
