@@ -62,6 +62,9 @@ were reported as complete, and now 4. One of the 4 was traced to an uncompressed
 the first attempt: hexadecimal strings in character maps, and the cross-reference stream, which PDFium garbles in its copy. Checking operators against the standard's list was rejected, since
 writers emit `NaN` and `1e-5`. Damage that turns one valid file into another cannot be detected without a checksum.
 
+A later model-made test found two regressions. A title such as "Tyre 205 55 R 16" counted as a reference to a lost object, so strings are now skipped (`TestSyntaxInAPDFStringIsNoDamage`).
+And an image of 104 MiB made the copy exceed the memory budget, and the file `too_large`. Such a file now gets only the check for zeros (`TestEncryptedPDFWhoseCopyExceedsTheMemoryIsIndexed`).
+
 The same change finds a word after an unclosed CDATA section beside an unrelated `]]>`, `2<sup>ième</sup>`, and the parts of a draft without `From`. All three were leads of a model-made test.
 
 **Cost.** Text indexes are rebuilt. An encrypted file is copied within its 512 MiB. One with object streams and a legal reference to a missing object is `partial`.

@@ -16,6 +16,7 @@ var (
 	streamLength = regexp.MustCompile(`/Length\s+(\d+)\s*[/>]`)
 	// textStreamEntry matches the references to the content of a page, or to the character map of a font.
 	textStreamEntry = regexp.MustCompile(`/(?:Contents|ToUnicode)[\s\[]*(?:\d+\s+\d+\s+R\s*)+`)
+	literalString   = regexp.MustCompile(`(?s)\((?:[^()\\]|\\.)*\)`)
 	objectReference = regexp.MustCompile(`(\d+)\s+\d+\s+R`)
 )
 
@@ -80,7 +81,9 @@ func cutAtStreamKeyword(body []byte) (before, after []byte, isFound bool) {
 		if before, after, isFound = bytes.Cut(after, []byte(keyword)); !isFound {
 			return body, nil, false
 		}
-		if bytes.HasSuffix(bytes.TrimSpace(before), []byte(">>")) {
+		hasLineEnd := len(after) > 0 && (after[0] == '\r' || after[0] == '\n')
+		isInString := !hasLineEnd && bytes.Count(before, []byte("(")) > bytes.Count(before, []byte(")"))
+		if !isInString && bytes.HasSuffix(bytes.TrimSpace(before), []byte(">>")) {
 			return body[:len(body)-len(after)-len(keyword)], after, true
 		}
 	}
@@ -108,6 +111,7 @@ func (v *pdfVerifier) scanObjects(syntax []byte) (lastObject []byte, isIntact bo
 		if hasBinaryObjectData(content) && !bytes.Contains(content, []byte("/Indexed")) || bytes.HasSuffix(bytes.TrimSpace(object), []byte("endstream")) {
 			return nil, false
 		}
+		object = literalString.ReplaceAllLiteral(object, []byte("()"))
 		v.recordObjectNumbers(object)
 		v.recordTextStreams(object)
 		lastObject = object

@@ -116,3 +116,22 @@ func TestLostObjectOfAnEncryptedObjectStreamIsPartial(t *testing.T) {
 		t.Errorf("terms %q and error %v, expected Partial", terms, err)
 	}
 }
+
+func TestSyntaxInAPDFStringIsNoDamage(t *testing.T) {
+	for _, title := range []string{"Tyre 205 55 R 16", `Home \(a\) >> streaming`} {
+		font := strings.Replace(fontDictionary, "<<", "<</Title("+title+")", 1)
+		expectTerms(t, []byte(buildPDFWithEncryptedObjectStream(font)), Variant{}, "first second")
+	}
+}
+
+func TestEncryptedPDFWhoseCopyExceedsTheMemoryIsIndexed(t *testing.T) {
+	font := strings.Replace(fontDictionary, "<<", "<</Preview 7 0 R", 1)
+	image := encryptStream(7, "/Subtype/Image/Filter/DCTDecode", strings.Repeat("a", 16<<20))
+	body := extractiontest.EncodePDF(encryptionEntries, append(listEncryptedObjects("", secondPageOperators), font, image)...)
+	limits := defaultBudget
+	limits.pdf.MemoryBytes = 48 << 20
+	var text strings.Builder
+	if err := writeTextWithBudget(t.Context(), &text, body, Variant{}, limits); err != nil || !strings.Contains(text.String(), "second") {
+		t.Errorf("text %q and error %v, expected the word \"second\"", text.String(), err)
+	}
+}

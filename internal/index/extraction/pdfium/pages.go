@@ -41,7 +41,8 @@ type Page struct {
 }
 
 // VisitPages calls visit with each page of file, until visit returns false. decryptedFile is nil unless
-// file is encrypted with an empty user password. Its streams have the compressed data of file.
+// file is encrypted with an empty user password. Its streams have the compressed data of file. It is empty
+// if only the copy exceeds the memory budget.
 func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(Page) bool) (decryptedFile []byte, err error) {
 	i, err := startInstance(ctx, budget)
 	if err != nil {
@@ -51,6 +52,8 @@ func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(Pag
 	switch err = i.visitPages(file, visit); {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
+	case budget.StepCount >= 0 && i.memory.isExhausted && i.savedFile != nil:
+		return []byte{}, nil
 	case budget.StepCount < 0 || i.memory.isExhausted:
 		return nil, ErrLimitExceeded
 	case i.err != nil:
@@ -94,7 +97,7 @@ func (i *instance) visitPages(file []byte, visit func(Page) bool) error {
 		i.callFunction("FPDFText_ClosePage", textPage)
 		i.callFunction("FPDF_ClosePage", page)
 	}
-	if isEncrypted {
+	if isEncrypted && !i.memory.isExhausted {
 		return i.saveDecryptedCopy(document, len(file))
 	}
 	return nil
