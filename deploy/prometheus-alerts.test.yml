@@ -45,3 +45,30 @@ tests:
       - expr: count by (job) (ALERTS{alertstate="firing"})
         eval_time: 35m
         exp_samples: [{labels: '{job="quire-failing"}', value: 15}]
+
+  # After 1 minute, the job "quire-minority" loses its leader and "quire-stopped" its only node.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="quire-minority", instance="a"}', values: 1 0+0x40}
+      - {series: 'up{job="quire-minority", instance="b"}', values: 1+0x41}
+      - {series: 'up{job="quire-stopped"}', values: 1 0+0x40}
+      - {series: 'quire_node_is_leader{job="quire-minority", instance="a"}', values: 1 stale}
+      - {series: 'quire_node_is_leader{job="quire-minority", instance="b"}', values: 0+0x41}
+      - {series: 'quire_node_is_leader{job="quire-stopped"}', values: 1 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="QuireNoLeader"}', value: 2}
+          - {labels: '{alertname="QuireDataUnavailable"}', value: 2}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 31m
+        exp_samples:
+          - {labels: '{alertname="QuireNoLeader"}', value: 2}
+          - {labels: '{alertname="QuireDataUnavailable"}', value: 2}
+          - {labels: '{alertname="QuireNodeUnreachable"}', value: 2}
+          - {labels: '{alertname="QuireReducedRedundancy"}', value: 2}
+          - {labels: '{alertname="QuireUnhealthy"}', value: 2}

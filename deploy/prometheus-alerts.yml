@@ -3,8 +3,9 @@
 groups:
   - name: quire
     rules:
+      # The second term covers a cluster of which no node answers, and which therefore has no series.
       - alert: QuireNoLeader
-        expr: max by (job) (quire_node_is_leader) == 0
+        expr: max by (job) (quire_node_is_leader) == 0 or max by (job) (up{job=~"quire.*"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -25,22 +26,25 @@ groups:
         annotations:
           summary: "The leader of {{ $labels.job }} does not hear from {{ $value }} of its nodes."
 
+      # The next three conditions also hold without a leader. These rules must follow QuireNoLeader in its group.
       - alert: QuireReducedRedundancy
-        expr: min by (job) (quire_cluster_tolerated_failures) < max by (job) (quire_cluster_fault_tolerance)
+        expr: |
+          min by (job) (quire_cluster_tolerated_failures) < max by (job) (quire_cluster_fault_tolerance)
+            or 0 * max by (job) (ALERTS{alertname="QuireNoLeader"})
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} tolerates {{ $value }} more node failures, fewer than its fault tolerance."
 
       - alert: QuireDataUnavailable
-        expr: min by (job) (quire_cluster_tolerated_failures) < 0
+        expr: min by (job) (quire_cluster_tolerated_failures) < 0 or max by (job) (ALERTS{alertname="QuireNoLeader"})
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "Some data of {{ $labels.job }} has no copy on a running node, or commits lack a write quorum."
 
       - alert: QuireUnhealthy
-        expr: max by (job) (quire_cluster_problems) > 0
+        expr: max by (job) (quire_cluster_problems) > 0 or max by (job) (ALERTS{alertname="QuireNoLeader"})
         for: 30m
         labels: {severity: warning}
         annotations:

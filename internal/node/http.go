@@ -37,7 +37,7 @@ const (
 func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	mux := http.NewServeMux()
 	mux.Handle("/", n.public)
-	mux.Handle("/metrics", requireRights(auth.RightMetrics, n.serveMetrics))
+	mux.Handle(publicapi.MetricsPath, requireRights(auth.RightMetrics, n.serveMetrics))
 	mux.Handle("/debug/pprof/", requireRights(auth.RightPprof, pprof.Index))
 	mux.Handle("/debug/pprof/profile", requireRights(auth.RightPprof, pprof.Profile))
 	mux.Handle("/debug/pprof/trace", requireRights(auth.RightPprof, pprof.Trace))

@@ -9,6 +9,9 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
+// MetricsPath is the path of a node's Prometheus metrics.
+const MetricsPath = "/metrics"
+
 type handlerFunc[Request, Response any] = func(context.Context, *Request) (*Response, error)
 
 func (s *Server) getBackend() (*Backend, error) {
@@ -30,6 +33,9 @@ func (s *Server) Authenticate(request *http.Request, key *auth.ClusterKey) (auth
 		backend, err := s.getBackend()
 		if err != nil {
 			return auth.Principal{}, err
+		}
+		if request.URL.Path == MetricsPath {
+			return backend.AuthenticateScrape(request.Context(), credential)
 		}
 		return backend.Authenticate(request.Context(), credential)
 	case key != nil:

@@ -108,6 +108,21 @@ func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Princi
 	}, nil
 }
 
+// AuthenticateScrape is Authenticate for /metrics, which must also report an outage. While the tokens cannot be
+// confirmed, one that has RightMetrics in the last known table keeps that right and no other.
+func (r *Registry) AuthenticateScrape(ctx context.Context, secret string) (auth.Principal, error) {
+	accessKeyID, err := r.signingKey.VerifyTokenSecret(secret)
+	if err != nil {
+		return auth.Principal{}, err
+	}
+	principal, err := r.Authenticate(ctx, secret)
+	known := r.table.Load().entries[accessKeyID]
+	if !errcode.Has(err, errcode.Unavailable) || known == nil || !auth.Rights(known.token.Rights).Has(auth.RightMetrics) {
+		return principal, err
+	}
+	return auth.Principal{Name: auth.GetPrincipalName(accessKeyID), AccessKeyID: accessKeyID, Validity: known.validity, Rights: auth.RightMetrics}, nil
+}
+
 // CheckToken returns a context that ends when the token is revoked. It fails with Unauthenticated if
 // that has happened, and with Unavailable if the node cannot tell. While the table is recent it
 // neither allocates nor locks.
