@@ -9,38 +9,69 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
-// replacementCheckInterval is also the timeout of each call of the check.
-const replacementCheckInterval = 2 * time.Second
+const (
+	// replacementCheckInterval is also the timeout of the periodic read, and of each connection of the check.
+	replacementCheckInterval = 2 * time.Second
+	// survivorReadTimeout spans several leader elections.
+	survivorReadTimeout = 10 * time.Second
+)
 
-// ErrClusterReplaced is the result of Serve once another cluster serves the endpoints, as after a restore. Connect again.
-var ErrClusterReplaced = errors.New("another cluster serves the endpoints")
+// ClusterReplacedError is the result of Serve once another cluster serves the endpoints, as after a restore.
+type ClusterReplacedError struct {
+	// Endpoints are those of the other cluster. Connect would refuse them together with a surviving node of the old one.
+	Endpoints []string
+}
 
-// waitForReplacement returns false if ctx ends first.
-func (c *callerCache) waitForReplacement(ctx context.Context) bool {
+func (*ClusterReplacedError) Error() string { return "another cluster serves the endpoints" }
+
+// waitForReplacement returns nil if ctx ends first.
+func (c *callerCache) waitForReplacement(ctx context.Context, endpoints []string) *ClusterReplacedError {
 	for lifetime.Sleep(ctx, replacementCheckInterval) {
 		readCtx, cancel := context.WithTimeout(ctx, replacementCheckInterval)
 		_, err := c.root.Read(readCtx, quire.Reads{})
-		if cancel(); err != nil && c.isClusterReplaced(ctx) {
-			return true
+		if cancel(); err == nil {
+			continue
+		}
+		if replacement := c.findReplacement(ctx, endpoints); replacement != nil {
+			return replacement
 		}
 	}
-	return false
+	return nil
 }
 
-// isClusterReplaced reports whether most of the configured endpoints belong to another cluster, and none to that of c.root.
-func (c *callerCache) isClusterReplaced(ctx context.Context) bool {
-	foreignCount := 0
-	for _, endpoint := range c.config.Endpoints {
-		config := c.config
-		config.Endpoints, config.Timeout = []string{endpoint}, replacementCheckInterval
-		client, err := quire.Connect(ctx, config)
+// findReplacement returns nil unless most of endpoints belong to another cluster, and none serves a read for that of c.root.
+func (c *callerCache) findReplacement(ctx context.Context, endpoints []string) *ClusterReplacedError {
+	var survivors, foreignEndpoints []string
+	for _, endpoint := range endpoints {
+		client, err := c.connectEndpoints(ctx, replacementCheckInterval, endpoint)
 		if err != nil {
 			continue
 		}
 		if _ = client.Close(); client.GetClusterID() == c.root.GetClusterID() {
-			return false
+			survivors = append(survivors, endpoint)
+		} else {
+			foreignEndpoints = append(foreignEndpoints, endpoint)
 		}
-		foreignCount++
 	}
-	return 2*foreignCount > len(c.config.Endpoints)
+	if 2*len(foreignEndpoints) <= len(endpoints) || len(survivors) > 0 && !c.isClusterUnavailable(ctx, survivors) {
+		return nil
+	}
+	return &ClusterReplacedError{Endpoints: foreignEndpoints}
+}
+
+// isClusterUnavailable reports whether endpoints accept a connection and then fail a read with ErrUnavailable.
+func (c *callerCache) isClusterUnavailable(ctx context.Context, endpoints []string) bool {
+	client, err := c.connectEndpoints(ctx, survivorReadTimeout, endpoints...)
+	if err != nil {
+		return false
+	}
+	_, err = client.Read(ctx, quire.Reads{})
+	_ = client.Close()
+	return errors.Is(err, quire.ErrUnavailable)
+}
+
+func (c *callerCache) connectEndpoints(ctx context.Context, timeout time.Duration, endpoints ...string) (*quire.Client, error) {
+	config := c.config
+	config.Endpoints, config.Timeout = endpoints, timeout
+	return quire.Connect(ctx, config)
 }

@@ -39,6 +39,8 @@ const (
 type Config struct {
 	// Cluster holds the root credential, or none for a cluster without authentication.
 	Cluster quire.Config
+	// MonitoredEndpoints are checked for a replacement of the cluster. The default is Cluster.Endpoints.
+	MonitoredEndpoints []string
 	// BufferBytes bounds the memory of the requests in progress. Further ones wait.
 	BufferBytes int64
 	// HeartbeatInterval is the time between the whitespace bytes that keep the connection of a slow
@@ -69,6 +71,8 @@ type Server struct {
 	tlsConfig         *tls.Config
 	openFileLimit     int64
 	anonymous         connectionlimit.AnonymousConnections
+	// monitoredEndpoints is Config.MonitoredEndpoints or its default.
+	monitoredEndpoints []string
 	// knownVersion is a committed version that the gateway has seen recently.
 	knownVersion atomic.Uint64
 	// versionSamples is in the order of time. needsSample requests the next one early.
@@ -99,7 +103,12 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		return nil, err
 	}
 	callers.maxIdleClientCount = int(bufferBytes / bufferBytesPerClient)
+	if config.MonitoredEndpoints == nil {
+		config.MonitoredEndpoints = config.Cluster.Endpoints
+	}
 	return &Server{
+		monitoredEndpoints: config.MonitoredEndpoints,
+
 		logger:            logger,
 		heartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),
 		uploadExpiry:      cmp.Or(config.UploadExpiry, DefaultUploadExpiry),
@@ -129,8 +138,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	tasks.StartPeriodic(latewrite.PauseCheckInterval, func(context.Context) { s.estimateArrival() })
 	tasks.Start(s.removeDateRecordsPeriodically)
 	tasks.Start(func(ctx context.Context) {
-		if s.callers.waitForReplacement(ctx) {
-			stop(ErrClusterReplaced)
+		if replacement := s.callers.waitForReplacement(ctx, s.monitoredEndpoints); replacement != nil {
+			stop(replacement)
 			cancelRequests()
 		}
 	})
@@ -162,8 +171,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			if err = errors.Join(err, <-served); errors.Is(err, context.DeadlineExceeded) {
 				s.logger.Warn("interrupted the requests that outlasted the shutdown timeout", "timeout", shutdownTimeout)
 			}
-			if errors.Is(context.Cause(ctx), ErrClusterReplaced) {
-				return ErrClusterReplaced
+			if replacement, isReplaced := errors.AsType[*ClusterReplacedError](context.Cause(ctx)); isReplaced {
+				return replacement
 			}
 			return nil
 		}

@@ -99,10 +99,13 @@ func (o *options) runGateway(ctx context.Context, logger *slog.Logger) error {
 		config.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
 	}
 	for {
-		if err := serveCluster(ctx, config, address); !errors.Is(err, s3gateway.ErrClusterReplaced) {
+		err := serveCluster(ctx, config, address)
+		replacement, isReplaced := errors.AsType[*s3gateway.ClusterReplacedError](err)
+		if !isReplaced {
 			return err
 		}
-		logger.Warn("another cluster serves the endpoints; connecting to it", "endpoints", cluster.Endpoints)
+		config.Cluster.Endpoints, config.MonitoredEndpoints = replacement.Endpoints, cluster.Endpoints
+		logger.Warn("another cluster serves the endpoints; connecting to it", "endpoints", replacement.Endpoints)
 	}
 }
 

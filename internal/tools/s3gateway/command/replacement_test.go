@@ -20,30 +20,47 @@ import (
 	"github.com/palisade-docs/quire/internal/tools/s3gateway/command"
 )
 
-// startCluster serves a duplicate of socket, so that its port stays bound after the node has stopped.
-func startCluster(t *testing.T, socket *net.TCPListener) (*node.Node, quire.Token) {
-	file, err := socket.File()
-	requireNoError(t, err)
-	defer file.Close()
-	listener, err := net.FileListener(file)
-	requireNoError(t, err)
-	started, err := node.Start(node.Config{DataDirectory: "/data", FS: vfs.NewMem(), Listener: listener})
-	requireNoError(t, err)
-	config := quire.Config{Endpoints: []string{socket.Addr().String()}}
-	_, err = quire.InitCluster(t.Context(), config, quire.InitOptions{})
+// startCluster serves duplicates of sockets, so that their ports stay bound after the nodes have stopped.
+func startCluster(t *testing.T, sockets []*net.TCPListener) (nodes []*node.Node, _ quire.Token) {
+	var config quire.Config
+	for _, socket := range sockets {
+		file, err := socket.File()
+		requireNoError(t, err)
+		listener, err := net.FileListener(file)
+		requireNoError(t, errors.Join(err, file.Close()))
+		started, err := node.Start(node.Config{DataDirectory: "/data", FS: vfs.NewMem(), Listener: listener})
+		requireNoError(t, err)
+		t.Cleanup(func() { requireNoError(t, started.Halt()) })
+		nodes, config.Endpoints = append(nodes, started), append(config.Endpoints, started.GetAddress())
+	}
+	_, err := quire.InitCluster(t.Context(), config, quire.InitOptions{})
 	requireNoError(t, err)
 	native, err := quire.Connect(t.Context(), config)
 	requireNoError(t, err)
 	defer native.Close()
 	token, err := native.CreateToken(t.Context(), quire.TokenOptions{})
 	requireNoError(t, err)
-	return started, token
+	return nodes, token
 }
 
 func TestGatewayServesANewClusterAtTheSameAddress(t *testing.T) {
-	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(t, err)
-	defer socket.Close()
+	runClusterReplacement(t, 1, 0)
+}
+
+func TestGatewayServesANewClusterDespiteALeaderlessSurvivor(t *testing.T) {
+	runClusterReplacement(t, 3, 1)
+}
+
+// runClusterReplacement gives a new cluster the addresses of all nodes but the first survivorCount, which keep running.
+func runClusterReplacement(t *testing.T, nodeCount, survivorCount int) {
+	var sockets []*net.TCPListener
+	var endpoints []string
+	for range nodeCount + survivorCount {
+		socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		sockets, endpoints = append(sockets, socket), append(endpoints, socket.Addr().String())
+	}
 	var gateway sync.WaitGroup
 	defer gateway.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -51,7 +68,7 @@ func TestGatewayServesANewClusterAtTheSameAddress(t *testing.T) {
 	logReader, logWriter := io.Pipe()
 	gateway.Go(func() {
 		defer logWriter.Close()
-		command.Run(ctx, []string{"--endpoint", socket.Addr().String(), "--listen", "127.0.0.1:0"}, io.Discard, logWriter)
+		command.Run(ctx, []string{"--endpoint", strings.Join(endpoints[:nodeCount], ","), "--listen", "127.0.0.1:0"}, io.Discard, logWriter)
 	})
 	urls := make(chan string, 10)
 	gateway.Go(func() {
@@ -62,16 +79,19 @@ func TestGatewayServesANewClusterAtTheSameAddress(t *testing.T) {
 			}
 		}
 	})
-	for range 2 {
-		started, token := startCluster(t, socket)
+	for _, clusterSockets := range [][]*net.TCPListener{sockets[:nodeCount], sockets[survivorCount:]} {
+		nodes, token := startCluster(t, clusterSockets)
 		url, isServing := <-urls
 		if !isServing {
-			t.Fatal("the gateway did not connect to the cluster", started.Close())
+			t.Fatal("the gateway did not connect to the cluster")
 		}
 		client := s3.New(s3.Options{
 			BaseEndpoint: &url, UsePathStyle: true, Region: "us-east-1", Credentials: credentials.NewStaticCredentialsProvider(token.AccessKeyID, token.Secret, ""),
 		})
 		_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("acme")})
-		requireNoError(t, errors.Join(err, started.Close()))
+		requireNoError(t, err)
+		for _, started := range nodes[survivorCount:] {
+			requireNoError(t, started.Halt())
+		}
 	}
 }
