@@ -173,7 +173,7 @@ func (d *decoder) readWriteField(write *Write, name string, at location) (err er
 	case "from":
 		write.From, err = d.readKey(at, keyspace.ValidateKey)
 	case "to":
-		write.To, err = d.readKey(at, keyspace.ValidateKey)
+		write.To, err = d.readString(at)
 	case "text":
 		write.Text, err = d.readString(at)
 	case "file":
@@ -227,6 +227,12 @@ func (d *decoder) validateWrite(write Write, fields map[string]location, at loca
 	for _, name := range expected.required {
 		if _, isPresent := fields[name]; !isPresent {
 			return d.newError(at, "a %s needs the field %q", write.Operation, name)
+		}
+	}
+	// An empty destination of a recursive write is the top level.
+	if toAt, hasTo := fields["to"]; hasTo && (write.To != "" || !write.IsRecursive) {
+		if err := keyspace.ValidateKey(write.To); err != nil {
+			return d.newError(toAt, "%s", errcode.From(err).Message)
 		}
 	}
 	if _, hasText := fields["text"]; write.Operation == OperationPut && hasText == (write.File != "") {
