@@ -203,6 +203,10 @@ type commitTickets struct{ request, operations admission.Ticket }
 
 // admitCommit delays a commit only behind large ones. After a success the caller calls releaseCommit.
 func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitRequest, requestBytes int) (tickets commitTickets, err error) {
+	// Without a majority of the nodes, each later stage may wait for its own timeout and hide the cause.
+	if err := g.config.Sequencer.CheckNodeMajority(ctx); err != nil {
+		return tickets, err
+	}
 	principalName, key := getPrincipalName(ctx), getFirstWrittenKey(request)
 	flow := admission.NewFlow(principalName, key)
 	operationFlow, cost := flow, 1+len(request.Reads)+len(request.Writes)+requestBytes/bytesPerOperation

@@ -67,6 +67,9 @@ func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartReq
 	if len(request.Data) > keyspace.MaxChunkBytes {
 		return nil, errcode.New(errcode.TooLarge, "data has %d bytes; a part has at most %d", len(request.Data), keyspace.MaxChunkBytes)
 	}
+	if err := g.config.Sequencer.CheckNodeMajority(ctx); err != nil {
+		return nil, err
+	}
 	if err := reserveMemory(ctx, "", ChunkCopyCount*len(request.Data)-admission.GetReservedMemory(ctx)); err != nil {
 		return nil, err
 	}

@@ -445,8 +445,17 @@ func (c *call[Request, Response]) buildError(ctx context.Context) error {
 	} else if c.isOutageLasting() {
 		failure.Message = "every reachable node refuses the request, and a prompt retry is unlikely to help"
 	}
+	// A reply names the cause, so unreachable gateways must not displace it.
+	var unanswered, answered []attemptRecord
+	for _, record := range c.records {
+		if isReply(record.err) {
+			answered = append(answered, record)
+		} else {
+			unanswered = append(unanswered, record)
+		}
+	}
 	var details []string
-	for _, record := range c.records[max(0, len(c.records)-maxReportedFailures):] {
+	for _, record := range slices.Concat(unanswered, answered)[max(0, len(c.records)-maxReportedFailures):] {
 		detail := "no reply"
 		if record.err != nil {
 			detail = errcode.From(record.err).Message

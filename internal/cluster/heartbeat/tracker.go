@@ -23,6 +23,8 @@ import (
 const (
 	// silenceLimit is how long a node may be silent before it counts as down.
 	silenceLimit = 2 * time.Second
+	// lastingSilence is the silence of half of the members after which CheckMajority sets IsLasting.
+	lastingSilence = 8 * time.Second
 	// livenessCacheDuration bounds how often the reports of all nodes are walked.
 	livenessCacheDuration = 25 * time.Millisecond
 )
@@ -94,6 +96,8 @@ type Tracker struct {
 	upCount, memberCount int
 	// undialableCount is included in upCount.
 	undialableCount int
+	// lastingDownCount is the number of members that have not reported for lastingSilence.
+	lastingDownCount int
 
 	// verdict is a copy of the leader's on a follower.
 	verdict atomic.Pointer[outlier.Verdict]
@@ -163,7 +167,7 @@ func (t *Tracker) countLiveness() {
 		maps.DeleteFunc(t.beats, func(_ topology.NodeID, beat lastBeat) bool { return now.Sub(beat.at) >= silenceLimit/2 })
 	}
 	t.countedAt, t.downNodes, t.upCount, t.memberCount = now, nil, 0, len(members)
-	t.fullNodes, t.undialableCount = map[topology.NodeID]uint32{}, 0
+	t.fullNodes, t.undialableCount, t.lastingDownCount = map[topology.NodeID]uint32{}, 0, 0
 	t.memoryLimits = t.findMemoryLimits(members)
 	for _, member := range members {
 		if observation := t.observeMember(member.Id, now); observation.IsUp() {
@@ -178,6 +182,8 @@ func (t *Tracker) countLiveness() {
 			if observation.IsUndialable {
 				t.upCount++
 				t.undialableCount++
+			} else if observation.Silence >= lastingSilence {
+				t.lastingDownCount++
 			}
 		}
 	}
@@ -189,7 +195,9 @@ func (t *Tracker) CheckMajority() error {
 	defer t.mutex.Unlock()
 	t.countLiveness()
 	if 2*t.upCount <= t.memberCount {
-		return errcode.New(errcode.Unavailable, "only %d of %d nodes have reported in the last %v", t.upCount, t.memberCount, silenceLimit)
+		refusal := errcode.New(errcode.Unavailable, "only %d of %d nodes have reported in the last %v, and commits need a majority", t.upCount, t.memberCount, silenceLimit)
+		refusal.IsLasting = 2*t.lastingDownCount >= t.memberCount
+		return refusal
 	}
 	return nil
 }

@@ -51,6 +51,7 @@ func NewServer(env environment.Environment, log *consensus.Node, machine *certif
 	lookupMethod.Handle(env.Server, s.lookupOutcome)
 	exportMethod.Handle(env.Server, s.exportOutcomes)
 	findLeaderMethod.Handle(env.Server, s.findLeader)
+	checkMembershipMethod.Handle(env.Server, s.serveMembershipCheck)
 	s.tasks.StartPeriodic(tickInterval/4, s.tickIfIdle)
 	return s
 }

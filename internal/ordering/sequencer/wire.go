@@ -15,6 +15,8 @@ var (
 	readPositionMethod = transport.NewMethod[sequencerpb.ReadPositionRequest, sequencerpb.Position]("sequencer.ReadPosition", transport.LaneCommit)
 	lookupMethod       = transport.NewMethod[sequencerpb.LookupRequest, sequencerpb.Outcome]("sequencer.Lookup", transport.LaneCommit)
 	findLeaderMethod   = transport.NewMethod[sequencerpb.FindLeaderRequest, sequencerpb.FindLeaderResponse]("sequencer.FindLeader", transport.LaneCommit)
+
+	checkMembershipMethod = transport.NewMethod[sequencerpb.FindLeaderRequest, sequencerpb.FindLeaderResponse]("sequencer.CheckMembership", transport.LaneCommit)
 )
 
 func encodeOutcome(outcome *certifier.Outcome, message *sequencerpb.Outcome) *sequencerpb.Outcome {
