@@ -13,6 +13,8 @@ In both cases, 20 of 20 acknowledged puts got 404 from a healthy cluster.
 Every adoption of a confirmed set now compares the histories. Each ranks by the last command that chose it: a recovery that took effect, or the removal of a voter that the other
 history's recovery forced. The map records the time of the last removal. A removed node that loses the comparison stops, and keeps its files.
 
+A node also never follows a recovery all of whose voters its map has retired, even a later one (`TestRecoveryOfRemovedNodesDoesNotRewindTheirFormerCluster`). Both sides then keep running, and it logs an error.
+
 Letting any removal prevail was rejected on paper: a dropped history may have removed a voter before the operator recovered from its image.
 
 ## Evidence and cost

@@ -70,14 +70,36 @@ func rankHistory(clusterMap *topologypb.ClusterMap, set, other *membershippb.Rec
 			rank = []uint64{gap.TimeMs, gap.Id}
 		}
 	}
-	isRemoved := func(id topology.NodeID) bool {
-		return id < clusterMap.GetNextNodeId() && findNode(&membershippb.Identity{NodeId: id, Map: clusterMap}) == nil
-	}
 	removalRank := []uint64{clusterMap.GetLastRemovalTimeMs()}
 	for _, recovery := range subtractRecoveries(other, set) {
-		if removalRank[0] != 0 && slices.Compare(removalRank, rank) > 0 && slices.ContainsFunc(recovery.VoterIds, isRemoved) {
+		if removalRank[0] != 0 && slices.Compare(removalRank, rank) > 0 && countRetiredVoters(clusterMap, recovery) > 0 {
 			return removalRank
 		}
 	}
 	return rank
+}
+
+// isRecoveredByRemovedNodes reports whether the node's map has retired every voter of a recovery that only answer has.
+// Their old images must not rewind the cluster, whatever the clocks say.
+func (f *Fence) isRecoveredByRemovedNodes(own, answer *membershippb.Recoveries) bool {
+	for _, recovery := range subtractRecoveries(answer, own) {
+		if count := countRetiredVoters(f.member.getIdentity().Map, recovery); count == 0 || count < len(recovery.VoterIds) {
+			continue
+		}
+		if f.refusedRecoveryID != recovery.Id {
+			f.refusedRecoveryID = recovery.Id
+			f.env.Logger.Error("removed nodes run another history of this cluster after `quire cluster recover`; stop them, or empty this node to join theirs", "voters", recovery.VoterIds)
+		}
+		return true
+	}
+	return false
+}
+
+func countRetiredVoters(clusterMap *topologypb.ClusterMap, recovery *membershippb.Recovery) (count int) {
+	for _, id := range recovery.VoterIds {
+		if id < clusterMap.GetNextNodeId() && findNode(&membershippb.Identity{NodeId: id, Map: clusterMap}) == nil {
+			count++
+		}
+	}
+	return count
 }

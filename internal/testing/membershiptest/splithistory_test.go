@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
@@ -116,6 +118,42 @@ func TestRemovedNodesDoNotImposeTheirRecovery(t *testing.T) {
 		}
 		f.waitUntilSettled(3)
 		f.requireObjects()
+	})
+}
+
+func TestRecoveryOfRemovedNodesDoesNotRewindTheirFormerCluster(t *testing.T) {
+	configureNode := func(index int, config *node.Config) {
+		if index < 3 {
+			config.Seeds = []string{"127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"}
+		}
+	}
+	runCluster(t, testcluster.Options{NodeCount: 3, Init: quire.InitOptions{FaultTolerance: new(1)}, ConfigureNode: configureNode}, func(t *testing.T, f *fixture) {
+		time.Sleep(2 * time.Second)
+		removed, members := []int{1, 2}, []int{0, 3, 4}
+		images := []*vfs.MemFS{f.CopyDisk(1), f.CopyDisk(2)}
+		for range removed {
+			f.getNodeStatus(f.AddNode())
+		}
+		client := f.Connect(members...)
+		for _, index := range removed {
+			id := f.drainNode(index)
+			f.retryUntilSuccess(func() error { return client.RemoveNode(t.Context(), id, quire.RemoveOptions{}) })
+		}
+		_, err := client.Put(t.Context(), "after-removal", nil)
+		f.requireNoError(err)
+		f.Partition(removed, members)
+		for position, index := range removed {
+			f.ReplaceDisk(index, images[position])
+		}
+		f.restartNodes(removed...)
+		f.forceRecovery(removed[0])
+		f.Heal()
+		for range 2 {
+			time.Sleep(30 * time.Second)
+			_, err = client.Stat(t.Context(), "after-removal")
+			f.requireNoError(err)
+			f.restartNodes(members...)
+		}
 	})
 }
 
