@@ -203,6 +203,10 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	disputed := slices.Concat(offeredOnly, ownOnly)
 	// The first check keeps the node's connections open if it refuses the offer.
 	err := f.checkRetained(ctx, disputed)
+	if err == nil && offer.IsConfirmed && slices.ContainsFunc(ownOnly, func(recovery *membershippb.Recovery) bool { return hasTakenEffect(f.member.getIdentity(), recovery.Id) }) {
+		// The voter may lead, or have entries, in a term above that of the other history.
+		err = fmt.Errorf("%w: voter %d was forced by a recovery that the cluster's leader lacks", errNotRetained, f.env.NodeID)
+	}
 	if err == nil {
 		// No peer matches this id, so the node neither learns nor serves anything until the set is stored.
 		f.setPeerClusterID(fmt.Sprintf("%s/isolated-%d", own.ClusterId, f.env.NodeID))

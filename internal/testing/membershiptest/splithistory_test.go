@@ -121,7 +121,17 @@ func TestRemovedNodesDoNotImposeTheirRecovery(t *testing.T) {
 	})
 }
 
+// After a short delay, the forced voters may have a leader that has not yet recorded the version gap.
 func TestRecoveryOfRemovedNodesDoesNotRewindTheirFormerCluster(t *testing.T) {
+	t.Parallel()
+	for _, delayMs := range []int{0, 100, 200, 300, 400, 3000} {
+		delay := time.Duration(delayMs) * time.Millisecond
+		t.Run(fmt.Sprint(delay), func(t *testing.T) { runRecoveryOfRemovedNodes(t, delay) })
+	}
+}
+
+// runRecoveryOfRemovedNodes ends the partition healDelay after the recovery.
+func runRecoveryOfRemovedNodes(t *testing.T, healDelay time.Duration) {
 	configureNode := func(index int, config *node.Config) {
 		if index < 3 {
 			config.Seeds = []string{"127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"}
@@ -147,6 +157,7 @@ func TestRecoveryOfRemovedNodesDoesNotRewindTheirFormerCluster(t *testing.T) {
 		}
 		f.restartNodes(removed...)
 		f.forceRecovery(removed[0])
+		time.Sleep(healDelay)
 		f.Heal()
 		for range 2 {
 			time.Sleep(30 * time.Second)
