@@ -10,7 +10,7 @@ Only the flag decided whether a node authenticates. The data directory did not r
 
 Before it serves its port, a node with a key syncs the empty file `cluster-key-required`. A start without a key is refused if the directory has that file and an identity.
 It is also refused if the advertised address is not a loopback address: a node without a key answered no request for such a host anyway.
-`TestStartWithoutKeyIsRefusedForDataOfClusterWithKey` shows it.
+`TestStartWithoutKeyIsRefusedForDataOfClusterWithKey` shows it. On real processes, a node of each release was upgraded, refused without its key, and served its data with a new key.
 
 A fingerprint of the key was rejected, since a key replacement is just a start with another key. A field of the identity was rejected, since a development cluster that
 once inherits `QUIRE_CLUSTER_KEY` would have no way back.
