@@ -13,6 +13,8 @@ If a node cannot confirm the tokens, it serves `/metrics` to those that have tha
 `QuireNoLeader` also fires when every scrape fails, and the other three rules include its condition. A change of the rules alone was rejected, since `QuireDiskFull` could still not fire in an outage.
 `TestNodeWithoutQuorumServesOnlyMetricsToKnownTokens` and the second case of `deploy/prometheus-alerts.test.yml` show it. With real processes and Prometheus, the alert fired after 40 s.
 
+`QuireReadsFailing` had the same blind spot: a read whose token could not be confirmed was refused before it was counted. It counts now; `TestReadsWithUnconfirmedTokensCountAsFailed` shows it.
+
 ## Cost
 
 A token that is revoked while a node is cut off reads that node's metrics until the node hears of it. An outage raises two critical alerts.

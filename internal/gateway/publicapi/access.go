@@ -37,7 +37,11 @@ func (s *Server) Authenticate(request *http.Request, key *auth.ClusterKey) (auth
 		if request.URL.Path == MetricsPath {
 			return backend.AuthenticateScrape(request.Context(), credential)
 		}
-		return backend.Authenticate(request.Context(), credential)
+		principal, err := backend.Authenticate(request.Context(), credential)
+		if err != nil {
+			backend.recordTokenFailure(getMethodName(request), err)
+		}
+		return principal, err
 	case key != nil:
 		return key.Authenticate(request.Header)
 	case request.Header.Get("Authorization") != "":
@@ -74,6 +78,7 @@ func guardHandler[Request, Response any](s *Server, methodName string, handler h
 		}
 		validity, err := backend.CheckToken(ctx, principal.AccessKeyID)
 		if err != nil {
+			backend.recordTokenFailure(methodName, err)
 			return nil, err
 		}
 		if err := methodRule.authorizeRequest(principal, request); err != nil {

@@ -2,8 +2,13 @@ package publicapi
 
 import (
 	"context"
+	"net/http"
+	"strings"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/statistics"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -27,4 +32,20 @@ func (b *Backend) readAppliedAndRecordLoad(ctx context.Context, request *quirev1
 		b.RecordLoad(ctx, startTime, request, response, nil)
 	}
 	return response, err
+}
+
+// recordTokenFailure counts a read or a search as failed if err means that its token could not be confirmed. It
+// records no key, since the request is not authorized.
+func (b *Backend) recordTokenFailure(methodName string, err error) {
+	if errcode.Has(err, errcode.Unavailable) && (methodName == api.Read.GetName() || methodName == api.ReadBody.GetName() || methodName == api.Search.GetName()) {
+		b.Statistics.RecordRequest(statistics.KindRead, "", 0, true)
+	}
+}
+
+// getMethodName returns the name of the RPC that request calls. A plain read of an object counts as Read.
+func getMethodName(request *http.Request) string {
+	if strings.HasPrefix(request.URL.Path, PlainPathPrefix) && (request.Method == http.MethodGet || request.Method == http.MethodHead) {
+		return api.Read.GetName()
+	}
+	return strings.TrimPrefix(request.URL.Path, "/")
 }
