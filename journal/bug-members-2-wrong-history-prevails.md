@@ -10,14 +10,14 @@ In both cases, 20 of 20 acknowledged puts got 404 from a healthy cluster.
 
 ## Fix
 
-Every adoption of a confirmed set now compares the histories. Each ranks by the last command that chose it: a recovery that took effect, or the removal of a voter that the other
-history's recovery forced. The map records the time of the last removal. A removed node that loses the comparison stops, and keeps its files.
+One rule now precedes every adoption of a confirmed set. A node follows no recovery of a voter that its map has retired, and gives up a recovery that took effect only for a later one.
+A node that the other history has removed stops, and keeps its files.
 
-A node also never follows a recovery all of whose voters its map has retired, even a later one (`TestRecoveryOfRemovedNodesDoesNotRewindTheirFormerCluster`). Both sides then keep running, and it logs an error.
-
-Letting any removal prevail was rejected on paper: a dropped history may have removed a voter before the operator recovered from its image.
+A first fix ordered removals and recoveries by wall clocks. A simulation then showed that a later recovery from images of removed nodes still rewound the cluster.
 
 ## Evidence and cost
 
-`TestRemovedNodesDoNotImposeTheirRecovery` and `TestAbandonedVotersThatStartFirstDoNotUndoARecovery`. The reproduction scripts `removed-nodes-rewind-the-cluster` and
-`abandoned-voters-undo-a-recovery` pass. The order relies on the wall clocks of two leaders. A recovered node whose side never regains a leader stays fenced until a recovered voter is removed.
+`TestRemovedNodesDoNotImposeTheirRecovery`, `TestAbandonedVotersThatStartFirstDoNotUndoARecovery` and `TestRecoveryOfRemovedNodesDoesNotRewindTheirFormerCluster`. The reproduction scripts
+`removed-nodes-rewind-the-cluster` and `abandoned-voters-undo-a-recovery` pass.
+
+If a recovery uses the disk of a removed voter, the nodes that saw the removal never rejoin with their data. Wall clocks still order two recoveries of which each history has one.

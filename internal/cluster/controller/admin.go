@@ -108,7 +108,6 @@ func (c *Controller) removeNode(ctx context.Context, request *quirev1.RemoveNode
 		if isRetired = topology.NewMap(next).FindNode(request.NodeId) == nil; !isRetired {
 			return next, nil
 		}
-		recordRemovalTime(input.Map, next)
 		return sequenceCommand(input.Map, next, request.MapEpoch)
 	})
 	if err != nil {

@@ -100,13 +100,6 @@ func appendVersionGap(input placement.Input, gap *topologypb.VersionGap, foreign
 	return next
 }
 
-// recordRemovalTime lets nodes order a removal, if next has one, against the version gaps of another history.
-func recordRemovalTime(current, next *topologypb.ClusterMap) {
-	if len(next.Nodes) < len(current.Nodes) {
-		next.LastRemovalTimeMs = uint64(time.Now().UnixMilli())
-	}
-}
-
 func (c *Controller) skipVersions(ctx context.Context, request *controllerpb.SkipVersionsRequest) (*quirev1.BeginHistoryResponse, error) {
 	foreignVersion := request.ForeignVersion
 	if foreignVersion > topology.MaxGapBase {

@@ -73,8 +73,8 @@ type Fence struct {
 	adoptionSlot chan struct{}
 	// polledPeer belongs to pollFencedPeer.
 	polledPeer *fencedPeer
-	// refusedRecoveryID is the last one that isRecoveredByRemovedNodes has logged. It requires adoptionSlot.
-	refusedRecoveryID uint64
+	// hasLoggedOtherHistory belongs to mayFollowHistory.
+	hasLoggedOtherHistory bool
 }
 
 // NewFence gives pool and the node's server their identity. The Member must have one.
@@ -183,8 +183,7 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	if offer.ClusterId != own.ClusterId || offer.IsConfirmed && (request == nil || sumRecoveryIDs(request) != sumRecoveryIDs(own)) {
 		return nil
 	}
-	if offer.IsConfirmed && (f.compareHistories(own, offer) > 0 || f.isRecoveredByRemovedNodes(own, offer)) {
-		// Abandoned or removed voters have elected that leader (otherhistory.go).
+	if offer.IsConfirmed && !f.mayFollowHistory(own, offer) {
 		return nil
 	}
 	// A later recovery may have put a discarded one into effect before its voters learned of that. Only a confirmed offer has a map.

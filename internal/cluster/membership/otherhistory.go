@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -39,7 +40,7 @@ func (f *Fence) pollFencedPeer(ctx context.Context) {
 	if err != nil || !answer.IsConfirmed {
 		return
 	}
-	if f.compareHistories(offer, answer) < 0 {
+	if f.compareRecoveries(offer, answer) < 0 || f.isRemovedIn(answer.Map) {
 		_ = f.adoptRecoveries(ctx, answer, offer) // The next contact retries.
 	}
 }
@@ -56,50 +57,45 @@ func (f *Fence) CheckNotFencedBy(ctx context.Context, id topology.NodeID) error 
 	return nil
 }
 
-// compareHistories is positive if an operator chose the history of own after that of the confirmed answer, and negative
-// for the reverse. Both sides compute the same order, so only one of them yields.
-func (f *Fence) compareHistories(own, answer *membershippb.Recoveries) int {
-	return slices.Compare(rankHistory(f.member.getIdentity().Map, own, answer), rankHistory(answer.Map, answer, own))
+// compareRecoveries is positive if own has the last recovery that took effect in only one of the two histories, negative if
+// the confirmed answer has it, and 0 if there is none. Both sides compute the same order.
+func (f *Fence) compareRecoveries(own, answer *membershippb.Recoveries) int {
+	return slices.Compare(rankLastGap(f.member.getIdentity().Map, own, answer), rankLastGap(answer.Map, answer, own))
 }
 
-// rankHistory returns the time and a tiebreaker of the last command that chose the history of clusterMap and set over
-// that of other, or nil. That is a forced recovery which has taken effect, or the removal of a voter that other has forced.
-func rankHistory(clusterMap *topologypb.ClusterMap, set, other *membershippb.Recoveries) (rank []uint64) {
+// rankLastGap returns the time and id of the last version gap of clusterMap whose recovery is in set and not in other, or nil.
+func rankLastGap(clusterMap *topologypb.ClusterMap, set, other *membershippb.Recoveries) (rank []uint64) {
 	for _, gap := range clusterMap.GetVersionGaps() {
 		if hasRecovery(set, gap.Id) && !hasRecovery(other, gap.Id) {
 			rank = []uint64{gap.TimeMs, gap.Id}
 		}
 	}
-	removalRank := []uint64{clusterMap.GetLastRemovalTimeMs()}
-	for _, recovery := range subtractRecoveries(other, set) {
-		if removalRank[0] != 0 && slices.Compare(removalRank, rank) > 0 && countRetiredVoters(clusterMap, recovery) > 0 {
-			return removalRank
-		}
-	}
 	return rank
 }
 
-// isRecoveredByRemovedNodes reports whether the node's map has retired every voter of a recovery that only answer has.
-// Their old images must not rewind the cluster, whatever the clocks say.
-func (f *Fence) isRecoveredByRemovedNodes(own, answer *membershippb.Recoveries) bool {
-	for _, recovery := range subtractRecoveries(answer, own) {
-		if count := countRetiredVoters(f.member.getIdentity().Map, recovery); count == 0 || count < len(recovery.VoterIds) {
-			continue
-		}
-		if f.refusedRecoveryID != recovery.Id {
-			f.refusedRecoveryID = recovery.Id
-			f.env.Logger.Error("removed nodes run another history of this cluster after `quire cluster recover`; stop them, or empty this node to join theirs", "voters", recovery.VoterIds)
-		}
+// mayFollowHistory reports whether the node may give up the history of own for that of the confirmed answer. It requires adoptionSlot.
+func (f *Fence) mayFollowHistory(own, answer *membershippb.Recoveries) bool {
+	if f.isRemovedIn(answer.Map) {
+		return true // The node then stops, and keeps its files.
+	}
+	clusterMap := topology.NewMap(f.member.getIdentity().Map)
+	hasRetiredVoter := func(recovery *membershippb.Recovery) bool {
+		return slices.ContainsFunc(recovery.VoterIds, func(id topology.NodeID) bool { return id < clusterMap.NextNodeId && clusterMap.FindNode(id) == nil })
+	}
+	if f.compareRecoveries(own, answer) <= 0 && !slices.ContainsFunc(subtractRecoveries(answer, own), hasRetiredVoter) {
 		return true
+	}
+	if !f.hasLoggedOtherHistory {
+		f.hasLoggedOtherHistory = true
+		f.env.Logger.Error("abandoned or removed voters lead another history of this cluster, which this node does not follow; stop them, or empty this node to join them",
+			"voters", topology.NewMap(answer.Map).GetVoterIDs())
 	}
 	return false
 }
 
-func countRetiredVoters(clusterMap *topologypb.ClusterMap, recovery *membershippb.Recovery) (count int) {
-	for _, id := range recovery.VoterIds {
-		if id < clusterMap.GetNextNodeId() && findNode(&membershippb.Identity{NodeId: id, Map: clusterMap}) == nil {
-			count++
-		}
-	}
-	return count
+// isRemovedIn reports whether the node was a member in the history of clusterMap, and is none now.
+func (f *Fence) isRemovedIn(clusterMap *topologypb.ClusterMap) bool {
+	identity := f.member.getIdentity()
+	self := findNode(identity)
+	return placement.FindNodeByDisk(clusterMap, self.GetDiskId()) == nil && (self == nil || !isJoinDropped(self, identity.Map, clusterMap))
 }

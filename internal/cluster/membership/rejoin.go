@@ -21,8 +21,9 @@ func isJoinDropped(node *topologypb.Node, dropped, current *topologypb.ClusterMa
 	if placement.FindNodeByDisk(current, node.DiskId) != nil {
 		return false
 	}
-	return node.Id >= current.NextNodeId || slices.ContainsFunc(current.VersionGaps, func(gap *topologypb.VersionGap) bool {
-		return gap.NextNodeId != 0 && node.Id >= gap.NextNodeId && !topology.HasVersionGap(dropped, gap.Id)
+	// After a recovery that only one of the histories has, they assign the same ids to different nodes.
+	return node.Id >= current.NextNodeId || slices.ContainsFunc(slices.Concat(current.VersionGaps, dropped.VersionGaps), func(gap *topologypb.VersionGap) bool {
+		return gap.NextNodeId != 0 && node.Id >= gap.NextNodeId && topology.HasVersionGap(dropped, gap.Id) != topology.HasVersionGap(current, gap.Id)
 	})
 }
 

@@ -33,7 +33,7 @@ func (f *Fence) requestRewind(ctx context.Context, answer *membershippb.Recoveri
 		}
 		rewind.Version = min(rewind.Version, findSharedVersion(seen, termEnds, recovery, answer.Map))
 	}
-	if self := findNode(identity); placement.FindNodeByDisk(answer.Map, self.GetDiskId()) == nil && (self == nil || !isJoinDropped(self, identity.Map, answer.Map)) {
+	if f.isRemovedIn(answer.Map) {
 		f.env.OnFatal(fmt.Errorf("%w; it is no longer a member, so empty %s to join as a new one, "+
 			"once `quire cluster status` reports no unavailable data", cause, f.member.config.Directory))
 		return

@@ -114,8 +114,6 @@ type ClusterMap struct {
 	RestartMarks []*RestartMark `protobuf:"bytes,60,rep,name=restart_marks,json=restartMarks,proto3" json:"restart_marks,omitempty"`
 	// The addresses of the latest members that an operator has removed, oldest first.
 	RetiredAddresses []string `protobuf:"bytes,61,rep,name=retired_addresses,json=retiredAddresses,proto3" json:"retired_addresses,omitempty"`
-	// The leader's wall clock at the latest of those removals, or 0.
-	LastRemovalTimeMs uint64 `protobuf:"varint,62,opt,name=last_removal_time_ms,json=lastRemovalTimeMs,proto3" json:"last_removal_time_ms,omitempty"`
 	// Ascending by lease epoch. Those that are enforced may be dropped, except the last.
 	UploadChecks []*UploadCheck `protobuf:"bytes,63,rep,name=upload_checks,json=uploadChecks,proto3" json:"upload_checks,omitempty"`
 	// Ascending by end.
@@ -303,13 +301,6 @@ func (x *ClusterMap) GetRetiredAddresses() []string {
 		return x.RetiredAddresses
 	}
 	return nil
-}
-
-func (x *ClusterMap) GetLastRemovalTimeMs() uint64 {
-	if x != nil {
-		return x.LastRemovalTimeMs
-	}
-	return 0
 }
 
 func (x *ClusterMap) GetUploadChecks() []*UploadCheck {
@@ -2600,7 +2591,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xab\v\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xfa\n" +
+	"\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2627,8 +2619,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokens\x12I\n" +
 	"\rformer_tokens\x18- \x03(\v2$.quire.internal.topology.AccessTokenR\fformerTokens\x12I\n" +
 	"\rrestart_marks\x18< \x03(\v2$.quire.internal.topology.RestartMarkR\frestartMarks\x12+\n" +
-	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddresses\x12/\n" +
-	"\x14last_removal_time_ms\x18> \x01(\x04R\x11lastRemovalTimeMs\x12I\n" +
+	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddresses\x12I\n" +
 	"\rupload_checks\x18? \x03(\v2$.quire.internal.topology.UploadCheckR\fuploadChecks\x12F\n" +
 	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGaps\x12M\n" +
 	"\x0eoutcome_import\x18Q \x01(\v2&.quire.internal.topology.OutcomeImportR\routcomeImport\x12*\n" +

@@ -65,7 +65,6 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.HostTolerance = m.HostTolerance
 	r.IndexDropCount = m.IndexDropCount
 	r.IndexRebuildCount = m.IndexRebuildCount
-	r.LastRemovalTimeMs = m.LastRemovalTimeMs
 	r.OutcomeImport = m.OutcomeImport.CloneVT()
 	r.NeedsInitialGap = m.NeedsInitialGap
 	if rhs := m.Nodes; rhs != nil {
@@ -967,13 +966,6 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xfa
 		}
-	}
-	if m.LastRemovalTimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRemovalTimeMs))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf0
 	}
 	if len(m.RetiredAddresses) > 0 {
 		for iNdEx := len(m.RetiredAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -3385,9 +3377,6 @@ func (m *ClusterMap) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.LastRemovalTimeMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRemovalTimeMs))
-	}
 	if len(m.UploadChecks) > 0 {
 		for _, e := range m.UploadChecks {
 			l = e.SizeVT()
@@ -4961,25 +4950,6 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RetiredAddresses = append(m.RetiredAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastRemovalTimeMs", wireType)
-			}
-			m.LastRemovalTimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastRemovalTimeMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 63:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UploadChecks", wireType)
@@ -11491,25 +11461,6 @@ func (m *ClusterMap) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RetiredAddresses = append(m.RetiredAddresses, stringValue)
 			iNdEx = postIndex
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastRemovalTimeMs", wireType)
-			}
-			m.LastRemovalTimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastRemovalTimeMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 63:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UploadChecks", wireType)
