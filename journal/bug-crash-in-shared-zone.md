@@ -13,4 +13,4 @@ The leader suspects a member of such a group after 0.4 s of silence, and runs a 
 ## Evidence and cost
 
 `TestCrashInASharedZoneDelaysWritesBriefly` allows 1 s of simulated time. A first threshold of 550 ms gave up to 827 ms, and the writer's next retry would have exceeded the limit.
-A pause of such a node now adds a group too, and cancels a move to it. The early reaction therefore stops at six groups for each node.
+A pause of such a node now adds a group too. At first it also cancelled a move to that node (`TestOverdueHeartbeatCancelsNoMove`). The early reaction therefore stops at six groups for each node.

@@ -76,7 +76,7 @@ func (p *planner) finishMove(set *replicaSet) {
 		set.endMove(set.getFinalMembers(), writeQuorum)
 		return
 	}
-	canJoin := func(m *member) bool { return set.pool.hasCandidate(m) && m.acceptsData() }
+	canJoin := func(m *member) bool { return set.pool.hasCandidate(m) && m.canStoreData() }
 	isObsolete := !isEvery(set.joining, canJoin) || len(set.getFinalMembers()) < min(len(set.members), set.pool.copyCount)
 	// While the members cannot supply the data, a joining node may have the last copy.
 	if (isObsolete || !p.canFinishMove(set, set.joining, set.leaving, (*member).isResponsive)) && set.getMargin(set.members) >= 0 {

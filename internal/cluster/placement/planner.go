@@ -52,8 +52,10 @@ func (m *member) isResponsive() bool { return !m.isFailed && m.Silence < abortDe
 
 func (m *member) isUp() bool { return m.IsUp }
 
-func (m *member) acceptsData() bool {
-	return !m.isFull && !m.Report.GetIsDiskStalled() && !m.Report.GetIsStopping() && !m.isSuspected
+func (m *member) acceptsData() bool { return m.canStoreData() && !m.isSuspected }
+
+func (m *member) canStoreData() bool {
+	return !m.isFull && !m.Report.GetIsDiskStalled() && !m.Report.GetIsStopping()
 }
 
 // isMember is false for a retired id.
