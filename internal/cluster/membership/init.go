@@ -24,8 +24,8 @@ func (m *Member) InitCluster(ctx context.Context, request *quirev1.InitClusterRe
 	if len(request.Endpoints) > maxInitialNodeCount {
 		return nil, errcode.New(errcode.TooLarge, "there are %d endpoints; the limit is %d", len(request.Endpoints), maxInitialNodeCount)
 	}
-	if clusterID := m.getIdentity().GetMap().GetClusterId(); clusterID != "" {
-		return nil, newAlreadyMemberError(m.config.Node.Address, clusterID)
+	if identity := m.getIdentity(); identity != nil {
+		return nil, newAlreadyMemberError(m.config.Node.Address, identity.Map)
 	}
 	settings := topology.NewDefaultSettings()
 	if err := placement.ApplySettings(settings, request.Settings); err != nil {
@@ -46,14 +46,18 @@ func (m *Member) InitCluster(ctx context.Context, request *quirev1.InitClusterRe
 		return err
 	})
 	if err != nil {
-		return nil, errcode.New(errcode.Internal, "the cluster was created on only some nodes (%v); restart the others with --join, or empty all data directories and repeat", err)
+		return nil, errcode.New(errcode.Internal, "the cluster was created on only some nodes (%v); stop all nodes, empty their data directories, and repeat", err)
 	}
 	faultTolerance, _ := placement.DescribeTolerance(initialMap)
 	return &quirev1.InitClusterResponse{ClusterId: initialMap.ClusterId, FaultTolerance: faultTolerance}, nil
 }
 
-func newAlreadyMemberError(address, clusterID string) error {
-	return errcode.New(errcode.AlreadyExists, "node %s already belongs to cluster %s", address, clusterID)
+func newAlreadyMemberError(address string, clusterMap *topologypb.ClusterMap) error {
+	advice := ""
+	if clusterMap.GetEpoch() == 1 {
+		advice = "; if its `quire cluster init` was interrupted and it has never had a leader, stop all nodes, empty their data directories, and repeat"
+	}
+	return errcode.New(errcode.AlreadyExists, "node %s already belongs to cluster %s%s", address, clusterMap.GetClusterId(), advice)
 }
 
 func (m *Member) describeNodes(ctx context.Context, endpoints []string) ([]*topologypb.Node, error) {
@@ -64,7 +68,7 @@ func (m *Member) describeNodes(ctx context.Context, endpoints []string) ([]*topo
 			return errcode.New(errcode.Unavailable, "node %s does not answer: %s", endpoints[index], errcode.From(err).Message)
 		}
 		if response.ClusterId != "" {
-			return newAlreadyMemberError(endpoints[index], response.ClusterId)
+			return newAlreadyMemberError(endpoints[index], response.Lineage.GetMap())
 		}
 		nodes[index] = response.Node
 		return nil

@@ -153,7 +153,7 @@ func (m *Member) adoptIdentity(offer *membershippb.Identity) error {
 		if m.identity.Map.ClusterId == offer.Map.GetClusterId() {
 			return nil
 		}
-		return newAlreadyMemberError(m.config.Node.Address, m.identity.Map.ClusterId)
+		return newAlreadyMemberError(m.config.Node.Address, m.identity.Map)
 	}
 	node := placement.FindNodeByDisk(offer.Map, m.config.Node.DiskId)
 	if node == nil || offer.InitialMap == nil {
