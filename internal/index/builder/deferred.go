@@ -107,11 +107,9 @@ func (l *lineage) deferJobLocked(job tokenizerJob) bool {
 		if len(l.deferred.queues) == 0 {
 			l.deferred.cancelCheckTime = time.Now()
 		}
-		queue = &tenantQueue{}
+		queue = &tenantQueue{prefix: getTenant(tenant)}
 		l.deferred.queues[tenant] = queue
-		if l.newestPartial != nil {
-			l.holdGeneration(queue, l.newestPartial)
-		}
+		l.advanceQueueHoldLocked(queue, l.newestPartial)
 	}
 	l.deferred.queuedBytes += job.getQueueBytes()
 	// The descriptor is part of a whole page of the journal, which the job must not keep in memory.
@@ -161,6 +159,9 @@ func (l *lineage) runDeferredBatch(ctx context.Context, tenant string, queue *te
 		return false
 	}
 	remaining := l.tokenizeBatch(batchContext, batch, maxBatchDuration)
+	if ctx.Err() != nil {
+		return false // The batch is incomplete, so the queue must keep its hold.
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	queue.runningBatches = slices.DeleteFunc(queue.runningBatches, func(other *runningBatch) bool { return other == running })
@@ -183,6 +184,7 @@ func (l *lineage) popDeferredBatch(tenant string, queue *tenantQueue, running *r
 		if queue.workerCount--; queue.workerCount == 0 {
 			delete(l.deferred.queues, tenant)
 			l.holdGeneration(queue, nil)
+			l.releaseInheritedGenerationsLocked()
 			l.releaseCanceledDocumentsLocked()
 		}
 		return nil

@@ -81,6 +81,8 @@ type lineage struct {
 	published [2]publication
 	// newestPartial is the published generation of the newest checkpoint, or nil if that is complete.
 	newestPartial *generation.Generation
+	// inheritedThrough is the version of the replaced lineage while this one holds its generations, and otherwise 0.
+	inheritedThrough uint64
 	// settledThrough is the newest version whose published text lacks only deferred documents.
 	settledThrough uint64
 	recovery       string
@@ -142,6 +144,7 @@ func (l *lineage) close(shouldPersist bool) {
 	for _, queue := range l.deferred.queues {
 		l.holdGeneration(queue, nil)
 	}
+	l.holdGeneration(l, nil)
 }
 
 // startServing publishes the lineage's generations from now on.

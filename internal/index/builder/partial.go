@@ -29,6 +29,7 @@ func (l *lineage) publishPartialTextLocked() {
 		l.publishPartialCheckpointLocked(settled, l.keyRange, pending)
 	}
 	l.newestPartial = l.publishPartialCheckpointLocked(newest, l.keyRange, pending)
+	l.releaseInheritedGenerationsLocked()
 }
 
 // publishPartialCheckpointLocked returns nil if pending is nil or a complete generation has reached checkpoint.

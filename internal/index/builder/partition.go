@@ -155,6 +155,8 @@ func (p *partition) replaceLineage(ctx context.Context) {
 			return
 		}
 	}
+	current.tasks.Stop()
+	replacement.inheritGenerations(current.getThrough())
 	current.close(false)
 	replacement.takeOver(current)
 	p.setLineages(replacement, nil)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
-	"github.com/palisade-docs/quire/internal/index/generation"
 )
 
 // Each Set of bindings that the queues of a lineage retain may grow to a full copy. They retain minAwaitedCheckpointCount,
@@ -21,6 +20,8 @@ const (
 // tenantQueue is a queue of deferred documents.
 type tenantQueue struct {
 	tokenizerQueue
+	// prefix is the tenant, or "" if the keys of the queue have no common prefix.
+	prefix string
 	// documents holds those of jobs and of the running batches.
 	documents roaring.Bitmap
 	// awaited is published once it binds none of documents. Its Round is 0 if there is none.
@@ -31,6 +32,8 @@ type tenantQueue struct {
 	runningBatches []*runningBatch
 	// lastRequiredDocument is the highest of documents that the last cancellation left.
 	lastRequiredDocument uint32
+	// publishedThrough is the version of the newest published generation that binds none of documents.
+	publishedThrough uint64
 }
 
 func (q *tenantQueue) hasDocumentOf(checkpoint coverage.Checkpoint) bool {
@@ -69,25 +72,23 @@ func (l *lineage) finishDeferredJobsLocked(queue *tenantQueue, attempted []token
 	for _, job := range attempted {
 		queue.documents.Remove(job.document)
 	}
+	if !queue.hasDocumentOf(l.tracker.GetNewestCheckpoint()) {
+		// publishPartialTextLocked has published that checkpoint. The queue may get further jobs before its workers end.
+		queue.awaited = coverage.Checkpoint{}
+		l.advanceQueueHoldLocked(queue, l.newestPartial)
+		return
+	}
 	checkpoint, keyRange := queue.awaited, queue.awaitedRange
 	if checkpoint.Round == 0 || queue.hasDocumentOf(checkpoint) {
 		return
 	}
 	queue.awaited = coverage.Checkpoint{}
-	if !queue.hasDocumentOf(l.tracker.GetNewestCheckpoint()) {
-		return // publishPartialTextLocked has published a newer checkpoint that suffices.
-	}
 	newest, pending := l.tracker.FindPartialCheckpoint()
 	l.assignCheckpointLocked(newest)
 	if !l.isServing {
 		return
 	}
 	if published := l.publishPartialCheckpointLocked(checkpoint, keyRange, pending); published != nil {
-		l.holdGeneration(queue, published)
+		l.advanceQueueHoldLocked(queue, published)
 	}
-}
-
-// holdGeneration keeps g, which may be nil, in the catalog in place of the previous one of queue.
-func (l *lineage) holdGeneration(queue *tenantQueue, g *generation.Generation) {
-	l.host.config.Catalog.Hold(generation.Selector{PartitionID: l.partition.id, Kind: generation.KindText}, g, queue)
 }
