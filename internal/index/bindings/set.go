@@ -2,6 +2,7 @@ package bindings
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"weak"
@@ -102,6 +103,33 @@ func (s *Set) Apply(changes []Change, through uint64) *Set {
 	next.intervalBytes = int64(cap(next.log)) + max(treeEditor.allocatedBytes-treeEditor.grownBytes, 0)
 	next.lineageBytes = s.lineageBytes + next.intervalBytes
 	return next
+}
+
+// ReplaceDocuments returns the last version of s, with each document that is a key of replacements replaced
+// by its value. It returns s if that version binds none of them.
+func (s *Set) ReplaceDocuments(replacements map[uint32]uint32) *Set {
+	if len(replacements) == 0 {
+		return s
+	}
+	var replaced []Binding
+	s.Scan(s.through, keyspace.FullRange, func(binding Binding) bool {
+		if document, isFound := replacements[binding.Document]; isFound {
+			binding.Key, binding.Document = strings.Clone(binding.Key), document
+			replaced = append(replaced, binding)
+		}
+		return true
+	})
+	if len(replaced) == 0 {
+		return s
+	}
+	treeEditor := newEditor(s.root, s.inheritLineage())
+	for index := range replaced {
+		treeEditor.putBinding(&replaced[index])
+	}
+	return &Set{
+		from: s.through, through: s.through, baseRoot: treeEditor.root, root: treeEditor.root, lineageID: treeEditor.lineageID,
+		treeBytes: s.treeBytes + treeEditor.grownBytes, lineageBytes: s.lineageBytes + max(treeEditor.allocatedBytes-treeEditor.grownBytes, 0),
+	}
 }
 
 // inheritLineage returns the lineage id of a new successor of s.

@@ -22,6 +22,8 @@ type changeBinder struct {
 	isQueueing bool
 	changes    []bindings.Change
 	err        error
+	// replacements maps the documents of lost bodies to those of changes with the same content.
+	replacements map[uint32]uint32
 
 	// The first pendingCount elements describe the text bodies that have no document yet.
 	pendingCount  int
@@ -32,7 +34,8 @@ type changeBinder struct {
 }
 
 // bindCommits appends the changes of commits, and queues the bodies that the lineage has not seen.
-func (l *lineage) bindCommits(changes []bindings.Change, commits []object.Commit) ([]bindings.Change, error) {
+// It also returns changeBinder.replacements, which a scan does not need, since that binds every key again.
+func (l *lineage) bindCommits(changes []bindings.Change, commits []object.Commit) ([]bindings.Change, map[uint32]uint32, error) {
 	l.mutex.Lock()
 	binder := changeBinder{lineage: l, isQueueing: l.getSegmentMemoryBytesLocked() <= maxSegmentMemoryBytes, changes: changes}
 	l.mutex.Unlock()
@@ -46,7 +49,7 @@ func (l *lineage) bindCommits(changes []bindings.Change, commits []object.Commit
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.startTokenizerLocked()
-	return binder.changes, binder.err
+	return binder.changes, binder.replacements, binder.err
 }
 
 // addChange appends a change, which is a delete if encodedDescriptor is empty.
@@ -87,7 +90,14 @@ func (b *changeBinder) bindPending() {
 	for index, content := range contents {
 		change := &b.changes[b.changeIndexes[index]]
 		var isNew bool
-		if change.Document, isNew = l.tracker.BindContent(content); !isNew && !l.deferred.revokeCancellation(change.Document) {
+		change.Document, isNew = l.tracker.BindContent(content)
+		if lost := l.tracker.FindDocument(content.DeriveLostID()); lost != 0 {
+			if b.replacements == nil {
+				b.replacements = map[uint32]uint32{}
+			}
+			b.replacements[lost] = change.Document
+		}
+		if !isNew && !l.deferred.revokeCancellation(change.Document) {
 			continue
 		}
 		l.changeCount++

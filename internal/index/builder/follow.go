@@ -103,11 +103,11 @@ func computeRoundInterval(commitCount uint64, elapsed time.Duration) time.Durati
 // applyPage publishes the successor of set.
 func (l *lineage) applyPage(buffer []bindings.Change, set *bindings.Set, page shard.Changes) ([]bindings.Change, error) {
 	startTime := time.Now()
-	changes, err := l.bindCommits(buffer, page.Commits)
+	changes, replacements, err := l.bindCommits(buffer, page.Commits)
 	if err != nil {
 		return nil, err
 	}
-	set = set.Apply(changes, page.Through)
+	set = set.Apply(changes, page.Through).ReplaceDocuments(replacements)
 	l.host.growthMutex.Lock()
 	set = l.compactNearLimit(set)
 	l.mutex.Lock()

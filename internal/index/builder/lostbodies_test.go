@@ -73,14 +73,16 @@ func TestBodiesThatAForcedRemovalLostCountAsDamaged(t *testing.T) {
 		f.requireNoError(f.client.DropIndexes(t.Context()))
 		intactCount := bodyCount - len(lostIDs)
 		expectCounts(f.commit(func(tx *quire.Tx) { tx.Put("zeta/note", nil) }), intactCount, len(lostIDs))
-		version := f.commit(func(tx *quire.Tx) {
+		version := f.commit(func(tx *quire.Tx) { tx.Copy(fmt.Sprint("acme/", lostIDs[0]), "acme/lost copy") })
+		expectCounts(version, intactCount, len(lostIDs)+1)
+		version = f.commit(func(tx *quire.Tx) {
 			tx.Put(fmt.Sprint("acme/", lostIDs[0]), []byte(buildChunkedBody(lostIDs[0])))
 			tx.Put("acme/uploaded again", []byte(buildChunkedBody(lostIDs[1])))
 		})
-		expectCounts(version, intactCount+2, len(lostIDs)-1)
-		// The lost key precedes the one with the same content, which now supplies the text of both.
+		// Each of the two also supplies the text of a lost key, before and after a rebuild.
+		expectCounts(version, intactCount+4, len(lostIDs)-2)
 		f.requireNoError(f.client.DropIndexes(t.Context()))
-		expectCounts(version, intactCount+3, len(lostIDs)-2)
+		expectCounts(version, intactCount+4, len(lostIDs)-2)
 	})
 }
 

@@ -73,6 +73,18 @@ func (c *Catalog) Hold(selector Selector, g *Generation, holder any) {
 	}
 }
 
+// HoldActiveGenerations adds holder to each generation that is current, recent, leased or held. Hold ends that.
+func (c *Catalog) HoldActiveGenerations(selector Selector, holder any) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	for _, candidate := range c.histories[selector.getHistoryKey()] {
+		if candidate.isCurrent() || candidate.getPriority(now) != priorityUnleased {
+			candidate.holders = append(candidate.holders, holder)
+		}
+	}
+}
+
 func (e *entry) getPriority(now time.Time) Priority {
 	switch {
 	case now.Sub(e.supersededAt) < recentDuration:

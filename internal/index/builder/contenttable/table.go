@@ -37,6 +37,12 @@ func ComputeContentID(descriptor *object.Descriptor) ContentID {
 	return id
 }
 
+// DeriveLostID returns the id for the lost bodies of this content. Both ids have the same home slot, so a second lookup is cheap.
+func (id ContentID) DeriveLostID() ContentID {
+	id[len(id)-1] ^= 0xff
+	return id
+}
+
 // Entry is one slot of a Table.
 type Entry struct {
 	Content ContentID
@@ -163,13 +169,13 @@ func (t *Table) AppendEncoding(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode returns the entries of an encoded table whose document isKept accepts.
-func Decode(encoded []byte, isKept func(document uint32) bool) (*Table, error) {
+// Decode returns the entries of an encoded table whose document isKept accepts. It allocates slots for at most maxKeptCount of them in advance.
+func Decode(encoded []byte, maxKeptCount int, isKept func(document uint32) bool) (*Table, error) {
 	if len(encoded)%encodedEntryBytes != 1 || encoded[0] != formatVersion {
 		return nil, fmt.Errorf("content table of %d bytes is not in format version %d: %w", len(encoded), formatVersion, codec.ErrMalformed)
 	}
 	table := &Table{}
-	table.resize(len(encoded) / encodedEntryBytes)
+	table.resize(min(len(encoded)/encodedEntryBytes, maxKeptCount))
 	for encoded = encoded[1:]; len(encoded) > 0; encoded = encoded[encodedEntryBytes:] {
 		entry := Entry{Content: ContentID(encoded), Document: binary.LittleEndian.Uint32(encoded[len(ContentID{}):])}
 		if entry.Document == 0 || table.FindEntry(entry.Content) != nil {

@@ -43,7 +43,7 @@ func TestTableMatchesMap(t *testing.T) {
 			},
 			"reload": func(t *rapid.T) {
 				var err error
-				if table, err = Decode(table.AppendEncoding(nil), keepAll); err != nil {
+				if table, err = Decode(table.AppendEncoding(nil), maxDocument, keepAll); err != nil {
 					t.Fatal(err)
 				}
 			},
@@ -70,7 +70,7 @@ func FuzzDecode(f *testing.F) {
 	table.InsertEntry(Entry{Content: newContentID(1), Document: 1})
 	f.Add(table.AppendEncoding(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if decoded, err := Decode(encoded, keepAll); err == nil && len(decoded.AppendEncoding(nil)) != len(encoded) {
+		if decoded, err := Decode(encoded, len(encoded), keepAll); err == nil && len(decoded.AppendEncoding(nil)) != len(encoded) {
 			t.Errorf("%d bytes decode to %d entries", len(encoded), decoded.GetCount())
 		}
 	})

@@ -69,7 +69,7 @@ func DecodeTracker(encoded []byte, indexed, bound *roaring.Bitmap) (*Tracker, er
 	kept := roaring.Or(indexed, bound)
 	var documents []uint32
 	var err error
-	t.table, err = contenttable.Decode(reader.GetRemaining(), func(document uint32) bool {
+	t.table, err = contenttable.Decode(reader.GetRemaining(), int(kept.GetCardinality()), func(document uint32) bool {
 		isKept := kept.Contains(document)
 		if isKept {
 			documents = append(documents, document)
@@ -267,20 +267,31 @@ func (t *Tracker) AbandonDocuments(start Checkpoint, unseen *roaring.Bitmap) {
 	t.removeUnindexedDocuments(start, unseen)
 }
 
-// DetachDocuments gives random contents to the missing documents among lost that were not bound after start, and returns them.
+// DetachDocuments gives the results of DeriveLostID to the missing documents among lost that were not bound after start, and returns them.
 // A later key with the real content then gets a new document. It raises the floor, since earlier versions may have other keys for them.
 func (t *Tracker) DetachDocuments(start Checkpoint, lost *roaring.Bitmap) *roaring.Bitmap {
 	if lost = roaring.And(lost, t.missing); lost.IsEmpty() {
 		return lost
 	}
 	t.raiseFloor(start.Through)
-	detached := t.removeDocuments(&Sweep{round: start.Round, unbound: lost}, math.MaxInt)
-	for document := range roaring.Values(detached) {
-		entry := contenttable.Entry{Document: document, Round: start.Round}
-		_, _ = rand.Read(entry.Content[:]) // It never fails.
+	var entries []contenttable.Entry
+	t.table.RemoveEntries(0, math.MaxInt, func(entry contenttable.Entry) bool {
+		isDetached := entry.Round <= start.Round && lost.Contains(entry.Document)
+		if isDetached {
+			entries = append(entries, contenttable.Entry{Content: entry.Content.DeriveLostID(), Document: entry.Document, Round: start.Round})
+		}
+		return isDetached
+	})
+	detached := roaring.New()
+	for _, entry := range entries {
+		detached.Add(entry.Document)
+		if earlier := t.table.FindEntry(entry.Content); earlier != nil {
+			// The earlier document has no key left. It waits for a sweep under a random id.
+			*earlier, entry = entry, *earlier
+			_, _ = rand.Read(entry.Content[:]) // It never fails.
+		}
 		t.table.InsertEntry(entry)
 	}
-	t.live.Or(detached)
 	return detached
 }
 
