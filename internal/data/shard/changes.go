@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -67,21 +68,48 @@ func checkPageSize(page changejournal.Page, sizeLimit int) error {
 }
 
 func (r *Replica) readJournalsPaced(ctx context.Context, keyRange keyspace.Range, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
-	if !r.journal.IsInMemory(after) {
-		r.history.waitForBudget(ctx)
-		defer r.history.chargeRead(time.Now(), runtime.GOMAXPROCS(0))
+	if r.journal.IsInMemory(after) {
+		return r.readJournals(ctx, keyRange, after, maxBytes)
 	}
-	return r.readJournals(ctx, keyRange, after, maxBytes)
+	if page, isFound := r.readCachedChanges(keyRange, after, maxBytes); isFound {
+		return page, nil
+	}
+	r.history.waitForBudget(ctx)
+	defer r.history.chargeRead(time.Now(), runtime.GOMAXPROCS(0))
+	// Another reader may have added the page during the wait.
+	if page, isFound := r.readCachedChanges(keyRange, after, maxBytes); isFound {
+		return page, nil
+	}
+	readAheadBytes := r.changeCache.reserveReadAhead(keyRange, after)
+	defer r.changeCache.releaseReadAhead(readAheadBytes)
+	page, err := r.readJournals(ctx, keyRange, after, max(maxBytes, readAheadBytes))
+	if err == nil {
+		r.changeCache.addPage(keyRange, after, page)
+	}
+	return slicePage(page, after, maxBytes), err
+}
+
+// readCachedChanges returns a cached page. If that has room and reaches the commits in memory, it continues with those.
+func (r *Replica) readCachedChanges(keyRange keyspace.Range, after keyspace.Version, maxBytes int) (page changejournal.Page, isFound bool) {
+	if page, isFound = r.changeCache.findPage(keyRange, after, maxBytes); !isFound || after < r.getJournalFloor() {
+		return changejournal.Page{}, false
+	}
+	if maxBytes -= changejournal.SumCommitBytes(page.Commits); maxBytes > 0 && r.journal.IsInMemory(page.Through) {
+		recent, err := r.journal.Read(keyRange, page.Through, maxBytes)
+		return changejournal.Page{Commits: slices.Concat(page.Commits, recent.Commits), Through: recent.Through}, err == nil
+	}
+	return page, true
 }
 
 // detectStalls fails the long polls whenever the replica has been stalled or behind for versionTimeout,
-// so that their callers turn to another replica however long they were prepared to wait.
+// so that their callers turn to another replica however long they were prepared to wait. It also expires cached pages.
 func (r *Replica) detectStalls(ctx context.Context) {
 	for {
 		knownVersion, applied, wasStalled := r.env.View.GetState().Watermarks.Version, r.progress.getApplied(), r.isStalled.Load()
 		if !lifetime.Sleep(ctx, versionTimeout) {
 			return
 		}
+		r.changeCache.removeExpiredPages()
 		if r.progress.getApplied() == applied && (applied < knownVersion || wasStalled && r.isStalled.Load()) {
 			r.stallCount.Add(1)
 			r.journal.WakeSubscriptions()

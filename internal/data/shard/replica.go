@@ -90,7 +90,9 @@ type Replica struct {
 	ranges   atomic.Pointer[rangeState]
 	progress progress
 	history  historyPacer
-	leases   map[topology.NodeID]lease
+	// changeCache answers repeated reads of the stored journal without a wait for history.
+	changeCache changeCache
+	leases      map[topology.NodeID]lease
 
 	// olderChangesRecovered is closed once the journal and the backfills list all their stored commits.
 	olderChangesRecovered chan struct{}
