@@ -26,8 +26,8 @@ func (l *lineage) advanceQueueHoldLocked(queue *tenantQueue, partial *generation
 			return
 		}
 	}
-	l.holdGeneration(queue, partial)
 	if queue.publishedThrough = l.published[generation.KindText].through; partial != nil {
+		l.holdGeneration(queue, partial)
 		queue.publishedThrough = partial.Through
 	}
 	l.releaseInheritedGenerationsLocked()
