@@ -144,7 +144,9 @@ func (l *lineage) close(shouldPersist bool) {
 	for _, queue := range l.deferred.queues {
 		l.holdGeneration(queue, nil)
 	}
-	l.holdGeneration(l, nil)
+	if l.inheritedThrough != 0 {
+		l.holdGeneration(l, nil)
+	}
 }
 
 // startServing publishes the lineage's generations from now on.
