@@ -30,6 +30,9 @@ func TestAnswerVersionDoesNotDecreaseAtRebuildSwitch(t *testing.T) {
 }
 
 func TestAnswerVersionDoesNotDecreaseAfterASweepDuringAnImport(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test extracts over 40 MB of text")
+	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
 	runSerialClusterTest(t, slowSpillOptions, func(f *fixture) {
 		importDocuments := func(firstID, count int) {
