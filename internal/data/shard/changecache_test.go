@@ -27,7 +27,7 @@ func TestResumedReaderWaitsForThePacerOncePerReadAhead(t *testing.T) {
 		}
 		c.waitUntilConverged()
 		startTime := time.Now()
-		for after := keyspace.Version(keyspace.InitialVersion); len(versions) < len(expected); {
+		for after := keyspace.InitialVersion; len(versions) < len(expected); {
 			for _, replica := range c.replicas {
 				replica.history.mutex.Lock()
 				replica.history.resumeTime = time.Now().Add(time.Hour)
