@@ -20,7 +20,7 @@ var (
 	putSmallMethod        = transport.NewMethod[blobpb.PutRequest, blobpb.PutResponse]("blob.Put", transport.LaneBundle)
 	putBulkMethod         = transport.NewMethod[blobpb.PutRequest, blobpb.PutResponse]("blob.PutBulk", transport.LaneBulk)
 	pushMethod            = transport.NewMethod[blobpb.PushRequest, blobpb.Empty]("blob.Push", transport.LaneBundle)
-	getSmallBundlesMethod = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundles", transport.LaneBundle)
+	getSmallBundlesMethod = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundles", transport.LaneBundle).AsRepeatable()
 	getBulkBundlesMethod  = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundlesBulk", transport.LaneBulk)
 	fetchMethod           = transport.NewMethod[blobpb.FetchRequest, blobpb.FetchResponse]("blob.Fetch", transport.LaneBulk)
 	getDigestsMethod      = transport.NewMethod[blobpb.GetDigestsRequest, blobpb.GetDigestsResponse]("blob.GetDigests", transport.LaneBulk)

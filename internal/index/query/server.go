@@ -34,7 +34,7 @@ const (
 	matchMemoryDivisor = 4
 )
 
-var partitionMethod = transport.NewMethod[querypb.PartitionRequest, querypb.PartitionResponse]("query.Partition", transport.LaneRead)
+var partitionMethod = transport.NewMethod[querypb.PartitionRequest, querypb.PartitionResponse]("query.Partition", transport.LaneRead).AsRepeatable()
 
 type server struct {
 	catalog          *generation.Catalog

@@ -134,14 +134,16 @@ func releaseAdmission(ctx context.Context) {
 	}
 }
 
+type releaser interface{ Release() }
+
 // unwrittenCall is a call whose response has been written once the queue has released endOffset bytes.
 type unwrittenCall struct {
-	call      AdmittedCall
+	call      releaser
 	endOffset uint64
 }
 
 // releaseWhenWritten makes a caller that does not read pay for its queued responses.
-func (q *sendQueue) releaseWhenWritten(call AdmittedCall) {
+func (q *sendQueue) releaseWhenWritten(call releaser) {
 	q.mutex.Lock()
 	isDeferred := q.queuedBytes > maxUnchargedResponseBytes && !q.isClosed
 	if isDeferred {

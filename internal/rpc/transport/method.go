@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -20,7 +21,7 @@ const (
 	LaneBundle
 	// LaneRead carries gets and listings.
 	LaneRead
-	// LaneBulk carries bodies, snapshots and other large transfers.
+	// LaneBulk carries bodies, snapshots and other large transfers. See AsRepeatable.
 	LaneBulk
 	laneCount
 )
@@ -44,6 +45,7 @@ type methodInfo struct {
 	lane       Lane
 	isLongPoll bool
 
+	isRepeatable         bool
 	hasResponseAdmission bool
 }
 
@@ -58,7 +60,7 @@ type Method[Request, Response any, RequestPointer MessagePointer[Request], Respo
 func NewMethod[Request, Response any, RequestPointer MessagePointer[Request], ResponsePointer MessagePointer[Response]](
 	name string, lane Lane,
 ) Method[Request, Response, RequestPointer, ResponsePointer] {
-	info := methodInfo{name: name, id: codec.ComputeChecksum([]byte(name)), lane: lane}
+	info := methodInfo{name: name, id: codec.ComputeChecksum([]byte(name)), lane: lane, isRepeatable: lane == LaneBulk}
 	registerMethodCounters(info)
 	return Method[Request, Response, RequestPointer, ResponsePointer]{info: info}
 }
@@ -96,6 +98,7 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) register(
 		isInOrder:  isInOrder,
 		isLongPoll: m.info.isLongPoll,
 
+		isRepeatable:         m.info.isRepeatable,
 		hasResponseAdmission: m.info.hasResponseAdmission,
 
 		newRequest: func() Message { return RequestPointer(new(Request)) },
@@ -159,7 +162,10 @@ type registration struct {
 	newRequest func() Message
 	invoke     func(ctx context.Context, request Message) (Message, error)
 
+	isRepeatable         bool
 	hasResponseAdmission bool
+	// lastResponseBytes is maintained only if isRepeatable.
+	lastResponseBytes atomic.Int64
 }
 
 func (r *registration) decodeAndInvoke(ctx context.Context, payload []byte) (Message, error) {

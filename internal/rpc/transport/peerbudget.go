@@ -16,14 +16,15 @@ const (
 	maxOrdinaryPeerBytes = 8 << 20
 )
 
-// SetPeerMemory bounds the requests of trusted callers, from before they are read until their handlers return, for a node
-// with memoryBytes. It must be called before the server serves.
+// SetPeerMemory bounds the requests of trusted callers, from before they are read until their handlers return, and the
+// unwritten responses of repeatable methods, for a node with memoryBytes. It must be called before the server serves.
 //
 // LaneConsensus is exempt, so that no load delays Raft: only voters use it, and each connection has one message in memory.
 func (s *Server) SetPeerMemory(memoryBytes int64) {
 	for lane := range laneCount {
 		if lane != LaneConsensus {
 			s.peerBudgets[lane] = &admission.Queue{Name: "request bytes of other nodes", Capacity: max(minPeerBudgetBytes, memoryBytes/peerMemoryDivisor)}
+			s.responseBudgets[lane] = newByteBudget(s.peerBudgets[lane].Capacity)
 		}
 	}
 }

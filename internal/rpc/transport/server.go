@@ -25,8 +25,9 @@ type Server struct {
 	admit  AdmitFunc // nil if callers are trusted
 	// admitResponse may be nil.
 	admitResponse func(ctx context.Context, methodName string) AdmittedCall
-	// peerBudgets is nil for the lanes without one.
-	peerBudgets [laneCount]*admission.Queue
+	// peerBudgets and responseBudgets have zero values for the lanes without one.
+	peerBudgets     [laneCount]*admission.Queue
+	responseBudgets [laneCount]byteBudget
 	// ctx ends when the server closes.
 	ctx       context.Context
 	cancel    context.CancelFunc

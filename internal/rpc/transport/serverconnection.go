@@ -30,8 +30,9 @@ type serverConnection struct {
 	workers  *workerPool
 	expected identity
 	queue    *sendQueue
-	// peerBudget may be nil.
-	peerBudget *admission.Queue
+	// peerBudget and responseBudget may be nil.
+	peerBudget     *admission.Queue
+	responseBudget *responseBudget
 	// valueContext never ends, so that deriving a call's context from it takes no shared lock.
 	valueContext context.Context
 	// longPollCount is the number of calls that startLongPoll runs.
@@ -64,6 +65,7 @@ func newServerConnection(valueContext context.Context, server *Server, socket ne
 		valueContext: valueContext,
 		calls:        map[uint64]context.CancelFunc{},
 	}
+	connection.responseBudget = newResponseBudget(server.responseBudgets[lane])
 	connection.queue.start(socket, func(error) { connection.close() })
 	return connection
 }
@@ -213,7 +215,11 @@ func (c *serverConnection) runCall(ctx context.Context, handler *registration, c
 		defer c.queue.releaseWhenWritten(admitted)
 		err = admitted.AdmitDecoding(payload)
 	}
-	if err == nil {
+	if err == nil && handler.isRepeatable && c.responseBudget != nil {
+		reservation := &responseReservation{budget: c.responseBudget}
+		defer c.queue.releaseWhenWritten(reservation)
+		response, err = reservation.invokeHandler(ctx, handler, payload)
+	} else if err == nil {
 		response, err = handler.decodeAndInvoke(ctx, payload)
 	}
 	c.queue.pacer.endCall(startTime)

@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+	"weak"
+)
+
+func TestUnwrittenPeerResponsesStayWithinTheirBudget(t *testing.T) {
+	const callCount, responseBytes = 48, 1 << 20
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.server.SetPeerMemory(0)
+		var mutex sync.Mutex
+		var responses []weak.Pointer[testMessage]
+		started := make(chan struct{})
+		bulkEchoMethod.Handle(f.server, func(_ context.Context, request *testMessage) (*testMessage, error) {
+			<-started
+			response := &testMessage{Snapshot: request.Snapshot, Data: make([]byte, responseBytes+request.Snapshot<<10)}
+			mutex.Lock()
+			defer mutex.Unlock()
+			responses = append(responses, weak.Make(response))
+			return response, nil
+		})
+		canceledContext, cancel := context.WithCancel(t.Context())
+		var callers sync.WaitGroup
+		for index := range uint64(callCount) {
+			callers.Go(func() {
+				request := &testMessage{Snapshot: index}
+				if index%4 == 0 {
+					_, _ = bulkEchoMethod.Call(canceledContext, f.peer, request)
+				} else if response, err := bulkEchoMethod.Call(t.Context(), f.peer, request); response.GetSnapshot() != index {
+					t.Errorf("call %d returned the response of call %d, and error %v", index, response.GetSnapshot(), err)
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		f.network.SetBlocked(serverAddress, clientAddress, true)
+		close(started)
+		synctest.Wait()
+		runtime.GC()
+		retainedCount := 0
+		for _, response := range responses {
+			if response.Value() != nil {
+				retainedCount++
+			}
+		}
+		if maxCount := minPeerBudgetBytes / connectionBudgetDivisor / responseBytes; retainedCount > maxCount {
+			t.Errorf("the server retains %d responses for a peer that does not read, expected at most %d", retainedCount, maxCount)
+		}
+
+		otherPeer := f.newPool(t, PoolConfig{Dial: f.network.NewDialer("other:1")}).GetPeer(Target{Address: serverAddress})
+		_, err := bulkEchoMethod.Call(t.Context(), otherPeer, &testMessage{})
+		requireNoError(t, err)
+
+		cancel()
+		f.network.SetBlocked(serverAddress, clientAddress, false)
+		callers.Wait()
+		time.Sleep(time.Second)
+		if budget := f.server.responseBudgets[LaneBulk]; !budget.TryAcquire(budget.capacity) {
+			t.Error("the finished calls still hold a part of the budget")
+		}
+	})
+}
