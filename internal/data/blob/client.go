@@ -44,6 +44,8 @@ type Client struct {
 	// only if their ranges overlap within one lease epoch, or among the live batches.
 	lastSequence atomic.Uint64
 	groupChoices atomic.Pointer[groupChoices]
+	// fetchedBatches is shared with local.
+	fetchedBatches largeBatchBudget
 
 	// A member that is slow on one lane stays eligible on the other.
 	bundleLane, bulkLane writeLane
@@ -60,6 +62,9 @@ func NewClient(env environment.Environment, local *Holder) *Client {
 		bundleLane: writeLane{method: putSmallMethod, maxStragglerBytes: 16 << 20, members: map[topology.NodeID]*memberState{}},
 		bulkLane:   writeLane{method: putBulkMethod, maxStragglerBytes: 64 << 20, members: map[topology.NodeID]*memberState{}},
 		hintAdded:  lifetime.NewSignal(), hints: map[repairHint]struct{}{},
+	}
+	if c.fetchedBatches = newLargeBatchBudget(env.GetMemoryBytes()); local != nil {
+		c.fetchedBatches = local.fetchedBatches
 	}
 	c.lastSequence.Store(rand.Uint64() >> 1)
 	c.tasks.Start(c.deliverHints)

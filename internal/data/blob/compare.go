@@ -225,22 +225,39 @@ func (c inventoryCopier) copyMissingItems(ctx context.Context, ids []itemID) err
 		if usage := h.env.Disk.GetUsage(); c.kind == blobpb.Kind_KIND_CHUNK && disk.GetSpaceLevel(usage) != disk.SpaceAvailable {
 			return errcode.New(errcode.NoSpace, "node %d has %d free bytes, and copies no chunk", h.env.NodeID, usage.AvailBytes)
 		}
-		request := &blobpb.FetchRequest{GroupId: c.group.Id, Kind: c.kind, Ids: appendItemIDs(nil, ids[:min(len(ids), fetchCount)]...)}
-		response, err := callWithTimeout(ctx, fetchMethod.Call, c.source, request)
+		examinedCount, byteCount, err := c.copyItems(ctx, ids[:min(len(ids), fetchCount)], maxUnreservedBatchBytes)
+		if err == nil {
+			err = h.env.Background.WaitForBytes(ctx, byteCount)
+		}
 		if err != nil {
 			return err
 		}
-		if response.ExaminedCount == 0 || int(response.ExaminedCount) > len(ids) {
-			return fmt.Errorf("fetch of %d items examined %d", len(ids), response.ExaminedCount)
-		}
-		if err := c.storeCopies(ctx, response); err != nil {
-			return err
-		}
-		ids, fetchCount = ids[response.ExaminedCount:], max(1, int(response.ExaminedCount)*targetFetchBytes/response.SizeVT())
+		ids, fetchCount = ids[examinedCount:], max(1, examinedCount*targetFetchBytes/byteCount)
 	}
 }
 
-func (c inventoryCopier) storeCopies(ctx context.Context, response *blobpb.FetchResponse) error {
+// copyItems fetches and stores the first examinedCount of ids, in a response of byteCount bytes. Unless
+// maxBatchBytes is 0, it reserves the memory for a larger batch.
+func (c inventoryCopier) copyItems(ctx context.Context, ids []itemID, maxBatchBytes uint64) (examinedCount, byteCount int, err error) {
+	request := &blobpb.FetchRequest{GroupId: c.group.Id, Kind: c.kind, Ids: appendItemIDs(nil, ids...), MaxBatchBytes: maxBatchBytes}
+	response, err := callWithTimeout(ctx, fetchMethod.Call, c.source, request)
+	if err != nil {
+		return 0, 0, err
+	}
+	if exceedsBatchLimit(response.OmittedBatchBytes, maxBatchBytes) {
+		err = c.holder.fetchedBatches.runReserved(ctx, response.OmittedBatchBytes, func() (err error) {
+			examinedCount, byteCount, err = c.copyItems(ctx, ids[:1], 0)
+			return err
+		})
+		return examinedCount, byteCount, err
+	}
+	if response.ExaminedCount == 0 || int(response.ExaminedCount) > len(ids) {
+		return 0, 0, fmt.Errorf("fetch of %d items examined %d", len(ids), response.ExaminedCount)
+	}
+	return int(response.ExaminedCount), response.SizeVT(), c.storeCopies(response)
+}
+
+func (c inventoryCopier) storeCopies(response *blobpb.FetchResponse) error {
 	h := c.holder
 	if err := verifyItems(response.Items); err != nil || len(response.Items) == 0 {
 		return err
@@ -249,5 +266,5 @@ func (c inventoryCopier) storeCopies(ctx context.Context, response *blobpb.Fetch
 		return err
 	}
 	h.metrics.copiedItems.Add(float64(len(response.Items)))
-	return h.env.Background.WaitForBytes(ctx, response.SizeVT())
+	return nil
 }

@@ -155,20 +155,32 @@ func (h *Holder) handleGetBundles(ctx context.Context, request *blobpb.GetBundle
 	}
 	defer h.batchAdmission.reads.Release(ticket)
 	response := &blobpb.GetBundlesResponse{}
-	var reader batchReader
-	for index, location := range request.Locations {
-		if index == 0 || location.BatchId != request.Locations[index-1].BatchId {
-			var err error
-			if reader, err = h.readBatch(request.GroupId, location.BatchId); err != nil {
-				return nil, err
-			}
-		}
-		bundle := reader.findBundle(location.Index)
-		if maxBytes -= len(bundle); maxBytes < 0 && index >= minCount {
+	for locations, isFull := request.Locations, false; len(locations) > 0 && !isFull; {
+		batchID := locations[0].BatchId
+		batchBytes := h.batches.getBatchBytes(request.GroupId, batchID)
+		if exceedsBatchLimit(batchBytes, request.MaxBatchBytes) {
+			response.OmittedBatchBytes = batchBytes
 			break
 		}
-		// Without the copy, the response would retain each whole batch, which maxBytes does not bound.
-		response.Bundles = append(response.Bundles, slices.Clone(bundle))
+		err := h.servedBatches.runReserved(ctx, batchBytes, func() error {
+			reader, err := h.readBatch(request.GroupId, batchID)
+			for ; err == nil && len(locations) > 0 && locations[0].BatchId == batchID; locations = locations[1:] {
+				bundle := reader.findBundle(locations[0].Index)
+				if maxBytes -= len(bundle); maxBytes < 0 && len(response.Bundles) >= minCount {
+					isFull = true
+					break
+				}
+				if 2*len(bundle) < len(reader.body) {
+					// Without the copy, the response would retain each whole batch, which maxBytes does not bound.
+					bundle = slices.Clone(bundle)
+				}
+				response.Bundles = append(response.Bundles, bundle)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	return response, nil
 }
@@ -184,7 +196,24 @@ func (h *Holder) handleFetch(ctx context.Context, request *blobpb.FetchRequest) 
 		return nil, err
 	}
 	defer limits.reads.Release(ticket)
-	return h.readItems(request.GroupId, request.Kind, ids, maxBulkResponseBytes)
+	var firstBatchBytes uint64
+	if request.Kind == blobpb.Kind_KIND_BATCH && len(ids) > 0 {
+		if firstBatchBytes = h.batches.getBatchBytes(request.GroupId, ids[0].sequence); exceedsBatchLimit(firstBatchBytes, request.MaxBatchBytes) {
+			return &blobpb.FetchResponse{OmittedBatchBytes: firstBatchBytes}, nil
+		}
+		isLarge := func(id itemID) bool {
+			return h.batches.getBatchBytes(request.GroupId, id.sequence) > maxUnreservedBatchBytes
+		}
+		if index := slices.IndexFunc(ids[1:], isLarge); index >= 0 {
+			ids = ids[:1+index]
+		}
+	}
+	var response *blobpb.FetchResponse
+	err = h.servedBatches.runReserved(ctx, firstBatchBytes, func() (err error) {
+		response, err = h.readItems(request.GroupId, request.Kind, ids, maxBulkResponseBytes)
+		return err
+	})
+	return response, err
 }
 
 // readItems reads the items of a prefix of ids, which ends with the item that reaches maxBytes.

@@ -31,6 +31,7 @@ type Holder struct {
 	batches   *batchStore
 
 	chunkAdmission, batchAdmission *diskQueues
+	servedBatches, fetchedBatches  largeBatchBudget
 
 	indexDamaged, scrubRequested, compactionRequested, rereadRequested lifetime.Signal
 	// damagedItemCount limits logging when a whole pack is lost.
@@ -57,6 +58,7 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), compactionRequested: lifetime.NewSignal(),
 		rereadRequested: lifetime.NewSignal(), unindexedQuorumLock: make(chan struct{}, 1), groups: map[uint64]*groupState{},
 		chunkAdmission: newDiskQueues(env.GetMemoryBytes(), chunkWriteMemoryDivisor), batchAdmission: newDiskQueues(env.GetMemoryBytes(), batchWriteMemoryDivisor),
+		servedBatches: newLargeBatchBudget(env.GetMemoryBytes()), fetchedBatches: newLargeBatchBudget(env.GetMemoryBytes()),
 	}
 	var err error
 	h.batches, err = openBatchStore(env, env.FS.PathJoin(directory, "batches"), h.handleItemDamage, func(segment uint64, err error) {

@@ -28,8 +28,8 @@ const (
 // GetBundles returns the bundles in the order of refs, with their hashes verified. It tries the local
 // cache, the local log, and then the holders. The results are shared, and must not be modified.
 //
-// It starts no read once it has maxBytes, and reads large bundles from one group at most. The bundles that
-// it omits are nil. It never omits the first.
+// It starts no read once it has maxBytes, and reads large bundles from one group at most. It reads a large
+// batch only for the first bundle. The bundles that it omits are nil. It never omits the first.
 func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef, maxBytes int) ([][]byte, error) {
 	startTime := time.Now()
 	bundles := make([][]byte, len(refs))
@@ -93,6 +93,9 @@ func (h *Holder) findBundles(refs []object.BundleRef, bundles [][]byte, remainin
 		if batch, _ := h.cache.findBatch(batchRef.BatchID); batch != nil && run.fillFromBatch(batch) {
 			continue
 		}
+		if start > 0 && h.batches.getBatchBytes(batchRef.GroupID, batchRef.BatchID) > maxUnreservedBatchBytes {
+			break
+		}
 		// After a read error the other holders serve the batch.
 		if h.env.Disk.IsStalled() {
 			incompleteRuns = append(incompleteRuns, run)
@@ -142,7 +145,7 @@ func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, bund
 	for position, groupID := range groupIDs {
 		c.metrics.fetchedBundles.Add(float64(len(indexesByGroup[groupID])))
 		for indexes := range slices.Chunk(indexesByGroup[groupID], maxLocationsPerFetch) {
-			fetch := &bundleFetch{groupID: groupID, refs: refs, indexes: indexes, bundles: bundles, remainingBytes: remainingBytes, allowsBulk: position == 0}
+			fetch := &bundleFetch{groupID: groupID, refs: refs, indexes: indexes, bundles: bundles, remainingBytes: remainingBytes, allowsBulk: position == 0, budget: c.fetchedBatches}
 			fetchers.Go(func() error { return c.readFromHolders(ctx, groupID, readHedgeDelay, fetch.readFromHolder) })
 		}
 	}
@@ -160,6 +163,7 @@ type bundleFetch struct {
 	remainingBytes *atomic.Int64
 	// allowsBulk permits answers with a bundle of any size.
 	allowsBulk bool
+	budget     largeBatchBudget
 
 	mutex   sync.Mutex
 	bundles [][]byte
@@ -183,35 +187,63 @@ func (f *bundleFetch) readFromHolder(ctx context.Context, peer *transport.Peer) 
 		if isBulk && !f.allowsBulk || f.remainingBytes.Load() <= 0 && !f.lacksFirstBundle() {
 			return isLacking, nil
 		}
-		request := &blobpb.GetBundlesRequest{GroupId: f.groupID, Locations: make([]*blobpb.BundleLocation, len(pending))}
-		for position, index := range pending {
-			request.Locations[position] = &blobpb.BundleLocation{BatchId: f.refs[index].Batch.BatchID, Index: f.refs[index].Index}
+		answeredCount, omittedBytes, err := f.requestBundles(ctx, method.Call, peer, pending, maxUnreservedBatchBytes, &isLacking)
+		if err == nil && omittedBytes > 0 && pending[answeredCount] == 0 {
+			err = f.budget.runReserved(ctx, omittedBytes, func() (err error) {
+				// Another attempt may have fetched the bundle during the wait.
+				if f.lacksFirstBundle() {
+					pending = slices.DeleteFunc(pending, func(index int) bool { return f.refs[index].Batch != f.refs[0].Batch })
+					_, _, err = f.requestBundles(ctx, getBulkBundlesMethod.Call, peer, pending, 0, &isLacking)
+				}
+				return err
+			})
 		}
-		response, err := method.Call(ctx, peer, request)
-		if err != nil {
+		if err != nil || omittedBytes > 0 && !f.lacksFirstBundle() {
 			return isLacking, err
 		}
-		if len(response.Bundles) > len(pending) || (isBulk && len(response.Bundles) == 0) {
-			return isLacking, fmt.Errorf("response has %d bundles for %d locations", len(response.Bundles), len(pending))
+		if omittedBytes > 0 || isBulk && answeredCount == 0 {
+			break
 		}
-		for position, bundle := range response.Bundles {
-			index := pending[position]
-			if object.HashBundle(bundle) != f.refs[index].Hash {
-				isLacking = true
-				continue
-			}
-			if bundle == nil {
-				bundle = []byte{} // An empty bundle is not a missing one.
-			}
-			f.mutex.Lock()
-			f.bundles[index] = bundle
-			f.mutex.Unlock()
-		}
-		pending = f.listMissing(pending[len(response.Bundles):])
+		pending = f.listMissing(pending[answeredCount:])
 	}
 	if missing := f.listMissing(f.indexes); len(missing) > 0 {
 		ref := f.refs[missing[0]]
 		return isLacking, fmt.Errorf("%d bundles are missing, the first at index %d of batch %d", len(missing), ref.Index, ref.Batch.BatchID)
 	}
 	return isLacking, nil
+}
+
+type getBundlesFunc = func(context.Context, *transport.Peer, *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error)
+
+// requestBundles asks peer for the bundles with the given indexes, and sets isLacking if one of the first
+// answeredCount is missing there. omittedBytes is the OmittedBatchBytes of the response.
+func (f *bundleFetch) requestBundles(ctx context.Context, call getBundlesFunc, peer *transport.Peer, indexes []int, maxBatchBytes uint64, isLacking *bool) (answeredCount int, omittedBytes uint64, err error) {
+	request := &blobpb.GetBundlesRequest{GroupId: f.groupID, Locations: make([]*blobpb.BundleLocation, len(indexes)), MaxBatchBytes: maxBatchBytes}
+	for position, index := range indexes {
+		request.Locations[position] = &blobpb.BundleLocation{BatchId: f.refs[index].Batch.BatchID, Index: f.refs[index].Index}
+	}
+	response, err := call(ctx, peer, request)
+	if err != nil {
+		return 0, 0, err
+	}
+	if len(response.Bundles) > len(indexes) || len(response.Bundles) == len(indexes) && response.OmittedBatchBytes > 0 {
+		return 0, 0, fmt.Errorf("response has %d bundles for %d locations", len(response.Bundles), len(indexes))
+	}
+	for position, bundle := range response.Bundles {
+		index := indexes[position]
+		if object.HashBundle(bundle) != f.refs[index].Hash {
+			*isLacking = true
+			continue
+		}
+		if bundle == nil {
+			bundle = []byte{} // An empty bundle is not a missing one.
+		}
+		f.mutex.Lock()
+		if f.bundles[index] == nil {
+			f.bundles[index] = bundle
+			f.remainingBytes.Add(-int64(len(bundle)))
+		}
+		f.mutex.Unlock()
+	}
+	return len(response.Bundles), response.OmittedBatchBytes, nil
 }

@@ -82,7 +82,7 @@ func decodeHeader(record []byte) (block Block, body []byte, err error) {
 	return block, reader.GetRemaining(), reader.Err()
 }
 
-// decodeBody returns commits that do not alias body.
+// decodeBody returns commits that may alias body.
 func decodeBody(body []byte) ([]object.Commit, error) {
 	return decodeBodyWithLimit(body, math.MaxInt)
 }

@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
@@ -25,6 +25,9 @@ const (
 // minHuffmanBytes is the size of an S2 block that repays the construction of a Huffman table.
 const minHuffmanBytes = 8 << 10
 
+// A block above the memory divided by compressionMemoryDivisor stays uncompressed, which saves a copy in its write and in each read.
+const compressionMemoryDivisor = 16
+
 // compressor reuses its buffers between blocks.
 type compressor struct {
 	s2Block []byte
@@ -33,6 +36,9 @@ type compressor struct {
 
 // compressBody appends the start of the body to header, and returns the rest, which is valid until the next call.
 func (c *compressor) compressBody(header, plain []byte) (extendedHeader, rest []byte) {
+	if int64(len(plain)) > heapsize.GetMemoryLimit()/compressionMemoryDivisor {
+		return append(header, compressionNone), plain
+	}
 	if c.s2Block = s2.Encode(c.s2Block[:cap(c.s2Block)], plain); len(c.s2Block) >= len(plain) {
 		return append(header, compressionNone), plain
 	}
@@ -46,7 +52,7 @@ func (c *compressor) compressBody(header, plain []byte) (extendedHeader, rest []
 	return append(header, compressionS2), c.s2Block
 }
 
-// decompressBody returns the content of body in a new buffer, or errDecodeLimit if it would expand
+// decompressBody returns the content of body, which may alias it, or errDecodeLimit if it would expand
 // to more than maxBytes.
 func decompressBody(body []byte, maxBytes int) (plain []byte, err error) {
 	if len(body) == 0 {
@@ -54,7 +60,7 @@ func decompressBody(body []byte, maxBytes int) (plain []byte, err error) {
 	}
 	switch compression, rest := body[0], body[1:]; compression {
 	case compressionNone:
-		plain = slices.Clone(rest)
+		plain = rest
 	case compressionS2:
 		plain, err = decodeS2(rest, maxBytes)
 	case compressionS2Huffman:

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"sync"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 )
@@ -12,6 +13,9 @@ import (
 // maxLoadedBlockCount bounds the blocks that are being fetched or await their turn. A replica that was
 // absent has none of their bundles, so each takes several round trips.
 const maxLoadedBlockCount = 4
+
+// memoryBytesPerLoadedBlock lowers that count on a small node, since each block may begin with a maximal bundle.
+const memoryBytesPerLoadedBlock = 8 * keyspace.MaxBundleBytes
 
 // splitPage divides page into blocks of growing size, which continue the empty block. It yields each
 // with the references to its commits.
@@ -46,8 +50,9 @@ func (r *Replica) applyPipelined(ctx context.Context, first changejournal.Block,
 		}
 		return nil
 	}
+	loadedBlockCount := int(max(1, min(maxLoadedBlockCount, r.env.GetMemoryBytes()/memoryBytesPerLoadedBlock)))
 	for block, commits := range splitPage(first, page) {
-		if err := applyUntil(maxLoadedBlockCount - 1); err != nil {
+		if err := applyUntil(loadedBlockCount - 1); err != nil {
 			return err
 		}
 		result := make(chan loadedPart, 1)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -176,9 +177,13 @@ func filterMutations(mutations []object.Mutation, ranges keyspace.RangeSet) []ob
 	return slices.DeleteFunc(mutations, func(mutation object.Mutation) bool { return !ranges.Contains(mutation.Key) })
 }
 
+func (r *Replica) isJournalBacklogged() bool {
+	return r.journal.GetPendingBytes() > heapsize.LimitCacheBytes(maxPendingJournalBytes)
+}
+
 // applyBlock journals and applies block, and publishes its version.
 func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) error {
-	for r.isBlockedByDamage() || r.journal.GetPendingBytes() > maxPendingJournalBytes {
+	for r.isBlockedByDamage() || r.isJournalBacklogged() {
 		if !lifetime.Sleep(ctx, minRetryDelay) {
 			return ctx.Err()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
@@ -69,6 +70,12 @@ func (r *Replica) loadPart(ctx context.Context, block changejournal.Block, refer
 func (r *Replica) fetchBundles(ctx context.Context, references []feed.Commit) error {
 	if references[0].Content != nil {
 		return nil
+	}
+	// The next bundle may be large, and must not be in memory while the journal encodes another.
+	for r.isJournalBacklogged() {
+		if !lifetime.Sleep(ctx, minRetryDelay) {
+			return ctx.Err()
+		}
 	}
 	missingRefs, remainingBytes := make([]object.BundleRef, 0, len(references)), maxPartBytes
 	for _, reference := range references {

@@ -328,7 +328,9 @@ type FetchRequest struct {
 	GroupId uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Kind    Kind                   `protobuf:"varint,2,opt,name=kind,proto3,enum=quire.internal.blob.Kind" json:"kind,omitempty"`
 	// Encoded item ids.
-	Ids           []byte `protobuf:"bytes,3,opt,name=ids,proto3" json:"ids,omitempty"`
+	Ids []byte `protobuf:"bytes,3,opt,name=ids,proto3" json:"ids,omitempty"`
+	// If not 0, a larger first batch is omitted.
+	MaxBatchBytes uint64 `protobuf:"varint,4,opt,name=max_batch_bytes,json=maxBatchBytes,proto3" json:"max_batch_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,13 +386,22 @@ func (x *FetchRequest) GetIds() []byte {
 	return nil
 }
 
+func (x *FetchRequest) GetMaxBatchBytes() uint64 {
+	if x != nil {
+		return x.MaxBatchBytes
+	}
+	return 0
+}
+
 type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The items that the holder has among the first examined_count ids, in request order.
 	Items         []*Item `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	ExaminedCount uint32  `protobuf:"varint,2,opt,name=examined_count,json=examinedCount,proto3" json:"examined_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, the size of the first batch, which exceeds max_batch_bytes. The other fields are then unset.
+	OmittedBatchBytes uint64 `protobuf:"varint,3,opt,name=omitted_batch_bytes,json=omittedBatchBytes,proto3" json:"omitted_batch_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FetchResponse) Reset() {
@@ -433,6 +444,13 @@ func (x *FetchResponse) GetItems() []*Item {
 func (x *FetchResponse) GetExaminedCount() uint32 {
 	if x != nil {
 		return x.ExaminedCount
+	}
+	return 0
+}
+
+func (x *FetchResponse) GetOmittedBatchBytes() uint64 {
+	if x != nil {
+		return x.OmittedBatchBytes
 	}
 	return 0
 }
@@ -490,9 +508,11 @@ func (x *BundleLocation) GetIndex() uint32 {
 }
 
 type GetBundlesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Locations     []*BundleLocation      `protobuf:"bytes,2,rep,name=locations,proto3" json:"locations,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	GroupId   uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Locations []*BundleLocation      `protobuf:"bytes,2,rep,name=locations,proto3" json:"locations,omitempty"`
+	// If not 0, the response ends before a bundle of a larger batch.
+	MaxBatchBytes uint64 `protobuf:"varint,3,opt,name=max_batch_bytes,json=maxBatchBytes,proto3" json:"max_batch_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,12 +561,21 @@ func (x *GetBundlesRequest) GetLocations() []*BundleLocation {
 	return nil
 }
 
+func (x *GetBundlesRequest) GetMaxBatchBytes() uint64 {
+	if x != nil {
+		return x.MaxBatchBytes
+	}
+	return 0
+}
+
 type GetBundlesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each of a prefix of the locations; empty if the holder lacks the bundle.
-	Bundles       [][]byte `protobuf:"bytes,1,rep,name=bundles,proto3" json:"bundles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bundles [][]byte `protobuf:"bytes,1,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	// If not 0, the size of the next location's batch, which exceeds max_batch_bytes.
+	OmittedBatchBytes uint64 `protobuf:"varint,2,opt,name=omitted_batch_bytes,json=omittedBatchBytes,proto3" json:"omitted_batch_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetBundlesResponse) Reset() {
@@ -584,6 +613,13 @@ func (x *GetBundlesResponse) GetBundles() [][]byte {
 		return x.Bundles
 	}
 	return nil
+}
+
+func (x *GetBundlesResponse) GetOmittedBatchBytes() uint64 {
+	if x != nil {
+		return x.OmittedBatchBytes
+	}
+	return 0
 }
 
 // Digest summarizes the item ids whose epochs fall into one bucket.
@@ -1361,22 +1397,26 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\tis_fenced\x18\x01 \x01(\bR\bisFenced\"D\n" +
 	"\vPushRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\fR\x05batchJ\x04\b\x03\x10\x04\"j\n" +
+	"\x05batch\x18\x02 \x01(\fR\x05batchJ\x04\b\x03\x10\x04\"\x92\x01\n" +
 	"\fFetchRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.quire.internal.blob.KindR\x04kind\x12\x10\n" +
-	"\x03ids\x18\x03 \x01(\fR\x03ids\"g\n" +
+	"\x03ids\x18\x03 \x01(\fR\x03ids\x12&\n" +
+	"\x0fmax_batch_bytes\x18\x04 \x01(\x04R\rmaxBatchBytes\"\x97\x01\n" +
 	"\rFetchResponse\x12/\n" +
 	"\x05items\x18\x01 \x03(\v2\x19.quire.internal.blob.ItemR\x05items\x12%\n" +
-	"\x0eexamined_count\x18\x02 \x01(\rR\rexaminedCount\"A\n" +
+	"\x0eexamined_count\x18\x02 \x01(\rR\rexaminedCount\x12.\n" +
+	"\x13omitted_batch_bytes\x18\x03 \x01(\x04R\x11omittedBatchBytes\"A\n" +
 	"\x0eBundleLocation\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"q\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\x99\x01\n" +
 	"\x11GetBundlesRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12A\n" +
-	"\tlocations\x18\x02 \x03(\v2#.quire.internal.blob.BundleLocationR\tlocations\".\n" +
+	"\tlocations\x18\x02 \x03(\v2#.quire.internal.blob.BundleLocationR\tlocations\x12&\n" +
+	"\x0fmax_batch_bytes\x18\x03 \x01(\x04R\rmaxBatchBytes\"^\n" +
 	"\x12GetBundlesResponse\x12\x18\n" +
-	"\abundles\x18\x01 \x03(\fR\abundles\"S\n" +
+	"\abundles\x18\x01 \x03(\fR\abundles\x12.\n" +
+	"\x13omitted_batch_bytes\x18\x02 \x01(\x04R\x11omittedBatchBytes\"S\n" +
 	"\x06Digest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\x04R\x06bucket\x12\x1d\n" +
 	"\n" +

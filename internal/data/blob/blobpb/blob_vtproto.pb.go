@@ -118,6 +118,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r := new(FetchRequest)
 	r.GroupId = m.GroupId
 	r.Kind = m.Kind
+	r.MaxBatchBytes = m.MaxBatchBytes
 	if rhs := m.Ids; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -140,6 +141,7 @@ func (m *FetchResponse) CloneVT() *FetchResponse {
 	}
 	r := new(FetchResponse)
 	r.ExaminedCount = m.ExaminedCount
+	r.OmittedBatchBytes = m.OmittedBatchBytes
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -182,6 +184,7 @@ func (m *GetBundlesRequest) CloneVT() *GetBundlesRequest {
 	}
 	r := new(GetBundlesRequest)
 	r.GroupId = m.GroupId
+	r.MaxBatchBytes = m.MaxBatchBytes
 	if rhs := m.Locations; rhs != nil {
 		tmpContainer := make([]*BundleLocation, len(rhs))
 		for k, v := range rhs {
@@ -205,6 +208,7 @@ func (m *GetBundlesResponse) CloneVT() *GetBundlesResponse {
 		return (*GetBundlesResponse)(nil)
 	}
 	r := new(GetBundlesResponse)
+	r.OmittedBatchBytes = m.OmittedBatchBytes
 	if rhs := m.Bundles; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -757,6 +761,11 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxBatchBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBatchBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Ids) > 0 {
 		i -= len(m.Ids)
 		copy(dAtA[i:], m.Ids)
@@ -806,6 +815,11 @@ func (m *FetchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmittedBatchBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedBatchBytes))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ExaminedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExaminedCount))
@@ -901,6 +915,11 @@ func (m *GetBundlesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxBatchBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBatchBytes))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Locations) > 0 {
 		for iNdEx := len(m.Locations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Locations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -950,6 +969,11 @@ func (m *GetBundlesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmittedBatchBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedBatchBytes))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Bundles) > 0 {
 		for iNdEx := len(m.Bundles) - 1; iNdEx >= 0; iNdEx-- {
@@ -1716,6 +1740,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxBatchBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBatchBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1734,6 +1761,9 @@ func (m *FetchResponse) SizeVT() (n int) {
 	}
 	if m.ExaminedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExaminedCount))
+	}
+	if m.OmittedBatchBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OmittedBatchBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1770,6 +1800,9 @@ func (m *GetBundlesRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MaxBatchBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBatchBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1785,6 +1818,9 @@ func (m *GetBundlesResponse) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OmittedBatchBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OmittedBatchBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2607,6 +2643,25 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 				m.Ids = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBatchBytes", wireType)
+			}
+			m.MaxBatchBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBatchBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2707,6 +2762,25 @@ func (m *FetchResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExaminedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedBatchBytes", wireType)
+			}
+			m.OmittedBatchBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedBatchBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2895,6 +2969,25 @@ func (m *GetBundlesRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBatchBytes", wireType)
+			}
+			m.MaxBatchBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBatchBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2978,6 +3071,25 @@ func (m *GetBundlesResponse) UnmarshalVT(dAtA []byte) error {
 			m.Bundles = append(m.Bundles, make([]byte, postIndex-iNdEx))
 			copy(m.Bundles[len(m.Bundles)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedBatchBytes", wireType)
+			}
+			m.OmittedBatchBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedBatchBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5006,6 +5118,25 @@ func (m *FetchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Ids = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBatchBytes", wireType)
+			}
+			m.MaxBatchBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBatchBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5106,6 +5237,25 @@ func (m *FetchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExaminedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedBatchBytes", wireType)
+			}
+			m.OmittedBatchBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedBatchBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5294,6 +5444,25 @@ func (m *GetBundlesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBatchBytes", wireType)
+			}
+			m.MaxBatchBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBatchBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5376,6 +5545,25 @@ func (m *GetBundlesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Bundles = append(m.Bundles, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedBatchBytes", wireType)
+			}
+			m.OmittedBatchBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedBatchBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
