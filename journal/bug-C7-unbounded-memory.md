@@ -41,10 +41,21 @@ Three caches also had 64 MiB on any node. Copies of 240,000 long keys took one n
 
 **Cost.** One small member lowers the size limit of commits, and may shorten the conflict window, for the whole cluster. Nodes below 2 GiB cache less.
 
-**Open.** Admission cannot cover a limit that the leader has not heard: that of a new node, of one that returns with less memory, or of one that has been down since the leader started.
-A node that returned with 512 MiB after eight commits of 64 MB used 745 to 896 MiB; see `TestKnownIssueMemberThatReturnsWithLessMemoryExceedsIt`. No fix was tried. Its holder, replica and index would have to share one budget for such bundles.
-
 **Tests.** Before the fix, the load of `TestSmallMemberStaysWithinItsMemory` took 563 MiB. Sixteen commits just below the new limit take 322 MiB. See also `TestLeaderUsesTheBudgetOfTheSmallestVoter`.
+`TestCopiesOfLongKeysFitTheSmallestNode` copies 160,000 keys, and took 559 MiB with the former caches.
+
+## A member that returns with less memory
+
+Admission cannot cover a limit that the leader has not heard. A node that returned with 512 MiB after eight commits of 64 MB used 745 to 936 MiB. In its heap profile, 497 MB were responses.
+Three hedged holders each sent the same bundle, fetched bundles were not counted against the limit of `GetBundles`, and blob repair copied the same batches meanwhile.
+
+**Fix.** A holder answers with only the size of a batch of over 8 MiB. The caller reserves that in a budget which replica and repair share, and asks again. A small replica fetches nothing ahead, and nothing while its journal is behind.
+That left 435 to 478 MiB with incompressible commits. A bundle above a sixteenth of the memory is therefore also journaled without compression or a copy, and a collection precedes each such allocation.
+Refusing to start was rejected, since the condition is temporary and the largest bundle fits the smallest node.
+
+**Cost.** One more round trip for a large batch. Nodes below 2 GiB catch up with less parallelism; this was not timed. The journal format is unchanged.
+
+**Test.** `TestMemberThatReturnsWithLessMemoryStaysWithinIt` covers the catch-up and the replay after a kill.
 
 ## Registrations
 

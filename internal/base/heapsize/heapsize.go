@@ -105,3 +105,14 @@ func (t *tuner) updatePercent(allocatedBytes, liveBytes uint64) (isChanged bool)
 	}
 	return false
 }
+
+// IsLargeAllocation reports whether byteCount exceeds 1/memoryDivisor of the memory limit.
+func IsLargeAllocation(byteCount int) bool { return int64(byteCount) > GetMemoryLimit()/memoryDivisor }
+
+// PrepareAllocation returns the garbage to the operating system if IsLargeAllocation(byteCount).
+// The concurrent collector cannot hold the soft limit under consecutive allocations of that size.
+func PrepareAllocation(byteCount int) {
+	if IsLargeAllocation(byteCount) {
+		debug.FreeOSMemory()
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
@@ -141,6 +142,7 @@ func (s *batchStore) readItem(groupID uint64, id itemID) (*blobpb.Item, error) {
 		return nil, nil
 	}
 	id.epoch = entry.newestSnapshot
+	heapsize.PrepareAllocation(int(entry.position.Length))
 	item, err := readItemAt(s.log, entry.position, groupID, id)
 	if err == nil && wasDamaged {
 		s.addEntry(groupID, id, entry.position)

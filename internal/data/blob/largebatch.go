@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
 
@@ -39,6 +40,7 @@ func (b largeBatchBudget) runReserved(ctx context.Context, batchBytes uint64, op
 			return errcode.New(errcode.Unavailable, "the request ended while it was waiting for the memory for a batch of %d bytes", batchBytes)
 		}
 		defer b.semaphore.Release(cost)
+		heapsize.PrepareAllocation(int(batchBytes))
 	}
 	return operation()
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -40,7 +41,6 @@ type blockEncoder struct {
 
 // encode returns the two parts of the record of block. They are valid until the next call.
 func (e *blockEncoder) encode(block Block) (header, body []byte) {
-	e.plain = appendCommits(e.plain[:0], block.Commits, block.Bundles)
 	header = binary.AppendUvarint(append(e.header[:0], blockFormatVersion), block.After)
 	header = binary.AppendUvarint(header, block.Through-block.After)
 	for _, field := range []uint64{block.Position.Version, block.Position.MapEpoch, block.Position.Term, block.Position.LogIndex} {
@@ -52,6 +52,17 @@ func (e *blockEncoder) encode(block Block) (header, body []byte) {
 		header = codec.AppendKey(codec.AppendKey(header, previous, keyRange.Start), keyRange.Start, keyRange.End)
 		previous = keyRange.End
 	}
+	// A large commit closes its block. Without compression, its bundle needs no copy.
+	if last := len(block.Bundles) - 1; last >= 0 && heapsize.IsLargeAllocation(len(block.Bundles[last])) {
+		body = block.Bundles[last]
+		e.plain = appendCommits(e.plain[:0], block.Commits, append(block.Bundles[:last:last], []byte{}))
+		e.filter = e.filterBuilder.buildFilter(block.Commits, len(e.plain)+len(body))
+		header = append(codec.AppendBytes(header, e.filter), compressionNone)
+		// plain ends with the length of the empty bundle.
+		e.header = binary.LittleEndian.AppendUint32(append(header, e.plain[:len(e.plain)-4]...), uint32(len(body)))
+		return e.header, body
+	}
+	e.plain = appendCommits(e.plain[:0], block.Commits, block.Bundles)
 	e.filter = e.filterBuilder.buildFilter(block.Commits, len(e.plain))
 	e.header, body = e.compressor.compressBody(codec.AppendBytes(header, e.filter), e.plain)
 	return e.header, body

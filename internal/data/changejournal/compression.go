@@ -25,9 +25,6 @@ const (
 // minHuffmanBytes is the size of an S2 block that repays the construction of a Huffman table.
 const minHuffmanBytes = 8 << 10
 
-// A block above the memory divided by compressionMemoryDivisor stays uncompressed, which saves a copy in its write and in each read.
-const compressionMemoryDivisor = 16
-
 // compressor reuses its buffers between blocks.
 type compressor struct {
 	s2Block []byte
@@ -36,9 +33,6 @@ type compressor struct {
 
 // compressBody appends the start of the body to header, and returns the rest, which is valid until the next call.
 func (c *compressor) compressBody(header, plain []byte) (extendedHeader, rest []byte) {
-	if int64(len(plain)) > heapsize.GetMemoryLimit()/compressionMemoryDivisor {
-		return append(header, compressionNone), plain
-	}
 	if c.s2Block = s2.Encode(c.s2Block[:cap(c.s2Block)], plain); len(c.s2Block) >= len(plain) {
 		return append(header, compressionNone), plain
 	}
@@ -77,11 +71,13 @@ func decompressBody(body []byte, maxBytes int) (plain []byte, err error) {
 }
 
 func decodeS2(block []byte, maxBytes int) ([]byte, error) {
-	if length, err := s2.DecodedLen(block); err == nil && length > wal.MaxRecordBytes {
+	length, err := s2.DecodedLen(block)
+	if err == nil && length > wal.MaxRecordBytes {
 		return nil, fmt.Errorf("decompressed length %d exceeds %d", length, wal.MaxRecordBytes)
 	} else if length > maxBytes {
 		return nil, errDecodeLimit
 	}
+	heapsize.PrepareAllocation(length)
 	return s2.Decode(nil, block)
 }
 

@@ -2,6 +2,7 @@ package changejournal
 
 import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
@@ -91,6 +92,7 @@ func NewTruncatedError(keyRange keyspace.Range, after, oldest keyspace.Version) 
 func (j *Journal) readBlock(block storedBlock, keyRange keyspace.Range) ([]object.Commit, error) {
 	j.decodeSlots <- struct{}{}
 	defer func() { <-j.decodeSlots }()
+	heapsize.PrepareAllocation(int(block.position.Length))
 	record, err := j.log.Read(block.position)
 	if err != nil {
 		return nil, err

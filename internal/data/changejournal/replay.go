@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 )
 
 // These bound the blocks that are decoded ahead of the one that is being replayed.
@@ -32,6 +34,7 @@ type replayItem struct {
 
 // addBlock starts to decode a copy of body, the commits of block.
 func (q *replayQueue) addBlock(block Block, body []byte) error {
+	heapsize.PrepareAllocation(len(body))
 	item := &replayItem{block: block, body: slices.Clone(body)}
 	item.decoder.Go(func() { item.block.Commits, item.err = decodeBodyWithLimit(item.body, maxDecodeAheadBytes) })
 	q.items, q.byteCount = append(q.items, item), q.byteCount+len(body)

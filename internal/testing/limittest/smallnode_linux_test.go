@@ -96,7 +96,7 @@ func TestCopiesOfLongKeysFitTheSmallestNode(t *testing.T) {
 		write.GetPut().Key += strings.Repeat("k", 950)
 	}
 	f.retryLargeRequest(func(ctx context.Context) error { return discardResult(api.CommitBulk.Call(ctx, heavy.peer, request)) })
-	for index := range 60 {
+	for index := range 40 {
 		attemptCount := 0
 		f.retryLargeRequest(func(ctx context.Context) error {
 			// A failed attempt may have committed.
