@@ -173,6 +173,9 @@ func (r *Replica) cancelCheckpoints(count int) {
 // reclamation and periodic checkpoints can free it.
 func (r *Replica) writeCheckpoint(ctx context.Context) error {
 	for !r.hasSpaceForImmediateCheckpoint() {
+		if r.needsResetForSpace() {
+			return errCheckpointBlocked
+		}
 		if !lifetime.Sleep(ctx, maintenanceInterval) {
 			return ctx.Err()
 		}
@@ -211,14 +214,17 @@ func (r *Replica) beginCheckpoint(ctx context.Context, begin func(metadata []byt
 }
 
 func (r *Replica) finishCheckpoint(ctx context.Context, state *checkpointState, waitUntilDurable func(context.Context) error) error {
-	// A journal that ended below the checkpoint would lose its history at the next start.
-	if err := r.syncJournal(ctx); err != nil {
-		canceledContext, cancel := context.WithCancel(ctx)
-		cancel()
-		_ = waitUntilDurable(canceledContext) // This only releases the checkpoint.
-		return err
-	}
-	if err := waitUntilDurable(ctx); err != nil {
+	err := r.runUntilResetIsNeeded(ctx, func(ctx context.Context) error {
+		// A journal that ended below the checkpoint would lose its history at the next start.
+		if err := r.waitForJournalSync(ctx); err != nil {
+			canceledContext, cancel := context.WithCancel(ctx)
+			cancel()
+			_ = waitUntilDurable(canceledContext) // This only releases the checkpoint.
+			return err
+		}
+		return waitUntilDurable(ctx)
+	})
+	if err != nil {
 		return err
 	}
 	r.checkpoint.Store(state)

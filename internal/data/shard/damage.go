@@ -30,7 +30,7 @@ const (
 	startRereadTimeout = 2 * time.Second
 )
 
-var errCheckpointBlocked = errors.New("a checkpoint would discard a damaged page of the shard store")
+var errCheckpointBlocked = errors.New("a checkpoint would discard a damaged page of the shard store, or has no space before its reset")
 
 func ignoreBlockedCheckpoint(err error) error {
 	if errors.Is(err, errCheckpointBlocked) {

@@ -184,6 +184,9 @@ func (r *Replica) isJournalBacklogged() bool {
 // applyBlock journals and applies block, and publishes its version.
 func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) error {
 	for r.isBlockedByDamage() || r.isJournalBacklogged() {
+		if r.needsResetForSpace() {
+			return sourceError{errBehindFeed}
+		}
 		if !lifetime.Sleep(ctx, minRetryDelay) {
 			return ctx.Err()
 		}

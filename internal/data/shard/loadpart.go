@@ -73,6 +73,9 @@ func (r *Replica) fetchBundles(ctx context.Context, references []feed.Commit) er
 	}
 	// The next bundle may be large, and must not be in memory while the journal encodes another.
 	for r.isJournalBacklogged() {
+		if r.needsResetForSpace() {
+			return errBehindFeed
+		}
 		if !lifetime.Sleep(ctx, minRetryDelay) {
 			return ctx.Err()
 		}

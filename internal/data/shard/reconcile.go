@@ -75,7 +75,7 @@ func (c *reconciler) getMissingRanges() keyspace.RangeSet {
 }
 
 func (c *reconciler) needsReseeding() bool {
-	return c.isDamaged.Load() || c.feedFloor.Load() > c.progress.getApplied()
+	return c.isDamaged.Load() || c.feedFloor.Load() > c.progress.getApplied() || c.needsResetForSpace()
 }
 
 // canImport reports whether the replica can follow the feed, and any damage is confined to known ranges.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -114,6 +115,8 @@ type Replica struct {
 	isStuck atomic.Bool
 	// isWaitingForSpace is set once waitForStoreMemory has waited for stallWarningDelay.
 	isWaitingForSpace atomic.Bool
+	// journalSyncs has the goroutines of waitForJournalSync.
+	journalSyncs sync.WaitGroup
 	// stallCount rises whenever detectStalls fails the long polls.
 	stallCount atomic.Uint64
 	// isDamaged is set from the detection of corruption in the store until its repair or reset. damage is
@@ -213,6 +216,7 @@ func (r *Replica) Close() error {
 }
 
 func (r *Replica) closeFiles() (err error) {
+	r.journalSyncs.Wait()
 	if r.journal != nil {
 		err = r.journal.Close()
 	}

@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -31,13 +34,62 @@ func hasPuts(commits []object.Commit) bool {
 	return slices.ContainsFunc(commits, func(commit object.Commit) bool { return store.HasPut(commit.Mutations) })
 }
 
-// waitForStoreMemory delays a write that neither the disk nor the memory of the store has room for.
+// errBehindFeed ends the waits for space, which the reset of the store frees.
+var errBehindFeed = errors.New("the feed has dropped commits that the replica could not apply on its full disk")
+
+// needsResetForSpace reports whether the disk is full, and the feed has dropped commits that the replica
+// has not applied or cannot store.
+func (r *Replica) needsResetForSpace() bool {
+	floor := r.env.View.GetState().Watermarks.FeedFloor
+	isBehind := floor > r.progress.getApplied() || floor > r.syncedVersion.Load() && r.env.Disk.IsWaitingForSpace()
+	return isBehind && len(r.ranges.Load().tracked) > 0 && !r.env.Disk.HasRoomForEviction()
+}
+
+// runUntilResetIsNeeded runs a step of a checkpoint, whose checkpointLock the reset needs. It cancels step
+// and returns errCheckpointBlocked once needsResetForSpace.
+func (r *Replica) runUntilResetIsNeeded(ctx context.Context, step func(context.Context) error) error {
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	monitor.Go(func() {
+		for lifetime.Sleep(ctx, maintenanceInterval) {
+			// The first checkpoint precedes the reconciler.
+			if r.checkpoint.Load() != nil && r.needsResetForSpace() {
+				cancel(errCheckpointBlocked)
+			}
+		}
+	})
+	err := step(ctx)
+	if errors.Is(err, context.Canceled) {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return err
+}
+
+// waitForJournalSync is syncJournal, but returns when ctx ends even if the write is waiting for space.
+func (r *Replica) waitForJournalSync(ctx context.Context) error {
+	result := make(chan error, 1)
+	r.journalSyncs.Go(func() { result <- r.syncJournal(ctx) })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// waitForStoreMemory delays a write that neither the disk nor the memory of the store has room for. It returns a
+// sourceError once only a copy from a peer can bring the replica up to date.
 func (r *Replica) waitForStoreMemory(ctx context.Context, hasPuts bool) error {
 	deferring, canDefer := r.store.(store.DeferringStore)
 	defer r.isWaitingForSpace.Store(false)
 	for waitedDuration := time.Duration(0); canDefer; waitedDuration += maxRetryDelay {
 		if forPuts, forDeletes := deferring.IsMemoryExhausted(); !forDeletes && (!forPuts || !hasPuts) {
 			break
+		}
+		if r.needsResetForSpace() {
+			return sourceError{errBehindFeed}
 		}
 		if waitedDuration >= stallWarningDelay && !r.isWaitingForSpace.Swap(true) {
 			r.env.Logger.Warn("shard replica pauses until its full disk has space or old versions expire", "applied_version", r.progress.getApplied())

@@ -5,12 +5,16 @@ import (
 	"log/slog"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -69,5 +73,78 @@ func TestCheckpointOfARangeChangeWaitsForSpace(t *testing.T) {
 		}
 		addSpace()
 		c.waitUntil("the checkpoint omits the range", func() bool { return !c.replicas[1].checkpoint.Load().held.Contains("m") })
+	})
+}
+
+func TestFullReplicaCopiesItsRangesOnceTheFeedHasPassedIt(t *testing.T) {
+	for name, initialReplicas := range map[string][]topology.NodeID{"following": {1, 2}, "importing": {2}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 2, []shardSpec{newShard("", 1, 2), newShard("k", initialReplicas...)}, func(t *testing.T, c *testCluster) {
+				const keyCount = 100
+				c.waitUntilConverged()
+				addSpace := restartOnFullDisk(t, c)
+				for index := range keyCount {
+					c.put(fmt.Sprint("k", index), strings.Repeat("d", 8000))
+					time.Sleep(100 * time.Millisecond)
+				}
+				c.setShards(newShard("", 1, 2), newShard("k", 1, 2))
+				c.waitUntil("the replica waits for space", c.replicas[1].isWaitingForSpace.Load)
+				c.put("a", "a1")
+				for index := range keyCount {
+					c.commit(object.Mutation{Key: fmt.Sprint("k", index)})
+				}
+				time.Sleep(5 * time.Second)
+				c.truncateFeed(c.log.getVersion())
+				c.waitUntil("the replica has skipped the puts", func() bool { return c.replicas[1].progress.getApplied() == c.log.getVersion() })
+				addSpace()
+				c.waitUntilConverged()
+				c.checkReplica(1, c.log.getVersion(), keyspace.FullRange)
+			})
+		})
+	}
+}
+
+func TestReplicaWithoutAnySpaceFreesItByAReset(t *testing.T) {
+	for name, cacheBytes := range map[string]int64{"unapplied commits": 64 << 10, "unsynced commits": 64 << 20} {
+		t.Run(name, func(t *testing.T) { checkResetWithoutSpace(t, cacheBytes) })
+	}
+}
+
+func checkResetWithoutSpace(t *testing.T, cacheBytes int64) {
+	runCluster(t, 2, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+		c.waitUntilConverged()
+		c.RestartNode(1, c.stopNode(1))
+		env, fs := c.Environments[1], &reportedUsageFS{}
+		var isFull, isTruncated atomic.Bool
+		fs.availableBytes.Store(4 << 30)
+		fs.FS = errorfs.Wrap(env.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpRemove && strings.HasSuffix(operation.Path, ".data") && isTruncated.Load() {
+				fs.availableBytes.Store(4 << 30)
+				isFull.Store(false)
+			}
+			if isFull.Load() && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		env.Disk = disk.NewGuard(disk.Config{FS: fs, Logger: slog.New(slog.DiscardHandler)})
+		env.Disk.StartMonitoring()
+		defer env.Disk.Stop()
+		env.FS = env.Disk
+		c.Environments[1], c.options.OpenStore = env, pagestore.Options{CacheBytes: cacheBytes}.Open
+		c.openReplica(1)
+		for index := range 200 {
+			// A checkpoint begins before the usage shows that the disk is full.
+			if isFull.Store(index >= 100); index == 150 {
+				fs.availableBytes.Store(0)
+			}
+			c.put(fmt.Sprint(index), strings.Repeat("d", 8000))
+			time.Sleep(time.Second)
+		}
+		isTruncated.Store(true)
+		c.truncateFeed(c.log.getVersion())
+		c.waitUntil("the replica has removed its files", func() bool { return !isFull.Load() })
+		c.waitUntilConverged()
+		c.checkReplica(1, c.log.getVersion(), keyspace.FullRange)
 	})
 }

@@ -72,6 +72,8 @@ type file struct {
 	vfs.File
 	guard *Guard
 	name  string
+	// isNonWaiting is set for the files of DisableSpaceWaits.
+	isNonWaiting bool
 }
 
 func (f *file) Read(buffer []byte) (int, error) {
@@ -85,7 +87,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *file) Write(data []byte) (writtenCount int, err error) {
-	err = f.guard.runWrite(func() error {
+	err = f.guard.repeatWrite(!f.isNonWaiting, func() error {
 		count, err := f.File.Write(data[writtenCount:])
 		writtenCount += max(count, 0)
 		return err
@@ -95,7 +97,7 @@ func (f *file) Write(data []byte) (writtenCount int, err error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (writtenCount int, err error) {
-	err = f.guard.runWrite(func() error {
+	err = f.guard.repeatWrite(!f.isNonWaiting, func() error {
 		count, err := f.File.WriteAt(data[writtenCount:], offset+int64(writtenCount))
 		writtenCount += max(count, 0)
 		return err

@@ -130,6 +130,9 @@ func (g *Guard) GetUsage() vfs.DiskUsage {
 // that can use another node's disk should do so.
 func (g *Guard) IsStalled() bool { return g != nil && g.isStalled.Load() }
 
+// IsWaitingForSpace reports whether a write waits for space. A nil Guard is allowed.
+func (g *Guard) IsWaitingForSpace() bool { return g != nil && g.waitingCount.Load() > 0 }
+
 // HasFailedSync reports whether a sync has failed, after which every write fails too. A nil Guard is allowed.
 func (g *Guard) HasFailedSync() bool { return g != nil && g.syncFailure.Load() != nil }
 
@@ -141,7 +144,10 @@ func (g *Guard) beginOperation() *atomic.Int64 {
 }
 
 // runWrite repeats write until it does not fail for lack of space.
-func (g *Guard) runWrite(write func() error) error {
+func (g *Guard) runWrite(write func() error) error { return g.repeatWrite(true, write) }
+
+// repeatWrite is runWrite, but without canWait it returns ENOSPC once the ballast is used up.
+func (g *Guard) repeatWrite(canWait bool, write func() error) error {
 	defer g.beginOperation().Add(-1)
 	for stepBytes, hasWaited := int64(minBallastStepBytes), false; ; {
 		if failure := g.syncFailure.Load(); failure != nil {
@@ -155,6 +161,9 @@ func (g *Guard) runWrite(write func() error) error {
 		if g.shrinkBallast(stepBytes) || stepBytes == minBallastStepBytes {
 			stepBytes = min(2*stepBytes, maxBallastBytes)
 			continue
+		}
+		if !canWait {
+			return fmt.Errorf("%w: %w", syscall.ENOSPC, err)
 		}
 		if !hasWaited && g.tasks.GetContext().Err() == nil {
 			hasWaited = true

@@ -110,7 +110,7 @@ func (w *checkpointWriter) recordFloors() {
 	w.manifest.floors = w.manifest.floors.Raise(limited)
 }
 
-// WriteState implements store.Checkpoint.
+// WriteState implements store.Checkpoint. It returns after a lack of space, so that an earlier checkpoint can free some.
 func (w *checkpointWriter) WriteState(ctx context.Context, minFraction float64) (isDone bool, err error) {
 	minGroupCount := minFraction * float64(len(w.manifest.groups)+len(w.groups))
 	for w.writtenBytes = 0; len(w.groups) > 0 && err == nil; {
@@ -119,7 +119,16 @@ func (w *checkpointWriter) WriteState(ctx context.Context, minFraction float64) 
 		}
 		err = w.runStep(ctx, w.writeNextGroup)
 	}
-	return err == nil, err
+	return err == nil, sleepAfterNoSpace(ctx, err)
+}
+
+// sleepAfterNoSpace returns err, or nil after noSpaceRetryDelay if it is ENOSPC.
+func sleepAfterNoSpace(ctx context.Context, err error) error {
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	lifetime.Sleep(ctx, noSpaceRetryDelay)
+	return ctx.Err()
 }
 
 func (w *checkpointWriter) writeNextGroup() error {
@@ -142,34 +151,58 @@ func (w *checkpointWriter) GetUnwrittenBytes() int64 {
 // Finish implements store.Checkpoint.
 func (w *checkpointWriter) Finish(ctx context.Context) error {
 	defer w.Cancel()
-	if _, err := w.WriteState(ctx, 1); err != nil {
-		return err
-	}
-	w.isCheckpointFinishing.Store(true)
-	defer w.isCheckpointFinishing.Store(false)
-	w.writeLock.acquire()
-	w.recordFloors()
-	openCheckpoints := slices.Clone(w.openCheckpoints)
-	w.writeLock.release()
-	if slices.Index(openCheckpoints, w) != 0 {
-		return errors.New("shard store checkpoint is not the oldest open one")
-	}
-	for isListed := false; !isListed; {
-		err := w.runStep(ctx, func() (err error) {
-			isListed, err = w.writeSegments()
-			return err
-		})
-		if err != nil {
+	for isDone := false; !isDone; {
+		var err error
+		if isDone, err = w.WriteState(ctx, 1); err != nil {
 			return err
 		}
+	}
+	w.writeLock.acquire()
+	isOldest := slices.Index(w.openCheckpoints, w) == 0
+	w.writeLock.release()
+	if !isOldest {
+		return errors.New("shard store checkpoint is not the oldest open one")
+	}
+	defer w.isCheckpointFinishing.Store(false)
+	openCheckpoints, err := w.listHistory(ctx)
+	for ; err != nil; openCheckpoints, err = w.listHistory(ctx) {
+		// The history that expires meanwhile needs no space.
+		w.isCheckpointFinishing.Store(false)
+		if err := sleepAfterNoSpace(ctx, err); err != nil {
+			return err
+		}
+	}
+	for _, listed := range w.manifest.segments {
+		w.summary.addSegment(listed)
 	}
 	if err := w.files.syncFiles(); err != nil {
 		return err
 	}
-	if err := w.writeManifest(w.manifest); err != nil {
-		return err
+	for {
+		if err = w.writeManifest(w.files.fs, w.manifest); err == nil {
+			return w.releaseSpace(openCheckpoints[1:])
+		}
+		if err := sleepAfterNoSpace(ctx, err); err != nil {
+			return err
+		}
 	}
-	return w.releaseSpace(openCheckpoints[1:])
+}
+
+// listHistory stops the reclamation of history, and stores and lists what is left of it. It replaces the list of an earlier call.
+func (w *checkpointWriter) listHistory(ctx context.Context) (openCheckpoints []*checkpointWriter, err error) {
+	w.isCheckpointFinishing.Store(true)
+	w.writeLock.acquire()
+	w.recordFloors()
+	openCheckpoints = slices.Clone(w.openCheckpoints)
+	w.writeLock.release()
+	w.manifest.segments = nil
+	for isListed := false; !isListed && err == nil; {
+		err = w.runStep(ctx, func() (err error) {
+			isListed, err = w.writeSegments()
+			return err
+		})
+	}
+	return openCheckpoints, err
 }
 
 // Cancel implements store.Checkpoint.
@@ -183,27 +216,23 @@ func (w *checkpointWriter) Cancel() {
 	w.openCheckpoints = slices.DeleteFunc(w.openCheckpoints, func(open *checkpointWriter) bool { return open == w })
 }
 
-// runStep calls step under ioLock, and repeats it after a lack of space. While commits are being
-// applied, it then sleeps for as long as the step took, which leaves the disk to them half of the time.
+// runStep calls step under ioLock. While commits are being applied, it then sleeps for as long as
+// the step took, which leaves the disk to them half of the time.
 func (w *checkpointWriter) runStep(ctx context.Context, step func() error) error {
-	for ctx.Err() == nil {
-		w.ioLock.acquire()
-		startTime := time.Now()
-		err := step()
-		w.owedDelay += time.Since(startTime)
-		w.ioLock.release()
-		if errors.Is(err, syscall.ENOSPC) {
-			lifetime.Sleep(ctx, noSpaceRetryDelay)
-			continue
-		}
-		if w.owedDelay >= minPacingDelay {
-			if applyCount := w.applyCount.Load(); applyCount != w.seenApplyCount {
-				w.seenApplyCount = applyCount
-				lifetime.Sleep(ctx, w.owedDelay)
-			}
-			w.owedDelay = 0
-		}
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return ctx.Err()
+	w.ioLock.acquire()
+	startTime := time.Now()
+	err := step()
+	w.owedDelay += time.Since(startTime)
+	w.ioLock.release()
+	if w.owedDelay >= minPacingDelay {
+		if applyCount := w.applyCount.Load(); applyCount != w.seenApplyCount {
+			w.seenApplyCount = applyCount
+			lifetime.Sleep(ctx, w.owedDelay)
+		}
+		w.owedDelay = 0
+	}
+	return err
 }

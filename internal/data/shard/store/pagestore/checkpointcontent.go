@@ -119,7 +119,6 @@ func (w *checkpointWriter) writeSegments() (isFinished bool, err error) {
 		}
 		listed := segmentSummary{number: next.number, maxVersion: next.maxVersion, stored: next.stored, referencedFiles: next.referencedFiles}
 		w.manifest.segments = append(w.manifest.segments, listed)
-		w.summary.addSegment(listed)
 		if needsMove {
 			return false, nil
 		}

@@ -3,9 +3,14 @@ package pagestore
 import (
 	"fmt"
 	"log/slog"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -144,4 +149,59 @@ func TestFullDiskExhaustsTheMemoryUntilDataIsRemoved(t *testing.T) {
 	requireNoError(t, subject.RaiseFloors(versionmap.New(3)))
 	reclaimAll(t, subject, 3)
 	requireExhaustion(false, false)
+}
+
+func TestHistoryExpiresWhileACheckpointLacksSpace(t *testing.T) {
+	for _, isStateWritten := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const keyCount, lastVersion = 50, 4
+			var isFull atomic.Bool
+			fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFull.Load() && (operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpCreate) {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			guard := disk.NewGuard(disk.Config{FS: fs, Logger: slog.New(slog.DiscardHandler)})
+			open := bindGuard(smallOptions, newFixedGuard(500<<20))
+			subject := openStore(t, open, guard, "store").(*Store)
+			for version := keyspace.Version(2); version <= lastVersion; version++ {
+				commit := object.Commit{Version: version}
+				for index := range keyCount {
+					commit.Mutations = append(commit.Mutations, object.Mutation{Key: fmt.Sprintf("%06d", index), Descriptor: fmt.Appendf(nil, "%01000d", version)})
+				}
+				requireNoError(t, subject.Apply([]object.Commit{commit}))
+			}
+			expected, checkpoint := scanRange(t, subject, lastVersion, keyspace.FullRange), subject.OpenCheckpoint(nil)
+			if isStateWritten {
+				_, err := checkpoint.WriteState(t.Context(), 1)
+				requireNoError(t, err)
+			}
+			if subject.GetUnwrittenBytes() == 0 {
+				t.Error("the store has no unwritten history")
+			}
+			isFull.Store(true)
+			results := make(chan error, 2)
+			go func() { results <- checkpoint.Finish(t.Context()) }()
+			time.Sleep(noSpaceRetryDelay * 5 / 2)
+			requireNoError(t, subject.RaiseFloors(versionmap.New(lastVersion)))
+			go func() {
+				_, err := subject.Reclaim(lastVersion)
+				results <- err
+			}()
+			synctest.Wait()
+			if segmentCount := len(subject.history.listSegments(0, subject.history.sealedNumber.Load())); segmentCount > 0 {
+				t.Errorf("%d expired segments remain with isStateWritten %v, expected 0", segmentCount, isStateWritten)
+			}
+			isFull.Store(false)
+			requireNoError(t, <-results)
+			requireNoError(t, <-results)
+			requireNoError(t, subject.Close())
+			subject = openStore(t, open, guard, "store").(*Store)
+			defer subject.Close()
+			if !storetest.AreEntriesEqual(scanRange(t, subject, lastVersion, keyspace.FullRange), expected) {
+				t.Error("the checkpoint differs from the state at its start")
+			}
+		})
+	}
 }

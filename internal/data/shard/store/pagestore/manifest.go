@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
@@ -80,8 +82,8 @@ func (s *Store) getManifestPath() string {
 	return s.config.FS.PathJoin(s.config.Directory, manifestName)
 }
 
-func (s *Store) writeManifest(m manifest) error {
-	return durable.WriteFile(s.config.FS, s.getManifestPath(), formatVersion, m.encode())
+func (s *Store) writeManifest(target vfs.FS, m manifest) error {
+	return durable.WriteFile(target, s.getManifestPath(), formatVersion, m.encode())
 }
 
 // readManifest returns the zero manifest for a store that has had no checkpoint.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	weighted "golang.org/x/sync/semaphore"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
@@ -87,7 +89,7 @@ func (o Options) Open(config store.Config) (store.Store, error) {
 	o = o.applyDefaults()
 	s := &Store{
 		config: config, options: o, writeLock: make(semaphore, 1), ioLock: make(semaphore, 1),
-		files:       fileSet{fs: config.FS, disk: config.Disk, directory: config.Directory, fileBytes: o.FileBytes, largeBlockBudget: weighted.NewWeighted(largeBlockBudgetBytes)},
+		files:       fileSet{fs: disk.DisableSpaceWaits(config.FS), disk: config.Disk, directory: config.Directory, fileBytes: o.FileBytes, largeBlockBudget: weighted.NewWeighted(largeBlockBudgetBytes)},
 		directory:   directory{groupPageCount: o.GroupPageCount},
 		history:     history{buffers: newSegmentPool(o.SegmentBytes)},
 		buffers:     bufferPool{bufferBytes: o.PageBytes},
@@ -140,7 +142,15 @@ func (s *Store) Reset() error {
 	s.ioLock.acquire()
 	defer s.ioLock.release()
 	s.history.sealSegment()
-	if err := s.writeManifest(manifest{lastSegment: s.history.sealedNumber.Load()}); err != nil {
+	empty := manifest{lastSegment: s.history.sealedNumber.Load()}
+	err := s.writeManifest(s.files.fs, empty)
+	if errors.Is(err, syscall.ENOSPC) {
+		// Only the removal frees the space. A crash in between leaves a damaged store, which is replaced from peers as well.
+		if err = s.files.removeFiles(s.files.detachFiles(nil)); err == nil {
+			err = s.writeManifest(s.config.FS, empty)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	s.replacePages(s.newEmptyPage(keyspace.FullRange))
