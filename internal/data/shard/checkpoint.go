@@ -173,7 +173,7 @@ func (r *Replica) cancelCheckpoints(count int) {
 // reclamation and periodic checkpoints can free it.
 func (r *Replica) writeCheckpoint(ctx context.Context) error {
 	for !r.hasSpaceForImmediateCheckpoint() {
-		if r.needsResetForSpace() {
+		if r.isBehindFeed() {
 			return errCheckpointBlocked
 		}
 		if !lifetime.Sleep(ctx, maintenanceInterval) {

@@ -226,6 +226,9 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 			r.sampler.addKey(commit.Mutations[rand.IntN(len(commit.Mutations))].Key)
 		}
 	}
+	if hasPuts(block.Commits) {
+		r.countAppliedPuts(byteCount)
+	}
 	if total := r.appendedBytes.Add(int64(byteCount)); total%journalFlushBytes < int64(byteCount) {
 		r.flushSignal.Send()
 	}

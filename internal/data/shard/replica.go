@@ -115,6 +115,8 @@ type Replica struct {
 	isStuck atomic.Bool
 	// isWaitingForSpace is set once waitForStoreMemory has waited for stallWarningDelay.
 	isWaitingForSpace atomic.Bool
+	// fullDiskPutBytes is the size of the blocks with puts since the disk last had room for evictions.
+	fullDiskPutBytes atomic.Int64
 	// journalSyncs has the goroutines of waitForJournalSync.
 	journalSyncs sync.WaitGroup
 	// stallCount rises whenever detectStalls fails the long polls.

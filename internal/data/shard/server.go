@@ -45,6 +45,10 @@ func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*
 	}
 	entryCount := 0
 	for byteCount := 0; entryCount < len(entries) && byteCount < maxResponseBytes; {
+		// Each step may read a long history.
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		step := entries[entryCount:min(entryCount+getStepKeyCount, len(entries))]
 		if err := r.getEntries(request.Version, step); err != nil {
 			return nil, err
@@ -96,6 +100,10 @@ func (r *Replica) handleReadChanges(ctx context.Context, request *shardpb.Change
 	if excess, ok := errors.AsType[*PageSizeError](err); ok {
 		return &shardpb.ChangesResponse{OmittedBytes: uint64(excess.ByteCount)}, nil
 	} else if err != nil {
+		return nil, err
+	}
+	// Watches share the commits of page, and each response is a copy.
+	if err := transport.ReserveResponse(ctx, changejournal.SumCommitBytes(page.Commits)); err != nil {
 		return nil, err
 	}
 	return &shardpb.ChangesResponse{Commits: changejournal.AppendCommits(nil, page.Commits), Through: page.Through}, nil

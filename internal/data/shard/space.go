@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 // hasSpaceForCheckpoint reports whether the dirty pages fit on the disk. A checkpoint releases no file before it has written them all.
@@ -37,12 +38,15 @@ func hasPuts(commits []object.Commit) bool {
 // errBehindFeed ends the waits for space, which the reset of the store frees.
 var errBehindFeed = errors.New("the feed has dropped commits that the replica could not apply on its full disk")
 
-// needsResetForSpace reports whether the disk is full, and the feed has dropped commits that the replica
-// has not applied or cannot store.
 func (r *Replica) needsResetForSpace() bool {
+	return r.isBehindFeed() && !r.env.Disk.HasRoomForEviction()
+}
+
+// isBehindFeed reports whether the feed has dropped commits that the replica has not applied or cannot store.
+func (r *Replica) isBehindFeed() bool {
 	floor := r.env.View.GetState().Watermarks.FeedFloor
 	isBehind := floor > r.progress.getApplied() || floor > r.syncedVersion.Load() && r.env.Disk.IsWaitingForSpace()
-	return isBehind && len(r.ranges.Load().tracked) > 0 && !r.env.Disk.HasRoomForEviction()
+	return isBehind && len(r.ranges.Load().tracked) > 0
 }
 
 // runUntilResetIsNeeded runs a step of a checkpoint, whose checkpointLock the reset needs. It cancels step
@@ -79,13 +83,46 @@ func (r *Replica) waitForJournalSync(ctx context.Context) error {
 	}
 }
 
+// maxFullDiskPutBytes bounds the puts that a replica of a full minority journals after half of its reserve is used.
+const maxFullDiskPutBytes = 1 << 20
+
+// countAppliedPuts maintains fullDiskPutBytes for a block with puts.
+func (r *Replica) countAppliedPuts(byteCount int) {
+	if freeBytes, reservedBytes := r.env.Disk.EstimateSpace(); freeBytes >= reservedBytes || r.env.Disk.HasRoomForEviction() {
+		r.fullDiskPutBytes.Store(0)
+	} else {
+		r.fullDiskPutBytes.Add(int64(byteCount))
+	}
+}
+
+// shouldPausePuts reports whether further puts would take the space that a start and a reset need. Gateways stop
+// them only for a full majority, whose replicas must instead apply them to reach the deletes.
+func (r *Replica) shouldPausePuts() bool {
+	if r.fullDiskPutBytes.Load() <= maxFullDiskPutBytes || r.env.Disk.HasRoomForEviction() {
+		return false
+	}
+	state := r.env.View.GetState()
+	for _, shard := range state.Map.Shards {
+		fullCount := 0
+		for _, id := range shard.Replicas {
+			if id == r.env.NodeID || state.FullNodes[id] != disk.SpaceAvailable {
+				fullCount++
+			}
+		}
+		if 2*fullCount > len(shard.Replicas) && slices.Contains(shard.Replicas, r.env.NodeID) {
+			return false
+		}
+	}
+	return true
+}
+
 // waitForStoreMemory delays a write that neither the disk nor the memory of the store has room for. It returns a
 // sourceError once only a copy from a peer can bring the replica up to date.
 func (r *Replica) waitForStoreMemory(ctx context.Context, hasPuts bool) error {
 	deferring, canDefer := r.store.(store.DeferringStore)
 	defer r.isWaitingForSpace.Store(false)
 	for waitedDuration := time.Duration(0); canDefer; waitedDuration += maxRetryDelay {
-		if forPuts, forDeletes := deferring.IsMemoryExhausted(); !forDeletes && (!forPuts || !hasPuts) {
+		if forPuts, forDeletes := deferring.IsMemoryExhausted(); !forDeletes && (!hasPuts || !forPuts && !r.shouldPausePuts()) {
 			break
 		}
 		if r.needsResetForSpace() {

@@ -148,3 +148,21 @@ func checkResetWithoutSpace(t *testing.T, cacheBytes int64) {
 		c.checkReplica(1, c.log.getVersion(), keyspace.FullRange)
 	})
 }
+
+func TestOnlyAFullMinorityPausesPutsForSpace(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1, 2, 3)}, func(t *testing.T, c *testCluster) {
+		c.waitUntilConverged()
+		defer restartOnFullDisk(t, c)()
+		// Overwrites stay within the memory budgets.
+		for range 300 {
+			c.put("key", strings.Repeat("d", 8000))
+			time.Sleep(100 * time.Millisecond)
+		}
+		if byteCount := c.replicas[1].appendedBytes.Load(); byteCount > maxFullDiskPutBytes+16<<10 {
+			t.Errorf("the replica journaled %d bytes of puts, expected about %d", byteCount, maxFullDiskPutBytes)
+		}
+		c.Environments[1].View.SetFullNodes(map[topology.NodeID]disk.SpaceLevel{2: disk.SpaceReserved})
+		version := c.commit(object.Mutation{Key: "key"})
+		c.waitUntil("the replica has applied the delete", func() bool { return c.replicas[1].progress.getApplied() >= version })
+	})
+}

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -105,6 +107,27 @@ func (r *responseReservation) waitForCapacity(ctx context.Context, responseBytes
 
 func (r *responseReservation) Release() { r.tryResize(0) }
 
+type reservationKey struct{}
+
+type capacityError struct{ responseBytes int64 }
+
+func (e capacityError) Error() string {
+	return fmt.Sprintf("the budget has no capacity for a response of %d bytes", e.responseBytes)
+}
+
+// ReserveResponse charges a response before the handler of a repeatable method allocates it. The handler calls it
+// on its own goroutine, and returns its error. It then runs again once there is capacity.
+func ReserveResponse(ctx context.Context, responseBytes int) error {
+	r, hasBudget := ctx.Value(reservationKey{}).(*responseReservation)
+	if !hasBudget {
+		return nil
+	}
+	if laneBytes, _ := r.budget.computeCharges(int64(responseBytes)); laneBytes > r.laneBytes && !r.tryResize(int64(responseBytes)) {
+		return capacityError{int64(responseBytes)}
+	}
+	return nil
+}
+
 // invokeHandler returns a response that the reservation covers. Its size is unknown until the handler returns,
 // so one that does not fit is discarded, and computed again once there is capacity for it.
 func (r *responseReservation) invokeHandler(ctx context.Context, handler *registration, payload []byte) (Message, error) {
@@ -113,12 +136,15 @@ func (r *responseReservation) invokeHandler(ctx context.Context, handler *regist
 		// Under sustained overload, each handler would otherwise run twice.
 		expectedBytes = handler.lastResponseBytes.Load()
 	}
-	for {
+	for ctx = context.WithValue(ctx, reservationKey{}, r); ; {
 		if err := r.waitForCapacity(ctx, expectedBytes); err != nil {
 			return nil, err
 		}
 		response, err := handler.decodeAndInvoke(ctx, payload)
-		if err != nil {
+		if excess, isExcess := errors.AsType[capacityError](err); isExcess {
+			expectedBytes = max(excess.responseBytes, 2*expectedBytes)
+			continue
+		} else if err != nil {
 			r.Release()
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,5 +64,36 @@ func TestUnwrittenPeerResponsesStayWithinTheirBudget(t *testing.T) {
 		if budget := f.server.responseBudgets[LaneBulk]; !budget.TryAcquire(budget.capacity) {
 			t.Error("the finished calls still hold a part of the budget")
 		}
+	})
+}
+
+func TestReserveResponseBoundsTheConcurrentAllocations(t *testing.T) {
+	const callCount, responseBytes = 10, 4 << 20
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.server.SetPeerMemory(0)
+		var reservedCount atomic.Int32
+		resumed := make(chan struct{})
+		bulkEchoMethod.AsLongPoll().Handle(f.server, func(ctx context.Context, request *testMessage) (*testMessage, error) {
+			if err := ReserveResponse(ctx, responseBytes); err != nil {
+				return nil, err
+			}
+			reservedCount.Add(1)
+			<-resumed
+			return request, nil
+		})
+		var callers sync.WaitGroup
+		for range callCount {
+			callers.Go(func() {
+				if _, err := bulkEchoMethod.Call(t.Context(), f.peer, &testMessage{}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		if expected := int32(minPeerBudgetBytes / connectionBudgetDivisor / responseBytes); reservedCount.Load() != expected {
+			t.Errorf("%d handlers hold a reservation, expected %d", reservedCount.Load(), expected)
+		}
+		close(resumed)
+		callers.Wait()
 	})
 }
