@@ -14,3 +14,8 @@ Refusing the excess was rejected: a read that every holder refuses ends as `unav
 
 **Tests.** `TestUnwrittenPeerResponsesStayWithinTheirBudget` retained 31 responses before, and allows 8. The reproduction script `chunk-reads-exceed-holder-memory` passes, with peaks of 539 and 582 MiB in two runs.
 In the second, 43 of 6,278 reads got `unavailable`, because the saturated leader did not answer their read rounds.
+
+## Forwarded watches
+
+The same test sent 400 watches of one transaction of 10 MB through large gateways, which took three replicas past 512 MiB. The handler encodes a copy of a shared page, and nothing bounds how many run at once.
+It now reserves the size before the copy (`TestReserveResponseBoundsTheConcurrentAllocations`). The reproduction script `forwarded-watches-exceed-replica-memory` passes, with a peak of 310 MiB.

@@ -10,7 +10,8 @@ learned of the truncated feed only from a poll, and it no longer polled.
 That alone did not pass on real processes: the reset waited for the space of its own manifest. It now removes the data files first if the manifest does not fit. A crash in between leaves
 a damaged store, which is replaced from peers as well. A checkpoint that holds the lock is canceled.
 
-Pausing puts earlier was rejected. On disks that are all full, accepted puts precede the deletes, so every replica would wait.
+The replica also paused only by memory, so its journal took the reserve and the ballast, and a restart then waited for space. It now pauses 1 MiB of puts after half of the reserve is used.
+That applies only to a minority of each of its shards: on disks that are all full, accepted puts precede the deletes, so every replica would wait. See `TestOnlyAFullMinorityPausesPutsForSpace`.
 
 ## A checkpoint without space
 

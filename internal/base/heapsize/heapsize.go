@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -29,7 +30,14 @@ const (
 	heapLimitSixteenths = 9
 	// tuningInterval is also the least time between two changes, each of which stops the world.
 	tuningInterval = time.Second
+	// A large allocation exceeds the soft limit by its size. For maxHeadroomIntervalCount intervals after
+	// one, that limit is therefore lower by 1/headroomDivisor.
+	maxHeadroomIntervalCount = 10
+	headroomDivisor          = 3
 )
+
+// headroomIntervalCount is the number of those intervals that remain.
+var headroomIntervalCount atomic.Int32
 
 // ballast has no pointers and is never written, so it is neither scanned nor resident.
 var ballast []byte
@@ -62,7 +70,12 @@ func StartTuningWithLimit(memoryLimit int64) (stop func()) {
 		}
 		copy(recentLiveBytes[1:], recentLiveBytes[:])
 		recentLiveBytes[0] = int64(samples[1].Value.Uint64())
-		if next := computeSoftLimit(memoryLimit, slices.Min(recentLiveBytes[:]), int64(len(ballast))); next != softLimit {
+		availableBytes := memoryLimit
+		if headroomIntervalCount.Load() > 0 {
+			headroomIntervalCount.Add(-1)
+			availableBytes -= memoryLimit / headroomDivisor
+		}
+		if next := computeSoftLimit(availableBytes, slices.Min(recentLiveBytes[:]), int64(len(ballast))); next != softLimit {
 			softLimit = next
 			debug.SetMemoryLimit(softLimit)
 		}
@@ -113,6 +126,7 @@ func IsLargeAllocation(byteCount int) bool { return int64(byteCount) > GetMemory
 // The concurrent collector cannot hold the soft limit under consecutive allocations of that size.
 func PrepareAllocation(byteCount int) {
 	if IsLargeAllocation(byteCount) {
+		headroomIntervalCount.Store(maxHeadroomIntervalCount)
 		debug.FreeOSMemory()
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
 const (
@@ -218,6 +219,13 @@ func (s *search) callParts(ctx context.Context, parts []*part, step querypb.Step
 	return calls.Wait()
 }
 
+const (
+	// decodedHitBytes is the memory of a hit besides its encoding.
+	decodedHitBytes = 128
+	// The hits of one partition are charged to the request if they exceed maxUnreservedHitBytes.
+	maxUnreservedHitBytes = 64 << 10
+)
+
 func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) (err error) {
 	request := &querypb.PartitionRequest{
 		PartitionId: target.partitionID, Range: topology.EncodeRange(target.keyRange), Step: step, Glob: s.plan.glob, Text: s.plan.text,
@@ -235,6 +243,10 @@ func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if target.response, err = partitionMethod.Call(ctx, s.env.Peers.GetPeer(target.builder), request); err == nil {
+		// The search retains the hits of each partition until the slowest one has answered.
+		if byteCount := target.response.SizeVT() + len(target.response.Hits)*decodedHitBytes; byteCount > maxUnreservedHitBytes {
+			return admission.ReserveAllocatedMemory(ctx, int64(byteCount))
+		}
 		return nil
 	}
 	switch cause := errcode.From(err); {

@@ -1,0 +1,42 @@
+# Allocations that grow with input or stored data
+
+A model-made audit of one node, by reading and by runs under a watchdog on the resident size. It is not exhaustive, and omits the S3 gateway, extraction, the HTTP and gRPC codecs,
+the Go client, statistics and the token registry. M is the node's memory. [Admission and memory](../docs/admission.md) lists the budgets of public requests and caches.
+
+## Bounded since the audit
+
+| Allocation | Before | Now |
+|---|---|---|
+| Unwritten chunks, bundles, exports, index files, marks, outcomes and partition hits for other nodes | The sum of all callers' budgets | [M/8 for each lane](bug-memory-1-unwritten-peer-responses.md) |
+| The encoded page of a forwarded watch | The same | That budget, before the copy |
+| Batches of up to 64 MiB that a holder reads | 16 or more at once, each with a copy | M/8, or one batch |
+| Such batches that a replica or a repair fetches | One for each hedge, group and commit of a page | [M/8, or one batch](bug-C7-unbounded-memory.md) |
+| Commits that await the journal, or are fetched ahead | 64 MiB, and four parts | At most M/32, and one part for each 512 MiB |
+| The hits that a search collects from its partitions | Partitions x limit x key size, uncharged | `request_bytes`, as each answer arrives; `TestHitsOfEveryPartitionAreChargedToTheRequest` |
+
+## Still without a bound relative to M
+
+These were found by reading. No run exceeded a limit through them.
+
+| Allocation | Grows with |
+|---|---|
+| The shard store's directory, patches of deletes and history shortcuts | Stored data: an entry and a key for each page of 8 KiB |
+| The marks of a collection | Stored chunks: 16 bytes each |
+| The replay of the journal on a full disk | The commits since the last checkpoint, which were in memory before the restart |
+| Unwritten feed pages, and queued requests to other nodes | The number of nodes: a page for each poll, and 128 MiB for each connection |
+| Prefix locks and barriers | The number of principals: 2 MiB each |
+
+## Fixed bounds
+
+| Allocation | Bound |
+|---|---|
+| Decoded journal blocks | A quarter of the processors, at least 2, each up to one transaction |
+| Raft | 128 MiB of backlog and for each `Ready`, 32 MiB of log cache, and 16 MiB in flight |
+| A decoded record | 256 MiB; gateways apply the smallest voter's limit |
+| The index builder | Segments of 96 to 288 MiB, 64 MiB for the tokenizer, 32 MiB of spool, and 64 MiB for a restore. 400 MB of distinct words took 419 of 512 MiB |
+| Snippets | 32 readers, with a chunk and a head each |
+| Writes skipped beside damaged pages | 64 MiB |
+| The blob index, the batch cache, large history blocks, collector hints | 32, 16, 32 and 16 MiB |
+| Pins | 500,000, then 1,024 for each token |
+
+The bounds add up to more than 512 MiB. No combination of these loads was run.
