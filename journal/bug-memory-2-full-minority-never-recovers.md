@@ -13,6 +13,9 @@ a damaged store, which is replaced from peers as well. A checkpoint that holds t
 The replica also paused only by memory, so its journal took the reserve and the ballast, and a restart then waited for space. It now pauses 1 MiB of puts after half of the reserve is used.
 That applies only to a minority of each of its shards: on disks that are all full, accepted puts precede the deletes, so every replica would wait. See `TestOnlyAFullMinorityPausesPutsForSpace`.
 
+In the next run the copy itself filled the disk, with old versions, until its checkpoint no longer fitted. An import now stops at half of the reserve, and drops its unfinished part after 20 s.
+See `TestImportWithoutSpaceIsAbandoned`.
+
 ## A checkpoint without space
 
 Found by reading. If another program filled the disk during a checkpoint, its write waited under the lock that the reclamation of old versions needs.

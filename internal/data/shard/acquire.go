@@ -166,6 +166,10 @@ func (c *reconciler) importPages(ctx context.Context, source topology.NodeID, t 
 		if isDone {
 			return c.holdImportedKeys(ctx, t, t.remaining.End)
 		}
+		if failure, _ := errors.AsType[sourceError](err); errors.Is(failure.error, errSpaceTimeout) {
+			// The caller drops the unfinished part, whose old versions would never expire.
+			return err
+		}
 		c.refreshAssignment()
 		isAbandoned := err != nil || !c.assigned.Covers(t.remaining) || !c.canImport()
 		if isAbandoned || pageCount%savedPageCount == 0 {
@@ -180,7 +184,7 @@ func (c *reconciler) importPages(ctx context.Context, source topology.NodeID, t 
 }
 
 func (c *reconciler) importPage(ctx context.Context, source topology.NodeID, t *transfer) (isDone bool, err error) {
-	if err := c.waitForStoreMemory(ctx, true); err != nil {
+	if err := c.waitForImportSpace(ctx); err != nil {
 		return false, err
 	}
 	callContext, cancel := context.WithTimeout(ctx, exportPageTimeout)

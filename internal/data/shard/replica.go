@@ -113,7 +113,7 @@ type Replica struct {
 	isStalled atomic.Bool
 	// isStuck is set once isStalled has lasted for stallWarningDelay.
 	isStuck atomic.Bool
-	// isWaitingForSpace is set once waitForStoreMemory has waited for stallWarningDelay.
+	// isWaitingForSpace is set once waitForSpace has waited for stallWarningDelay.
 	isWaitingForSpace atomic.Bool
 	// fullDiskPutBytes is the size of the blocks with puts since the disk last had room for evictions.
 	fullDiskPutBytes atomic.Int64

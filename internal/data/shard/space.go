@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -116,14 +117,32 @@ func (r *Replica) shouldPausePuts() bool {
 	return true
 }
 
-// waitForStoreMemory delays a write that neither the disk nor the memory of the store has room for. It returns a
-// sourceError once only a copy from a peer can bring the replica up to date.
+// waitForStoreMemory delays a write that neither the disk nor the memory of the store has room for.
 func (r *Replica) waitForStoreMemory(ctx context.Context, hasPuts bool) error {
+	return r.waitForSpace(ctx, math.MaxInt64, func(deferring store.DeferringStore) bool {
+		forPuts, forDeletes := deferring.IsMemoryExhausted()
+		return !forDeletes && (!hasPuts || !forPuts && !r.shouldPausePuts())
+	})
+}
+
+// waitForImportSpace delays a page of an import unless a checkpoint would leave half of the reserve free. Its timeout
+// lets the leader hear of the stall first.
+func (r *Replica) waitForImportSpace(ctx context.Context) error {
+	return r.waitForSpace(ctx, 2*stallWarningDelay, func(deferring store.DeferringStore) bool {
+		freeBytes, reservedBytes := r.env.Disk.EstimateSpace()
+		return freeBytes-deferring.GetUnwrittenBytes() >= reservedBytes/2
+	})
+}
+
+var errSpaceTimeout = errors.New("the disk has no space for the range")
+
+// waitForSpace returns a sourceError after timeout, or once only a copy from a peer can bring the replica up to date.
+func (r *Replica) waitForSpace(ctx context.Context, timeout time.Duration, hasSpace func(store.DeferringStore) bool) error {
 	deferring, canDefer := r.store.(store.DeferringStore)
 	defer r.isWaitingForSpace.Store(false)
-	for waitedDuration := time.Duration(0); canDefer; waitedDuration += maxRetryDelay {
-		if forPuts, forDeletes := deferring.IsMemoryExhausted(); !forDeletes && (!hasPuts || !forPuts && !r.shouldPausePuts()) {
-			break
+	for waitedDuration := time.Duration(0); canDefer && !hasSpace(deferring); waitedDuration += maxRetryDelay {
+		if waitedDuration >= timeout {
+			return sourceError{errSpaceTimeout}
 		}
 		if r.needsResetForSpace() {
 			return sourceError{errBehindFeed}

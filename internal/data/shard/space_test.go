@@ -77,31 +77,41 @@ func TestCheckpointOfARangeChangeWaitsForSpace(t *testing.T) {
 }
 
 func TestFullReplicaCopiesItsRangesOnceTheFeedHasPassedIt(t *testing.T) {
-	for name, initialReplicas := range map[string][]topology.NodeID{"following": {1, 2}, "importing": {2}} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, 2, []shardSpec{newShard("", 1, 2), newShard("k", initialReplicas...)}, func(t *testing.T, c *testCluster) {
-				const keyCount = 100
-				c.waitUntilConverged()
-				addSpace := restartOnFullDisk(t, c)
-				for index := range keyCount {
-					c.put(fmt.Sprint("k", index), strings.Repeat("d", 8000))
-					time.Sleep(100 * time.Millisecond)
-				}
-				c.setShards(newShard("", 1, 2), newShard("k", 1, 2))
-				c.waitUntil("the replica waits for space", c.replicas[1].isWaitingForSpace.Load)
-				c.put("a", "a1")
-				for index := range keyCount {
-					c.commit(object.Mutation{Key: fmt.Sprint("k", index)})
-				}
-				time.Sleep(5 * time.Second)
-				c.truncateFeed(c.log.getVersion())
-				c.waitUntil("the replica has skipped the puts", func() bool { return c.replicas[1].progress.getApplied() == c.log.getVersion() })
-				addSpace()
-				c.waitUntilConverged()
-				c.checkReplica(1, c.log.getVersion(), keyspace.FullRange)
-			})
-		})
-	}
+	runCluster(t, 2, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+		const keyCount = 100
+		c.waitUntilConverged()
+		addSpace := restartOnFullDisk(t, c)
+		for index := range keyCount {
+			c.put(fmt.Sprint(index), strings.Repeat("d", 8000))
+			time.Sleep(100 * time.Millisecond)
+		}
+		c.waitUntil("the replica waits for space", c.replicas[1].isWaitingForSpace.Load)
+		for index := range keyCount {
+			c.commit(object.Mutation{Key: fmt.Sprint(index)})
+		}
+		time.Sleep(5 * time.Second)
+		c.truncateFeed(c.log.getVersion())
+		c.waitUntil("the replica has skipped the puts", func() bool { return c.replicas[1].progress.getApplied() == c.log.getVersion() })
+		addSpace()
+		c.waitUntilConverged()
+		c.checkReplica(1, c.log.getVersion(), keyspace.FullRange)
+	})
+}
+
+func TestImportWithoutSpaceIsAbandoned(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1, 2), newShard("k", 2)}, func(t *testing.T, c *testCluster) {
+		c.put("k1", "descriptor")
+		c.waitUntilConverged()
+		addSpace := restartOnFullDisk(t, c)
+		c.setShards(newShard("", 1, 2))
+		c.waitUntil("the import waits for space", c.replicas[1].isWaitingForSpace.Load)
+		c.setShards(newShard("", 1, 2), newShard("k", 2))
+		c.waitUntil("the range is dropped", func() bool { return !c.replicas[1].ranges.Load().tracked.Contains("k1") })
+		c.setShards(newShard("", 1, 2))
+		addSpace()
+		c.waitUntilConverged()
+		c.checkReplica(1, c.log.getVersion(), keyspace.FullRange)
+	})
 }
 
 func TestReplicaWithoutAnySpaceFreesItByAReset(t *testing.T) {
