@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
@@ -28,9 +30,14 @@ func (f *fixture) retryLargeRequest(request func(context.Context) error) {
 	}
 }
 
+// requireSmallestMemory omits the mapped pages of the executable, which the kernel can reclaim.
 func (f *fixture) requireSmallestMemory(nodeIndex int) {
 	f.Helper()
-	peakMiB := f.takePeakMiB(f.cluster.GetNodes()[nodeIndex].PID)
+	process, err := procfs.NewProc(f.cluster.GetNodes()[nodeIndex].PID)
+	f.requireNoError(err)
+	status, err := process.NewStatus()
+	f.requireNoError(err)
+	peakMiB := f.takePeakMiB(process.PID) - status.RssFile>>20
 	if f.Logf("peak of %d MiB", peakMiB); peakMiB > smallestMemoryMiB {
 		f.Fatalf("the node with %d MiB used %d MiB", smallestMemoryMiB, peakMiB)
 	}
@@ -96,7 +103,7 @@ func TestCopiesOfLongKeysFitTheSmallestNode(t *testing.T) {
 		write.GetPut().Key += strings.Repeat("k", 950)
 	}
 	f.retryLargeRequest(func(ctx context.Context) error { return discardResult(api.CommitBulk.Call(ctx, heavy.peer, request)) })
-	for index := range 40 {
+	for index := range 50 {
 		attemptCount := 0
 		f.retryLargeRequest(func(ctx context.Context) error {
 			// A failed attempt may have committed.
