@@ -42,7 +42,7 @@ Three caches also had 64 MiB on any node. Copies of 240,000 long keys took one n
 **Cost.** One small member lowers the size limit of commits, and may shorten the conflict window, for the whole cluster. Nodes below 2 GiB cache less.
 
 **Tests.** Before the fix, the load of `TestSmallMemberStaysWithinItsMemory` took 563 MiB. Sixteen commits just below the new limit take 322 MiB. See also `TestLeaderUsesTheBudgetOfTheSmallestVoter`.
-`TestCopiesOfLongKeysFitTheSmallestNode` copies 160,000 keys, and took 559 MiB with the former caches.
+`TestCopiesOfLongKeysFitTheSmallestNode` copies 200,000 keys, and took 533 MiB with the former caches. It omits the reclaimable pages of the executable, about 42 MiB.
 
 ## A member that returns with less memory
 
@@ -50,12 +50,13 @@ Admission cannot cover a limit that the leader has not heard. A node that return
 Three hedged holders each sent the same bundle, fetched bundles were not counted against the limit of `GetBundles`, and blob repair copied the same batches meanwhile.
 
 **Fix.** A holder answers with only the size of a batch of over 8 MiB. The caller reserves that in a budget which replica and repair share, and asks again. A small replica fetches nothing ahead, and nothing while its journal is behind.
-That left 435 to 478 MiB with incompressible commits. A bundle above a sixteenth of the memory is therefore also journaled without compression or a copy, and a collection precedes each such allocation.
+That left 435 to 478 MiB with incompressible commits. A bundle above a sixteenth of the memory is therefore also journaled without compression or a copy, and is replayed and read alone.
+A collection precedes each such allocation, and the heap's soft limit is a third lower for the next 10 s.
 Refusing to start was rejected, since the condition is temporary and the largest bundle fits the smallest node.
 
 **Cost.** One more round trip for a large batch. Nodes below 2 GiB catch up with less parallelism; this was not timed. The journal format is unchanged.
 
-**Test.** `TestMemberThatReturnsWithLessMemoryStaysWithinIt` covers the catch-up and the replay after a kill.
+**Test.** `TestMemberThatReturnsWithLessMemoryStaysWithinIt` covers the catch-up and the replay after a kill, also without those pages.
 
 ## Registrations
 

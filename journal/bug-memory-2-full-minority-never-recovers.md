@@ -24,4 +24,4 @@ The store's writes now return `ENOSPC`, and the checkpoint retries each second w
 **Cost and limits.** While the data exceeds its disk, such a replica repeats the copy about once in each read window. A restart while not even the ballast is left was not tested.
 
 **Tests.** `TestFullReplicaCopiesItsRangesOnceTheFeedHasPassedIt`, `TestReplicaWithoutAnySpaceFreesItByAReset` and `TestHistoryExpiresWhileACheckpointLacksSpace` fail without the fixes.
-The reproduction script `full-minority-never-recovers` passes.
+The reproduction script `full-minority-never-recovers` passes, also with `--slow`.

@@ -70,6 +70,8 @@ type Journal struct {
 	notifier notifier
 	// decodeSlots bounds the processors and the memory of concurrent reads of stored blocks.
 	decodeSlots chan struct{}
+	// largeBlockSlot admits one of those reads whose block is a large allocation.
+	largeBlockSlot chan struct{}
 
 	mutex sync.Mutex
 	// The journal has no gap from oldest to through.
@@ -128,7 +130,7 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 	if config.Observed == nil {
 		config.Observed = new(topology.PositionTracker)
 	}
-	j := &Journal{config: config, decodeSlots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4))}
+	j := &Journal{config: config, decodeSlots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4)), largeBlockSlot: make(chan struct{}, 1)}
 	j.notifier.signal = lifetime.NewSignal()
 	j.resetIndex(0)
 	var err error

@@ -92,7 +92,11 @@ func NewTruncatedError(keyRange keyspace.Range, after, oldest keyspace.Version) 
 func (j *Journal) readBlock(block storedBlock, keyRange keyspace.Range) ([]object.Commit, error) {
 	j.decodeSlots <- struct{}{}
 	defer func() { <-j.decodeSlots }()
-	heapsize.PrepareAllocation(int(block.position.Length))
+	if length := int(block.position.Length); heapsize.IsLargeAllocation(length) {
+		j.largeBlockSlot <- struct{}{}
+		defer func() { <-j.largeBlockSlot }()
+		heapsize.PrepareAllocation(length)
+	}
 	record, err := j.log.Read(block.position)
 	if err != nil {
 		return nil, err

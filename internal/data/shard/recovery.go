@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -150,15 +151,18 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 	}
 	var batch []object.Commit
 	batchBytes := 0
-	// One batch is applied while the next is read.
+	// One batch is applied while the next is read, unless it is large.
 	var applier errgroup.Group
 	startBatch := func() error {
 		if err := applier.Wait(); err != nil {
 			return err
 		}
-		commits := batch
+		commits, isLarge := batch, heapsize.IsLargeAllocation(batchBytes)
 		batch, batchBytes = make([]object.Commit, 0, len(commits)), 0
 		applier.Go(func() error { return r.store.Apply(commits) })
+		if isLarge {
+			return applier.Wait()
+		}
 		return nil
 	}
 	var err error

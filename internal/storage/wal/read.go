@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
@@ -125,6 +126,8 @@ func (s *scanner) readBytes(offset, length uint32) []byte {
 // fillWindow reads up to size bytes at offset. After EIO, the window ends at the first unreadable sector.
 func (s *scanner) fillWindow(offset uint32, size int) error {
 	if cap(s.window) < size {
+		s.window = nil
+		heapsize.PrepareAllocation(size)
 		s.window = make([]byte, size)
 	}
 	byteCount, err := s.file.ReadAt(s.window[:size], int64(offset))
