@@ -52,11 +52,12 @@ Three hedged holders each sent the same bundle, fetched bundles were not counted
 **Fix.** A holder answers with only the size of a batch of over 8 MiB. The caller reserves that in a budget which replica and repair share, and asks again. A small replica fetches nothing ahead, and nothing while its journal is behind.
 That left 435 to 478 MiB with incompressible commits. A bundle above a sixteenth of the memory is therefore also journaled without compression or a copy, and is replayed and read alone.
 A collection precedes each such allocation, and the heap's soft limit is a third lower for the next 10 s.
+Profiles then showed two more causes: that size must include the decompressed batch, and the store grew one page of 64 MB by `append`.
 Refusing to start was rejected, since the condition is temporary and the largest bundle fits the smallest node.
 
 **Cost.** One more round trip for a large batch. Nodes below 2 GiB catch up with less parallelism; this was not timed. The journal format is unchanged.
 
-**Test.** `TestMemberThatReturnsWithLessMemoryStaysWithinIt` covers the catch-up and the replay after a kill, also without those pages.
+**Test.** `TestMemberThatReturnsWithLessMemoryStaysWithinIt` covers the catch-up and the replay after a kill. Each now peaks at about 350 MiB.
 
 ## Registrations
 

@@ -31,7 +31,7 @@ func (s *batchStore) markDamaged(groupID uint64, id itemID, position wal.Positio
 func (s *batchStore) indexDamagedRecord(position wal.Position, record []byte, expectedChecksum uint32) bool {
 	groupID, id, isIdentified := identifyDamagedRecord(record, expectedChecksum)
 	if _, exists := s.entries[object.BatchRef{GroupID: groupID, BatchID: id.sequence}]; isIdentified && !exists {
-		s.addEntry(groupID, id, position)
+		s.addEntry(groupID, id, position, nil)
 		s.markDamaged(groupID, id, position)
 		s.onDamage(groupID, id, fmt.Errorf("the record at %+v of the bundle log fails its checksum: %w", position, wal.ErrCorrupt))
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
@@ -67,6 +68,15 @@ func compressBatch(batch []byte) []byte {
 	return append([]byte{batchFormatVersion, compressionS2}, body...)
 }
 
+// getDecompressedBytes returns what newBatchReader allocates for batch.
+func getDecompressedBytes(batch []byte) uint32 {
+	if len(batch) < batchHeaderBytes || batch[1] != compressionS2 {
+		return 0
+	}
+	length, _ := s2.DecodedLen(batch[batchHeaderBytes:]) // It is 0 after an error.
+	return uint32(length)
+}
+
 // batchReader finds bundles in an encoded batch. It is fastest for ascending indexes.
 type batchReader struct {
 	body      []byte
@@ -85,6 +95,7 @@ func newBatchReader(batch []byte) (batchReader, error) {
 		if err != nil || length > maxBatchBytes {
 			return batchReader{}, fmt.Errorf("compressed batch has an invalid length %d: %w", length, codec.ErrMalformed)
 		}
+		heapsize.PrepareAllocation(length)
 		if body, err = s2.Decode(nil, body); err != nil {
 			return batchReader{}, fmt.Errorf("decompress batch: %w", err)
 		}

@@ -18,8 +18,9 @@ import (
 const batchSegmentBytes = 64 << 20
 
 type batchEntry struct {
-	position       wal.Position
-	newestSnapshot uint64
+	position          wal.Position
+	newestSnapshot    uint64
+	decompressedBytes uint32
 }
 
 type bucketKey struct {
@@ -78,7 +79,7 @@ func openBatchStore(env environment.Environment, directory string, onDamage func
 func (s *batchStore) indexRecord(position wal.Position, record []byte) error {
 	groupID, item, err := decodeRecord(record)
 	if err == nil {
-		s.addEntry(groupID, getItemID(item), position)
+		s.addEntry(groupID, getItemID(item), position, item.Data)
 		s.unindexed.matchSkippedRecords(groupID, item, position)
 	}
 	return err
@@ -86,7 +87,8 @@ func (s *batchStore) indexRecord(position wal.Position, record []byte) error {
 
 func (s *batchStore) getFloor() uint64 { return s.env.View.GetState().Watermarks.BundleFloor }
 
-func (s *batchStore) addEntry(groupID uint64, id itemID, position wal.Position) {
+// addEntry indexes a record. batch is nil if it is damaged.
+func (s *batchStore) addEntry(groupID uint64, id itemID, position wal.Position, batch []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	ref := object.BatchRef{GroupID: groupID, BatchID: id.sequence}
@@ -100,7 +102,7 @@ func (s *batchStore) addEntry(groupID uint64, id itemID, position wal.Position) 
 		bucket.addItem(id)
 		bucket.ids = append(bucket.ids, id)
 	}
-	s.entries[ref] = batchEntry{position, id.epoch}
+	s.entries[ref] = batchEntry{position, id.epoch, getDecompressedBytes(batch)}
 	delete(s.damaged, ref)
 	s.newestSnapshots[position.Segment] = max(s.newestSnapshots[position.Segment], id.epoch)
 }
@@ -122,7 +124,7 @@ func (s *batchStore) storeItemsOfGroups(getGroupID func(index int) uint64, items
 		return reportLogFailure(s.env, s.log, err)
 	}
 	for index, item := range items {
-		s.addEntry(getGroupID(index), getItemID(item), positions[index])
+		s.addEntry(getGroupID(index), getItemID(item), positions[index], item.Data)
 		s.unindexed.matchSkippedRecords(getGroupID(index), item, positions[index])
 	}
 	s.tracker.observeSegment(positions[len(positions)-1].Segment)
@@ -145,7 +147,7 @@ func (s *batchStore) readItem(groupID uint64, id itemID) (*blobpb.Item, error) {
 	heapsize.PrepareAllocation(int(entry.position.Length))
 	item, err := readItemAt(s.log, entry.position, groupID, id)
 	if err == nil && wasDamaged {
-		s.addEntry(groupID, id, entry.position)
+		s.addEntry(groupID, id, entry.position, item.Data)
 	}
 	if !isDamage(err) {
 		return item, err

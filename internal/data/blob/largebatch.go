@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/semaphore"
@@ -45,12 +46,13 @@ func (b largeBatchBudget) runReserved(ctx context.Context, batchBytes uint64, op
 	return operation()
 }
 
-// getBatchBytes returns the stored size of a batch, or 0 if the store lacks it.
+// getBatchBytes returns the stored plus the decompressed size of a batch, or 0 if the store lacks it.
 func (s *batchStore) getBatchBytes(groupID, batchID uint64) uint64 {
 	ref := object.BatchRef{GroupID: groupID, BatchID: batchID}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return uint64(max(s.entries[ref].position.Length, s.damaged[ref].position.Length))
+	entry := cmp.Or(s.entries[ref], s.damaged[ref])
+	return uint64(entry.position.Length) + uint64(entry.decompressedBytes)
 }
 
 // exceedsBatchLimit interprets the max_batch_bytes of a request.

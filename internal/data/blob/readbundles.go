@@ -90,7 +90,11 @@ func (h *Holder) findBundles(refs []object.BundleRef, bundles [][]byte, remainin
 			end++
 		}
 		run := bundleRun{refs[start:end], bundles[start:end], remainingBytes}
-		if batch, _ := h.cache.findBatch(batchRef.BatchID); batch != nil && run.fillFromBatch(batch) {
+		cached, _ := h.cache.findBatch(batchRef.BatchID)
+		if start > 0 && getDecompressedBytes(cached) > maxUnreservedBatchBytes {
+			break
+		}
+		if cached != nil && run.fillFromBatch(cached) {
 			continue
 		}
 		if start > 0 && h.batches.getBatchBytes(batchRef.GroupID, batchRef.BatchID) > maxUnreservedBatchBytes {

@@ -31,3 +31,23 @@ func TestBundleReadsStopAtTheirLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeBatchIsReadOnlyForTheFirstBundle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 5, newFiveNodeGroups()...)
+		expected := [][]byte{[]byte("small"), make([]byte, maxUnreservedBatchBytes), make([]byte, maxUnreservedBatchBytes+1)}
+		var refs []object.BundleRef
+		for _, bundle := range expected {
+			refs = append(refs, f.putBatch(1, Batch{Bundles: [][]byte{bundle}}).refs...)
+		}
+		for id, client := range f.clients {
+			for start := range refs {
+				bundles, err := client.GetBundles(t.Context(), refs[start:], 1<<30)
+				requireNoError(t, err)
+				if actual := bytes.Join(bundles, nil); !bytes.Equal(actual, expected[start]) {
+					t.Errorf("node %d read %d bytes from bundle %d on, expected %d", id, len(actual), start, len(expected[start]))
+				}
+			}
+		}
+	})
+}

@@ -121,7 +121,7 @@ func TestReplicaWithoutAnySpaceFreesItByAReset(t *testing.T) {
 }
 
 func checkResetWithoutSpace(t *testing.T, cacheBytes int64) {
-	runCluster(t, 2, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+	runCluster(t, 2, []shardSpec{newShard("", 1, 2)}, func(_ *testing.T, c *testCluster) {
 		c.waitUntilConverged()
 		c.RestartNode(1, c.stopNode(1))
 		env, fs := c.Environments[1], &reportedUsageFS{}

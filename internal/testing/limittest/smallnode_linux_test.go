@@ -30,14 +30,8 @@ func (f *fixture) retryLargeRequest(request func(context.Context) error) {
 	}
 }
 
-// requireSmallestMemory omits the mapped pages of the executable, which the kernel can reclaim.
-func (f *fixture) requireSmallestMemory(nodeIndex int) {
+func (f *fixture) requireSmallestMemory(peakMiB uint64) {
 	f.Helper()
-	process, err := procfs.NewProc(f.cluster.GetNodes()[nodeIndex].PID)
-	f.requireNoError(err)
-	status, err := process.NewStatus()
-	f.requireNoError(err)
-	peakMiB := f.takePeakMiB(process.PID) - status.RssFile>>20
 	if f.Logf("peak of %d MiB", peakMiB); peakMiB > smallestMemoryMiB {
 		f.Fatalf("the node with %d MiB used %d MiB", smallestMemoryMiB, peakMiB)
 	}
@@ -89,7 +83,7 @@ func TestMemberThatReturnsWithLessMemoryStaysWithinIt(t *testing.T) {
 		t.Log(phase)
 		f.requireNoError(f.cluster.Restart(2))
 		f.waitForRedundancy()
-		f.requireSmallestMemory(2)
+		f.requireSmallestMemory(f.takePeakMiB(f.cluster.GetNodes()[2].PID))
 		f.requireNoError(f.cluster.Kill(2))
 	}
 }
@@ -113,5 +107,10 @@ func TestCopiesOfLongKeysFitTheSmallestNode(t *testing.T) {
 		// The pause lets the index grow beside the caches.
 		time.Sleep(100 * time.Millisecond)
 	}
-	f.requireSmallestMemory(0)
+	process, err := procfs.NewProc(f.cluster.GetNodes()[0].PID)
+	f.requireNoError(err)
+	status, err := process.NewStatus()
+	f.requireNoError(err)
+	// The kernel can reclaim the mapped pages of the executable.
+	f.requireSmallestMemory(f.takePeakMiB(process.PID) - status.RssFile>>20)
 }

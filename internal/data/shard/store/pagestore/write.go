@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
@@ -106,10 +107,31 @@ func (w *worker) applyUpdate(next update) error {
 	return nil
 }
 
+// growForMutations sizes output for a large edit of a page of pageBytes. Growth by append would allocate five times as much.
+func growForMutations(output []byte, pageBytes int, mutations []object.Mutation) []byte {
+	const maxEntryHeaderBytes = 24
+	byteCount := pageBytes
+	for _, mutation := range mutations {
+		if !mutation.IsDelete() {
+			byteCount += maxEntryHeaderBytes + len(mutation.Descriptor)
+		}
+	}
+	if !heapsize.IsLargeAllocation(byteCount) {
+		return output
+	}
+	previous := ""
+	for _, mutation := range mutations {
+		byteCount, previous = byteCount+len(mutation.Key)-keyspace.GetCommonPrefixLength(previous, mutation.Key), mutation.Key
+	}
+	heapsize.PrepareAllocation(byteCount)
+	return slices.Grow(output, byteCount)
+}
+
 func (w *worker) applyToPage(p *page, version keyspace.Version, mutations []object.Mutation) error {
 	hasHistory, base := false, w.loadBase(p)
 	basePosition := cursor{data: base.data}
 	result, err := w.editPage(p, func(changes editor) editor {
+		changes.output = growForMutations(changes.output, p.size, mutations)
 		for _, mutation := range mutations {
 			removed := changes.removeKey(mutation.Key)
 			if removed != nil || mutation.IsDelete() {
