@@ -32,6 +32,8 @@ The delete of a partial name by a token whose prefix ends inside that name wrote
 A guarded write depends on those of the tokens around its key, which also covers a stalled S3 body.
 
 That missed a token that the node did not know when it planned the write. So the delete also writes a tombstone for its map epoch, and a guarded write depends on those of all later epochs than its own.
+A model-made test showed that any change of the map then let such deletes refuse another tenant's slow commit. The tombstone now names the first epoch at which the node saw the token,
+and each retry takes its tombstones from the newest map (`TestPartialNameDeletesOfAnotherTenantRefuseNoCommit`; the reproduction script `foreign-delete-refuses-commit` passes).
 Rejected: a dependency on every prefix of a key, which takes one read key for each character.
 
 ## Tests

@@ -21,11 +21,16 @@ A large commit then gets a new time and is submitted again. With a bundle of ove
 `TestCommitWithASlowBundleHasARecentChangeTime` fails without the deadline. It replaces an expected failure that sent no commit, and asserted a margin of 20 s.
 The reproduction script `stalled-small-commit-matches-date` passes.
 
-A model-made test showed that storing a slow bundle twice exceeded the default timeout of `quire cp -r`. From 8 MiB on, a gateway now first stores an eighth of the bundle,
-and chooses the time from that duration. It proposes no record before its change time. Assuming the lowest allowed rate was rejected: it would delay every large commit.
+A model-made test showed that storing a slow bundle twice exceeded the default timeout of `quire cp -r`. From 8 MiB on, a gateway now first stores a sample of the bundle,
+and chooses the time from that duration. Assuming the lowest allowed rate was rejected: it would postdate every large commit.
 The same test now bounds the duration, and the copy in the reproduction script `slow-bundle-is-stored-twice` takes 7.4 s instead of failing after 10.7 s.
+
+A later test stalled the links for 1.8 s during the sample. The gateway extrapolated that, and slept for 10 s until the change time, in its only slot for large commits.
+The sleep is gone, and a slow sample is followed by a second, of which the faster counts (`TestLinkStallDelaysALargeCommitOnlyByItsDuration`;
+the reproduction script `short-stall-multiplies-large-commit` passes).
 
 After a backward step of the voters' clocks, their stale samples kept change times ahead for up to 10 s. A node now polls each second while the samples are ahead of
 its own clock (`TestChangeTimesFollowABackwardStepOfAllClocks`).
 
-**Cost.** A large bundle takes an eighth longer. It is still stored twice if it arrives over 2.4 s later than expected.
+**Cost.** A large bundle takes up to an eighth longer. It is still stored twice if it arrives over 2.4 s later than expected.
+If slow links recover directly after both samples, the change time is in the future, by at most 16 s for 64 MiB.

@@ -299,10 +299,6 @@ func (b *batcher) proposeRecords(batch *commitBatch, records [][]byte, deadline,
 	if batch.storeErr != nil {
 		return entryResult{err: batch.storeErr}
 	}
-	if !appendDeadline.IsZero() {
-		// If the bundle was stored faster than expected, its change time is still in the future.
-		time.Sleep(time.Until(appendDeadline) - commitTimeout)
-	}
 	defer startStage(b.metrics.certifySeconds).stop()
 	ctx := context.Background()
 	if !deadline.IsZero() {

@@ -15,8 +15,9 @@ import (
 const (
 	// minSampledBundleBytes is the size from which the store timeout of a bundle approaches commitTimeout.
 	minSampledBundleBytes = 8 << 20
-	// bundleSampleDivisor is the ratio of such a bundle to the sample that measures the links.
-	bundleSampleDivisor = 8
+	// bundleSampleDivisor is the ratio of such a bundle to a sample that measures the links.
+	bundleSampleDivisor = 16
+	maxSampleCount      = 2
 )
 
 // changeTime is the time that a commit gives its objects. The record reaches the log within commitTimeout
@@ -96,17 +97,21 @@ func (g *Gateway) submitMutations(ctx context.Context, attempt *commitAttempt, m
 	}
 }
 
-// estimateStoreDuration times the storing of a sample of the bundle of item, which no record names. It returns 0 after a failure.
+// estimateStoreDuration times the storing of samples of the bundle of item, which no record names. It returns 0 after a failure.
+// The fastest sample counts, so that a stall of the links is not extrapolated.
 func (g *Gateway) estimateStoreDuration(ctx context.Context, item batchItem) time.Duration {
-	maxDuration := getStoreTimeout(len(item.bundle))
-	ctx, cancel := context.WithTimeout(ctx, getStoreTimeout(len(item.bundle)/bundleSampleDivisor))
+	estimate, sampleBytes := getStoreTimeout(len(item.bundle)), len(item.bundle)/bundleSampleDivisor
+	ctx, cancel := context.WithTimeout(ctx, getStoreTimeout(maxSampleCount*sampleBytes))
 	defer cancel()
-	startTime := time.Now()
-	if _, err := g.config.Blobs.PutBatch(ctx, blob.Batch{
-		Bundles: [][]byte{item.bundle[:len(item.bundle)/bundleSampleDivisor]}, Recipients: [][]topology.NodeID{item.recipients},
-		NewestSnapshot: item.snapshot, PutBytes: item.putBytes / bundleSampleDivisor,
-	}); err != nil {
-		return 0
+	for index := 0; index < maxSampleCount && estimate > commitTimeout/2; index++ {
+		startTime := time.Now()
+		if _, err := g.config.Blobs.PutBatch(ctx, blob.Batch{
+			Bundles: [][]byte{item.bundle[index*sampleBytes:][:sampleBytes]}, Recipients: [][]topology.NodeID{item.recipients},
+			NewestSnapshot: item.snapshot, PutBytes: item.putBytes / bundleSampleDivisor,
+		}); err != nil {
+			return 0
+		}
+		estimate = min(estimate, time.Since(startTime)*bundleSampleDivisor)
 	}
-	return min(time.Since(startTime)*bundleSampleDivisor, maxDuration)
+	return estimate
 }

@@ -56,6 +56,52 @@ func (c slowConnection) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, nil
 }
 
+// beginLargeTransaction returns a transaction with a bundle of 30 MB.
+func beginLargeTransaction(client *quire.Client) *quire.Tx {
+	tx := client.Begin()
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 4000)
+	for index := range 3800 {
+		_, _ = random.Read(value)
+		tx.Put(fmt.Sprint("acme/", index), nil, quire.WithMetadata(map[string]string{"name": hex.EncodeToString(value)}))
+	}
+	return tx
+}
+
+// stallingConnection delays the first large write, and those concurrent with it, for 1.5 s.
+type stallingConnection struct {
+	net.Conn
+	getStallEndTime func() time.Time
+}
+
+func (c stallingConnection) Write(data []byte) (int, error) {
+	if len(data) >= 32<<10 {
+		time.Sleep(time.Until(c.getStallEndTime()))
+	}
+	return c.Conn.Write(data)
+}
+
+func TestLinkStallDelaysALargeCommitOnlyByItsDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getStallEndTime := sync.OnceValue(func() time.Time { return time.Now().Add(1500 * time.Millisecond) })
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, ConfigureNode: func(_ int, config *node.Config) {
+			dial := config.Dial
+			config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				connection, err := dial(ctx, address)
+				return stallingConnection{connection, getStallEndTime}, err
+			}
+		}})
+		cluster.WaitUntilHealthy(time.Minute)
+		client, startTime := cluster.Connect(0), time.Now()
+		_, err := beginLargeTransaction(client).Commit(t.Context())
+		if duration := time.Since(startTime); err != nil || duration < time.Second || duration > 2*time.Second {
+			t.Fatalf("the commit returned %v after %v of simulated time, expected a success after 1s to 2s", err, duration)
+		}
+		if info, err := client.Stat(t.Context(), "acme/0"); err != nil || info.ChangeTime.After(time.Now()) {
+			t.Errorf("the change time is %v with error %v, expected at most %v", info.ChangeTime, err, time.Now())
+		}
+	})
+}
+
 func TestCommitWithASlowBundleHasARecentChangeTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, ConfigureNode: func(_ int, config *node.Config) {
@@ -74,12 +120,7 @@ func TestCommitWithASlowBundleHasARecentChangeTime(t *testing.T) {
 		}
 		defer writer.Close()
 		checkCommitDelay(t, cluster.Connect(1), "acme/0", func() {
-			tx := writer.Begin()
-			random, value := rand.NewChaCha8([32]byte{}), make([]byte, 4000)
-			for index := range 3800 {
-				_, _ = random.Read(value)
-				tx.Put(fmt.Sprint("acme/", index), nil, quire.WithMetadata(map[string]string{"name": hex.EncodeToString(value)}))
-			}
+			tx := beginLargeTransaction(writer)
 			// Storing the bundle once takes 6 s.
 			startTime := time.Now()
 			if _, err := tx.Commit(t.Context()); err != nil || time.Since(startTime) > 10*time.Second {

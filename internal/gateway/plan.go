@@ -72,9 +72,8 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	}
 	scopes := g.getTokenScopes()
 	tombstones := p.listTombstoneReads(scopes, false)
-	var guardTombstones readSet
 	if attempt.guard != nil {
-		guardTombstones = p.listTombstoneReads(scopes, true)
+		attempt.guard.guardedKeys = p.listGuardedKeys(true)
 	}
 	timer.stop()
 
@@ -92,7 +91,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 		record.ReadRanges = keyspace.NewRangeSet(append(record.ReadRanges, tombstones.ranges...)...)
 	}
 	if attempt.guard != nil {
-		if err := attempt.guard.planDependencies(ctx, record, written, guardTombstones); err != nil {
+		if err := attempt.guard.checkPlan(ctx, record.Snapshot, written); err != nil {
 			return nil, err
 		}
 	}

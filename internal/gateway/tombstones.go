@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -24,7 +25,7 @@ func addTombstones(ctx context.Context, written []keyState, writes []write, scop
 			scope := keyspace.GetTombstoneScope(w.key)
 			if principal, _ := auth.GetPrincipal(ctx); !strings.HasPrefix(scope, principal.Prefix) {
 				scope = keyspace.TruncateTombstoneScope(principal.Prefix)
-				tombstones = append(tombstones, keyspace.FormatEpochTombstone(scopes.tokenEpoch))
+				tombstones = append(tombstones, keyspace.FormatEpochTombstone(cmp.Or(scopes.firstEpochs[principal.AccessKeyID], scopes.tokenEpoch)))
 			}
 			tombstones = append(tombstones, keyspace.FolderTombstonePrefix+scope)
 		}
@@ -39,8 +40,12 @@ func addTombstones(ctx context.Context, written []keyState, writes []write, scop
 
 // listTombstoneReads returns the tombstones of the scopes around each key that the plan writes, and on which it
 // depends as a range of one key. With includesAllPuts, it also does so for each key that gets a value.
-func (p *planner) listTombstoneReads(scopes *tokenScopes, includesAllPuts bool) (reads readSet) {
-	var keys []string
+func (p *planner) listTombstoneReads(scopes *tokenScopes, includesAllPuts bool) readSet {
+	return listKeyTombstones(p.listGuardedKeys(includesAllPuts), scopes)
+}
+
+// listGuardedKeys returns the keys of listTombstoneReads.
+func (p *planner) listGuardedKeys(includesAllPuts bool) (keys []string) {
 	for _, readRange := range p.reads.ranges {
 		if index, isKnown := p.findIndex(readRange.Start); isKnown && p.states[index].isWritten && readRange.End == keyspace.GetSuccessor(readRange.Start) {
 			keys = append(keys, readRange.Start)
@@ -51,7 +56,12 @@ func (p *planner) listTombstoneReads(scopes *tokenScopes, includesAllPuts bool) 
 			keys = append(keys, state.key)
 		}
 	}
-	if keys = slices.DeleteFunc(keys, keyspace.IsHidden); len(keys) == 0 {
+	return slices.DeleteFunc(keys, keyspace.IsHidden)
+}
+
+// listKeyTombstones returns the tombstones of the scopes around keys, which it may reorder.
+func listKeyTombstones(keys []string, scopes *tokenScopes) (reads readSet) {
+	if len(keys) == 0 {
 		return reads
 	}
 	var prefixes []string
@@ -102,6 +112,8 @@ type tokenScopes struct {
 	scopes               map[string]bool
 	// laterEpochs covers the epoch tombstones of the tokens that this node does not know yet.
 	laterEpochs keyspace.Range
+	// firstEpochs holds, by access key id, the earliest tokenEpoch at which this node has seen each such token.
+	firstEpochs map[string]uint64
 	// lengths holds the distinct lengths of the scopes.
 	lengths []int
 }
@@ -117,17 +129,25 @@ func (s *tokenScopes) addTombstones(tombstones map[string]bool, key string) {
 func (g *Gateway) getTokenScopes() *tokenScopes {
 	clusterMap := g.config.View.GetState().Map
 	tokenEpoch, tokens := g.config.GetTokens()
-	if latest := g.tokenScopes.Load(); latest != nil && latest.mapEpoch == clusterMap.Epoch && latest.tokenEpoch == tokenEpoch {
+	latest := g.tokenScopes.Load()
+	if latest != nil && latest.mapEpoch == clusterMap.Epoch && latest.tokenEpoch == tokenEpoch {
 		return latest
 	}
 	epoch := max(clusterMap.Epoch, tokenEpoch)
-	result := &tokenScopes{mapEpoch: clusterMap.Epoch, tokenEpoch: tokenEpoch, scopes: map[string]bool{}}
+	result := &tokenScopes{mapEpoch: clusterMap.Epoch, tokenEpoch: tokenEpoch, scopes: map[string]bool{}, firstEpochs: map[string]uint64{}}
 	result.laterEpochs = keyspace.Range{Start: keyspace.FormatEpochTombstone(epoch + 1), End: keyspace.NewPrefixRange(keyspace.EpochTombstonePrefix).End}
 	for _, token := range slices.Concat(tokens, clusterMap.AccessTokens, clusterMap.FormerTokens) {
 		if scope := keyspace.TruncateTombstoneScope(token.Prefix); scope != keyspace.GetTombstoneScope(scope) {
 			if result.scopes[scope] = true; !slices.Contains(result.lengths, len(scope)) {
 				result.lengths = append(result.lengths, len(scope))
 			}
+		}
+	}
+	for _, token := range tokens {
+		if id := token.AccessKeyId; latest != nil && latest.firstEpochs[id] != 0 {
+			result.firstEpochs[id] = latest.firstEpochs[id]
+		} else if result.scopes[keyspace.TruncateTombstoneScope(token.Prefix)] {
+			result.firstEpochs[id] = tokenEpoch
 		}
 	}
 	g.tokenScopes.Store(result)

@@ -31,7 +31,8 @@ type WriteGuard struct {
 	CheckSnapshot func(ctx context.Context, snapshot keyspace.Version) error
 	CheckKeys     func(ctx context.Context, snapshot keyspace.Version, writtenKeys []string) error
 
-	writtenKeys []string
+	// The record depends on the tombstones around guardedKeys.
+	writtenKeys, guardedKeys []string
 	// addedReads holds the sorted dependencies that the transaction itself lacks. They count towards no limit.
 	addedReads readSet
 	// appendDeadline is the zero time while the record has all of addedReads.
@@ -51,18 +52,22 @@ func GetWriteGuard(ctx context.Context) *WriteGuard {
 	return guard
 }
 
-// planDependencies sets addedReads to the keys of written, which is sorted, and to tombstones, unless record reads them.
-func (w *WriteGuard) planDependencies(ctx context.Context, record *certifier.Record, written []keyState, tombstones readSet) error {
+// checkPlan calls CheckKeys for written, which is sorted.
+func (w *WriteGuard) checkPlan(ctx context.Context, snapshot keyspace.Version, written []keyState) error {
 	w.writtenKeys = make([]string, len(written))
 	for index, state := range written {
 		w.writtenKeys[index] = state.key
 	}
-	w.addedReads.ranges = tombstones.ranges
-	w.addedReads.keys = slices.DeleteFunc(sortDistinct(slices.Concat(w.writtenKeys, tombstones.keys)), func(key string) bool {
-		_, isRead := slices.BinarySearch(record.ReadKeys, key)
-		return isRead || keyspace.RangeSet(record.ReadRanges).Contains(key)
+	return w.CheckKeys(ctx, snapshot, w.writtenKeys)
+}
+
+// planDependencies sets addedReads to writtenKeys and the tombstones around guardedKeys, unless ownReads has them.
+func (w *WriteGuard) planDependencies(ownReads readSet, scopes *tokenScopes) {
+	w.addedReads = listKeyTombstones(w.guardedKeys, scopes)
+	w.addedReads.keys = slices.DeleteFunc(sortDistinct(slices.Concat(w.writtenKeys, w.addedReads.keys)), func(key string) bool {
+		_, isRead := slices.BinarySearch(ownReads.keys, key)
+		return isRead || keyspace.RangeSet(ownReads.ranges).Contains(key)
 	})
-	return w.CheckKeys(ctx, record.Snapshot, w.writtenKeys)
 }
 
 // hasCausedAbort reports whether outcome is due to addedReads or appendDeadline.
@@ -79,7 +84,9 @@ func (g *Gateway) submitGuardedMutations(ctx context.Context, attempt *commitAtt
 	if guard == nil {
 		return g.submitMutations(ctx, attempt, mutations)
 	}
-	ownReads, addedReads := readSet{keys: record.ReadKeys, ranges: record.ReadRanges}, guard.addedReads
+	ownReads := readSet{keys: record.ReadKeys, ranges: record.ReadRanges}
+	guard.planDependencies(ownReads, g.getTokenScopes())
+	addedReads := guard.addedReads
 	for retryCount, stalledRetryCount := 0, 0; stalledRetryCount <= maxStalledRetryCount; retryCount++ {
 		record.ReadKeys = sortDistinct(slices.Concat(ownReads.keys, addedReads.keys))
 		record.ReadRanges = keyspace.NewRangeSet(slices.Concat(ownReads.ranges, addedReads.ranges)...)
@@ -92,6 +99,7 @@ func (g *Gateway) submitGuardedMutations(ctx context.Context, attempt *commitAtt
 		}
 		switch {
 		case retryCount == 0 || deadline.IsZero():
+			guard.planDependencies(ownReads, g.getTokenScopes())
 			addedReads, guard.appendDeadline = guard.addedReads, time.Time{}
 			if isAdvanced, err := g.advanceSnapshot(ctx, attempt, ownReads); err != nil || !isAdvanced {
 				return err

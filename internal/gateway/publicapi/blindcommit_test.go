@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -303,5 +304,41 @@ func TestSlowCommitWithoutAnIDKeepsItsPrefixLock(t *testing.T) {
 		f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/EndTurn", fmt.Sprintf(`{"ticket": %q}`, destination.Ticket), "Content-Type: application/json")
 		writers.Wait()
 		f.expectStored("moved/a", "shared word")
+	})
+}
+
+func TestPartialNameDeletesOfAnotherTenantRefuseNoCommit(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		var tenant *quire.Client
+		// The deleting token is created during the first commit, and is older than the second.
+		for index, format := range []string{
+			`{"snapshot": %d, "writes": [{"put": {"key": "acme/a"}}, {"put": {"key": "acme/b"}}]}`,
+			`{"snapshot": %d, "id": "second", "reads": [{"range": {"start": "YWNtZS9h", "end": "YWNtZS9hAA=="}}], "writes": [{"put": {"key": "acme/a"}}]}`,
+		} {
+			result, err := f.root.Put(f.Context(), "other/a", nil)
+			f.requireNoError(err)
+			// Each record of the commit waits for a turn, during which the tenant deletes.
+			takeTurn := func() {
+				f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/TakeTurn", `{"name": "acme/", "hold_ms": 300}`, "Content-Type: application/json")
+			}
+			takeTurn()
+			responses := make(chan string, 1)
+			go func() {
+				responses <- f.sendRequest(f.newWriteRequest(http.MethodPost, fmt.Sprintf(format, result.Version))).body
+			}()
+			time.Sleep(100 * time.Millisecond)
+			if token := f.createToken(quire.TokenOptions{Prefix: fmt.Sprint("zeta/job", index), AllowPartialName: true}); index == 0 {
+				tenant = f.connectWithToken(token)
+			}
+			for ; len(responses) == 0; takeTurn() {
+				time.Sleep(50 * time.Millisecond)
+				_, err = tenant.DeletePrefix(f.Context(), "zeta/job0", quire.AllowPartialName())
+				f.requireNoError(err)
+			}
+			var response struct{ Outcome struct{ Committed bool } }
+			if body := <-responses; json.Unmarshal([]byte(body), &response) != nil || !response.Outcome.Committed {
+				f.Errorf("commit %d returned %s, expected a success", index, body)
+			}
+		}
 	})
 }
