@@ -294,3 +294,28 @@ This review is model-made, by a model that wrote none of the changes. The change
 | `runWithUndialableNode` calls `refuseDials`; the lost-upload test calls `runWithLostUploads` | As strict, with the same faults and assertions |
 | `TestPutWithADelayedBodyUndoesNoPartialNameDeleteOfAToken` orders its cases | Stricter: the assertions are the same, and no longer depend on map order |
 | CI runs the voter model concurrently with other steps | Every step remains, and a failure of a nested step still fails the run |
+
+## The fixes after f7230d1
+
+This review is model-made, by a model that wrote none of the changes. It read every change to an existing test up to 92f59f7, and ran the doubtful old forms against eed1b6a.
+All 23 known-issue tests of f7230d1 remain or have a successor. CI, the scripts and the planted defects are unchanged, and all 27 defects were detected at eed1b6a.
+The changes that the table omits are as strict as before. Nobody else has checked the restorations.
+
+| Change | Verdict |
+|---|---|
+| After a failure, `TestSpanningWritesAndSlowTransactionsAllCommit` lost `LimitRetriesToTimeout`, and its deadline doubled | **Weaker.** The deadline and the limit of the puts are **restored**: 60 runs took at most 169 of 300 s. The move is an **open bug**, `TestKnownIssueMoveBesideSlowTransactionsExhaustsItsTimeout` |
+| The slow-clock test has three voters, not one | **Narrower.** The old form fails, also with a real clock step. **Open bug**: `TestKnownIssueNativeWriteAfterTheSoleVotersClockStepsBackAnHour` |
+| The extraction memory tests let the child spill its buffers | **Weaker**, since spilling would hide new copies of a nested mail. **Restored** for that test. Without spilling, the large PDF file takes 534 MiB. **Open bug**: `TestKnownIssueLargePDFExceedsTheSmallestNodeWithoutSpilling` |
+| After a recovery with an uncommitted entry, two storage nodes restart 30 s later | **Weaker** in timing, with more assertions. The simultaneous restart is **restored** as a second case of both tests |
+| The removal after a peer's restart cuts the power of both nodes | Another fault. The kill beside a graceful restart is **restored** as `TestRemovalAfterAGracefulPeerRestartNeedsNoForce` |
+| The small member gets one round of 64 MB, not four, once the gateway knows its size | The rounds are **restored**. The old form passes 3 of 3 runs, because every commit is refused. The time before that heartbeat is a known issue |
+| In two rewind tests, the recovered voters do not list the later nodes as seeds | Justified. The old forms fail with a deliberate refusal, which has its own test, and the new ones follow its advice |
+| A damaged last commit beside an old image may be readable, or unavailable | As strict: `not_found` still fails. This test does not require the repair |
+| `TestRebuildDoesNotWaitForDeletedDocuments` replaced `TestRebuildCancelsNoExtraction` | Justified. The old form fails only because it demands the extraction of a deleted document. The overwrite test has its 8 s again |
+| `TestCommitWithASlowBundleHasARecentChangeTime` replaced the date test of a large commit | Justified. The old form fails, but sent no commit, and assumed a delay that the leader now refuses |
+| The known issue of unused seeds has three, not one | Justified. The old form passes 5 of 5 runs, and a regular test has two |
+| The tests of a stalled recursive commit, a split and a damaged PDF stream have more cases | Stricter. Their old forms pass |
+| The log store's injector has a mutex; the S3 gateway's old cluster is halted, not closed; one more file may use the wall clock | As strict. The assertions are unchanged, and that file sets change times |
+
+Three further known issues had left the README, although the manual or the journal admitted a remainder. Each has a row again, and a test:
+`TestKnownIssueDamageInALargeEncryptedPDFIsNotReported`, `TestKnownIssueTransactionAboveTheLockHoldLosesEveryConflict` and `TestKnownIssueCrashOfAZonesOnlyStorageNodeDelaysWrites`.

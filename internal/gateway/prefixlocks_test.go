@@ -344,7 +344,7 @@ func TestSpanningWritesAndSlowTransactionsAllCommit(t *testing.T) {
 				tx.Put(fmt.Sprintf("acme/team-%d/notices/a", index%folderCount), nil)
 			}
 			return nil
-		})
+		}, quire.LimitRetriesToTimeout())
 		return err
 	}
 	moveParent := func(tx *quire.Tx, number int) {
@@ -382,7 +382,7 @@ func TestSpanningWritesAndSlowTransactionsAllCommit(t *testing.T) {
 				for index := range commitCounts {
 					commitCounts[index].Store(0)
 				}
-				ctx, cancel := context.WithTimeout(f.Context(), 100*functionDuration)
+				ctx, cancel := context.WithTimeout(f.Context(), 50*functionDuration)
 				defer cancel()
 				for number, folderIndex := 0, 0; folderIndex < folderCount; number++ {
 					if err := sendWrite(ctx, f, number); err != nil {

@@ -34,7 +34,7 @@ func TestSmallMemberStaysWithinItsMemory(t *testing.T) {
 		}
 	}
 	var committedCount atomic.Int64
-	for index, putCount := range []int{8000, 1900, 1900, 1900, 1900} {
+	for index, putCount := range []int{8000, 8000, 8000, 8000, 1900, 1900, 1900, 1900} {
 		var callers sync.WaitGroup
 		for range 4 {
 			callers.Go(func() {

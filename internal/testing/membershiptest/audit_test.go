@@ -68,6 +68,18 @@ func TestRemovalAfterAPeerRestartNeedsNoForce(t *testing.T) {
 	})
 }
 
+func TestRemovalAfterAGracefulPeerRestartNeedsNoForce(t *testing.T) {
+	runWithDefaultLeases(t, func(t *testing.T, f *fixture) {
+		f.WaitUntilHealthy(recoveryTimeout)
+		admin, id := f.Connect(), f.getNodeStatus(3).ID
+		f.Kill(3)
+		f.Restart(4)
+		time.Sleep(recoveryTimeout)
+		f.requireNoError(admin.RemoveNode(t.Context(), id, quire.RemoveOptions{}))
+		f.requireObjects()
+	})
+}
+
 func TestUploadThatWasOnlyOnARemovedNodeDoesNotCommit(t *testing.T) {
 	runWithDefaultLeases(t, func(t *testing.T, f *fixture) {
 		f.waitUntilSettled(7)

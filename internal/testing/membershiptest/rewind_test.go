@@ -234,6 +234,13 @@ func TestFencedNodeDoesNotCallAnUploadInvalid(t *testing.T) {
 
 // The image is that of a cut-off leader, whose last entry the next leader replaced. Its bundle is then reclaimed.
 func runRecoveryWithAnUncommittedEntry(t *testing.T, checkCluster func(*testing.T, *fixture, *quire.Client)) {
+	t.Parallel()
+	t.Run("simultaneous restart", func(t *testing.T) { runUncommittedEntryScenario(t, false, checkCluster) })
+	t.Run("staggered restart", func(t *testing.T) { runUncommittedEntryScenario(t, true, checkCluster) })
+}
+
+// With isStaggered, two storage nodes restart 30 s after the first.
+func runUncommittedEntryScenario(t *testing.T, isStaggered bool, checkCluster func(*testing.T, *fixture, *quire.Client)) {
 	options := newSeparatedOptions(6)
 	options.Init.ConflictWindow = 10 * time.Second
 	runCluster(t, options, func(t *testing.T, f *fixture) {
@@ -264,13 +271,15 @@ func runRecoveryWithAnUncommittedEntry(t *testing.T, checkCluster func(*testing.
 		f.forceRecovery(lagging)
 		f.Restart(abandoned)
 		f.Restart(3)
-		time.Sleep(30 * time.Second)
-		// The other storage nodes may have the bundle.
-		if outcome, err := client.GetOutcome(t.Context(), "unacknowledged"); err == nil || !strings.Contains(err.Error(), "undecided") {
-			t.Errorf("GetOutcome returned %v and error %v, expected an undecided outcome", outcome, err)
-		}
-		if outcome, err := client.ResolveOutcome(t.Context(), "unacknowledged", f.getStatus().Version); err == nil {
-			t.Errorf("ResolveOutcome returned %v, expected an undecided outcome", outcome)
+		if isStaggered {
+			time.Sleep(30 * time.Second)
+			// The other storage nodes may have the bundle.
+			if outcome, err := client.GetOutcome(t.Context(), "unacknowledged"); err == nil || !strings.Contains(err.Error(), "undecided") {
+				t.Errorf("GetOutcome returned %v and error %v, expected an undecided outcome", outcome, err)
+			}
+			if outcome, err := client.ResolveOutcome(t.Context(), "unacknowledged", f.getStatus().Version); err == nil {
+				t.Errorf("ResolveOutcome returned %v, expected an undecided outcome", outcome)
+			}
 		}
 		f.restartNodes(4, 5)
 		time.Sleep(30 * time.Second)

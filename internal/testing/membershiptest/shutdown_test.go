@@ -11,16 +11,21 @@ import (
 )
 
 func TestStopInASharedZoneDelaysNoWrite(t *testing.T) {
-	checkWriteLatencyInASharedZone(t, func(f *fixture) { f.Stop(0) })
+	checkWriteLatencyInASharedZone(t, 0, func(f *fixture) { f.Stop(0) })
 }
 
 func TestCrashInASharedZoneDelaysWritesBriefly(t *testing.T) {
-	checkWriteLatencyInASharedZone(t, func(f *fixture) { f.Kill(0) })
+	checkWriteLatencyInASharedZone(t, 0, func(f *fixture) { f.Kill(0) })
+}
+
+func TestKnownIssueCrashOfAZonesOnlyStorageNodeDelaysWrites(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected at most 1s")
+	checkWriteLatencyInASharedZone(t, 2, func(f *fixture) { f.Kill(2) })
 }
 
 func TestKnownIssueManyPausesMakeACrashInASharedZoneDelayWrites(t *testing.T) {
 	knownissue.ExpectFailure(t, "expected at most 1s")
-	checkWriteLatencyInASharedZone(t, func(f *fixture) {
+	checkWriteLatencyInASharedZone(t, 0, func(f *fixture) {
 		client := f.Connect(1)
 		for range 40 {
 			f.Partition([]int{0}, []int{1, 2, 3})
@@ -33,7 +38,7 @@ func TestKnownIssueManyPausesMakeACrashInASharedZoneDelayWrites(t *testing.T) {
 }
 
 // Two of the three storage nodes share a zone, so each write needs all three.
-func checkWriteLatencyInASharedZone(t *testing.T, stopNode func(*fixture)) {
+func checkWriteLatencyInASharedZone(t *testing.T, stoppedIndex int, stopNode func(*fixture)) {
 	configureNode := func(index int, config *node.Config) {
 		config.Host, config.Zone, config.Role = fmt.Sprint("host", index), "xxyz"[index:index+1], []string{"storage", "", "", "voter"}[index]
 	}
@@ -48,7 +53,7 @@ func checkWriteLatencyInASharedZone(t *testing.T, stopNode func(*fixture)) {
 			if f.requireNoError(f.putObject(client)); time.Since(startTime) > time.Second {
 				t.Errorf("the put took %v, expected at most 1s", time.Since(startTime))
 			}
-			f.Restart(0)
+			f.Restart(stoppedIndex)
 			f.waitUntilSettled(4)
 		}
 		f.requireObjects()

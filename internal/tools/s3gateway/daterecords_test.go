@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"crypto/sha256"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/progress"
@@ -187,8 +189,13 @@ func TestLastDateBeforeEachForcedRecoveryDoesNotMatchEvenAfterARestore(t *testin
 }
 
 func TestNativeWriteWithAnEarlierDateCountsAsModified(t *testing.T) {
-	checkWriteWithAnEarlierDate(t, 5*time.Second)
-	checkWriteWithAnEarlierDate(t, 14*time.Minute)
+	checkWriteWithAnEarlierDate(t, 5*time.Second, false)
+	checkWriteWithAnEarlierDate(t, 14*time.Minute, false)
+}
+
+func TestKnownIssueNativeWriteAfterTheSoleVotersClockStepsBackAnHour(t *testing.T) {
+	knownissue.ExpectFailure(t, "counts as unmodified")
+	checkWriteWithAnEarlierDate(t, time.Hour, true)
 }
 
 func TestNativeWriteThroughANodeWithASlowClockCountsAsModified(t *testing.T) {
@@ -219,9 +226,13 @@ func TestNativeWriteThroughANodeWithASlowClockCountsAsModified(t *testing.T) {
 }
 
 // checkWriteWithAnEarlierDate states a change time, which stands for a node whose clock is clockLag slow.
-func checkWriteWithAnEarlierDate(t *testing.T, clockLag time.Duration) {
+// With isClockStepped it steps the node's clock instead.
+func checkWriteWithAnEarlierDate(t *testing.T, clockLag time.Duration, isClockStepped bool) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		var clockOffset atomic.Int64
+		ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) {
+			config.Clock = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
+		}})
 		server, err := Connect(ctx, Config{Cluster: cluster.GetClientConfig()})
 		if err != nil {
 			t.Fatal(err)
@@ -240,7 +251,14 @@ func checkWriteWithAnEarlierDate(t *testing.T, clockLag time.Duration) {
 		time.Sleep(clockLag)
 		r.startTime = time.Now()
 		r.recordOpenDates("", &first)
-		second := putObject("second", quire.RestoreAttributes(first), quire.WithSHA256(sha256.Sum256([]byte("second"))))
+		var second quire.ObjectInfo
+		if isClockStepped {
+			clockOffset.Store(-int64(clockLag + 15*time.Second))
+			time.Sleep(15 * time.Second) // The node samples the voters' clocks again.
+			second = putObject("second")
+		} else {
+			second = putObject("second", quire.RestoreAttributes(first), quire.WithSHA256(sha256.Sum256([]byte("second"))))
+		}
 		time.Sleep(4 * time.Minute)
 		if isModified, err := r.isModifiedSince(&second, getLastModified(&first)); err != nil {
 			t.Fatal(err)

@@ -12,11 +12,12 @@ import (
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/index/extraction"
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 // readChildFile extracts body in a new child, and returns the child's file of that name in /proc.
-func readChildFile(t *testing.T, body, name string) string {
-	extractor := NewExtractor([]string{os.Args[0], childArgument}, t.TempDir())
+func readChildFile(t *testing.T, spillDirectory, body, name string) string {
+	extractor := NewExtractor([]string{os.Args[0], childArgument}, spillDirectory)
 	defer extractor.Close()
 	if err := extractor.WriteText(t.Context(), io.Discard, newDocument(body, extraction.PlainVariant)); err != nil {
 		t.Fatal(err)
@@ -29,7 +30,7 @@ func readChildFile(t *testing.T, body, name string) string {
 }
 
 func TestChildHasTheHighestOOMScore(t *testing.T) {
-	if actual := readChildFile(t, "<html>", "oom_score_adj"); actual != "1000" {
+	if actual := readChildFile(t, t.TempDir(), "<html>", "oom_score_adj"); actual != "1000" {
 		t.Errorf("oom_score_adj of the child is %s, expected 1000", actual)
 	}
 }
@@ -42,15 +43,24 @@ func TestNestedMailFitsTheSmallestNode(t *testing.T) {
 	for range 7 { // Each level with a transfer encoding needs a decoded copy.
 		part = "Content-Type: message/rfc822\nContent-Transfer-Encoding: quoted-printable\n\n" + part
 	}
-	expectPeakWithinSmallestNode(t, "From: a\n"+part)
+	expectPeakWithoutSpilling(t, "From: a\n"+part)
 }
 
 func TestLargePDFFitsTheSmallestNode(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the test needs 1 GiB of memory")
 	}
+	expectPeakWithinSmallestNode(t, buildLargePDF())
+}
+
+func TestKnownIssueLargePDFExceedsTheSmallestNodeWithoutSpilling(t *testing.T) {
+	knownissue.ExpectFailure(t, "the child used")
+	expectPeakWithoutSpilling(t, buildLargePDF())
+}
+
+func buildLargePDF() string {
 	content := "BT /F1 12 Tf (word) Tj ET" + strings.Repeat(" ", 120<<20)
-	expectPeakWithinSmallestNode(t, string(extractiontest.BuildPDFFromStream(content, "", "")))
+	return string(extractiontest.BuildPDFFromStream(content, "", ""))
 }
 
 func TestMailWhoseLevelsAllDifferFitsTheSmallestNode(t *testing.T) {
@@ -66,18 +76,23 @@ func TestCompilingPDFiumLeavesHalfOfTheSmallestNode(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector multiplies the memory")
 	}
-	expectPeakWithin(t, string(extractiontest.BuildPDF("word")), minNodeKiB/2)
+	expectPeakWithin(t, t.TempDir(), string(extractiontest.BuildPDF("word")), minNodeKiB/2)
 }
 
 const minNodeKiB = 512 << 10
 
-func expectPeakWithinSmallestNode(t *testing.T, body string) { expectPeakWithin(t, body, minNodeKiB) }
+func expectPeakWithinSmallestNode(t *testing.T, body string) {
+	expectPeakWithin(t, t.TempDir(), body, minNodeKiB)
+}
+
+// expectPeakWithoutSpilling keeps all buffers in memory, as a nearly full disk does.
+func expectPeakWithoutSpilling(t *testing.T, body string) { expectPeakWithin(t, "", body, minNodeKiB) }
 
 // expectPeakWithin extracts body with the smallest --memory-mib.
-func expectPeakWithin(t *testing.T, body string, maxKiB int) {
+func expectPeakWithin(t *testing.T, spillDirectory, body string, maxKiB int) {
 	heapsize.SetMemoryLimit(minNodeKiB << 10)
 	defer heapsize.SetMemoryLimit(0)
-	status := readChildFile(t, body, "status")
+	status := readChildFile(t, spillDirectory, body, "status")
 	_, peakField, _ := strings.Cut(status, "VmHWM:")
 	var peakKiB int
 	if _, err := fmt.Sscan(peakField, &peakKiB); err != nil || peakKiB > maxKiB {
