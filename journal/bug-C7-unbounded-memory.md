@@ -42,7 +42,7 @@ Three caches also had 64 MiB on any node. Copies of 240,000 long keys took one n
 **Cost.** One small member lowers the size limit of commits, and may shorten the conflict window, for the whole cluster. Nodes below 2 GiB cache less.
 
 **Tests.** Before the fix, the load of `TestSmallMemberStaysWithinItsMemory` took 563 MiB. Sixteen commits just below the new limit take 322 MiB. See also `TestLeaderUsesTheBudgetOfTheSmallestVoter`.
-`TestCopiesOfLongKeysFitTheSmallestNode` copies 200,000 keys, and took 533 MiB with the former caches. It omits the reclaimable pages of the executable, about 42 MiB.
+`TestCopiesOfLongKeysFitTheSmallestNode` copies 240,000 keys; 200,000 took 533 MiB with the former caches. It omits the reclaimable pages of the executable, about 42 MiB.
 
 ## A member that returns with less memory
 

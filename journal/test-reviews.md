@@ -297,7 +297,7 @@ This review is model-made, by a model that wrote none of the changes. The change
 
 ## The fixes after f7230d1
 
-This review is model-made, by a model that wrote none of the changes. It read every change to an existing test up to 92f59f7, and ran the doubtful old forms against eed1b6a.
+This review is model-made, by a model that wrote none of the changes. It read every change to an existing test up to 47335bd, and ran the doubtful old forms against the new code.
 All 23 known-issue tests of f7230d1 remain or have a successor. CI, the scripts and the planted defects are unchanged, and all 27 defects were detected at eed1b6a.
 The changes that the table omits are as strict as before. Nobody else has checked the restorations.
 
@@ -315,6 +315,9 @@ The changes that the table omits are as strict as before. Nobody else has checke
 | `TestCommitWithASlowBundleHasARecentChangeTime` replaced the date test of a large commit | Justified. The old form fails, but sent no commit, and assumed a delay that the leader now refuses |
 | The known issue of unused seeds has three, not one | Justified. The old form passes 5 of 5 runs, and a regular test has two |
 | The tests of a stalled recursive commit, a split and a damaged PDF stream have more cases | Stricter. Their old forms pass |
+| The new `TestCopiesOfLongKeysFitTheSmallestNode` went from 60 to 50 copies, and omits the executable's pages | **Weaker, and restored in part**: it makes 60 copies again. With those pages, 20 runs peaked at 426 to 483 of 512 MiB. That is no bug, but too close for a test on real processes |
+| The member that returns with less memory is measured until it has caught up, not for 60 s | Stricter: it adds incompressible commits and a replay. The old form passed its one run |
+| `TestImportWithoutSpaceIsAbandoned` replaced a case of the full replica's test; the lost-body test expects equal counts across a rebuild | They follow deliberate changes, and still check the final contents |
 | The log store's injector has a mutex; the S3 gateway's old cluster is halted, not closed; one more file may use the wall clock | As strict. The assertions are unchanged, and that file sets change times |
 
 Three further known issues had left the README, although the manual or the journal admitted a remainder. Each has a row again, and a test:

@@ -97,7 +97,7 @@ func TestCopiesOfLongKeysFitTheSmallestNode(t *testing.T) {
 		write.GetPut().Key += strings.Repeat("k", 950)
 	}
 	f.retryLargeRequest(func(ctx context.Context) error { return discardResult(api.CommitBulk.Call(ctx, heavy.peer, request)) })
-	for index := range 50 {
+	for index := range 60 {
 		attemptCount := 0
 		f.retryLargeRequest(func(ctx context.Context) error {
 			// A failed attempt may have committed.
