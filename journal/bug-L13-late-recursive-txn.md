@@ -5,8 +5,12 @@
 **Cause.** `txn` and `cp` each had their own code for depending on destinations, and that of `txn` skipped recursive writes.
 
 **Fix.** Both call `txnrequest.DependOnDestinations`. Its first version did not add a missing final slash. A later model-made test showed that it then guarded the wrong keys, and listed outside a token's prefix.
+Another showed that a large copy used up the dependencies of later puts, and that keys written earlier in the request were not followed. Named keys now have their own 1,000, and the transfers share another.
 
-**Cost.** One listing for each recursive copy or move, until the transaction has 1,000 such dependencies.
+**Cost.** One listing for each recursive copy or move.
+
+**Open.** A key beyond those limits is protected only once the command has been repeated (`TestKnownIssueLateLargeCopyUndoesANewerWrite`). Depending on the whole destination prefix was rejected
+without a trial: every large move into a busy folder would conflict, and then lock that folder against its writers.
 
 **Test.** The new case of `TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite` fails without the fix. The reproduction script `late-txn-copy-undoes-newer-put` passes.
 

@@ -2,6 +2,7 @@
 package commitdelay
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/palisade-docs/quire"
 )
+
+const maxCommitBytes = 64 << 10
 
 var generatedIDPattern = regexp.MustCompile(`v\d+\.[0-9a-f]{24}`)
 
@@ -77,22 +80,24 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: accepted, listener: l}, nil
+	return &connection{Conn: accepted, listener: l, input: bufio.NewReaderSize(accepted, maxCommitBytes)}, nil
 }
 
 type connection struct {
 	net.Conn
 	listener *Listener
+	// input retains the rest of a commit that exceeds the read buffer of the node.
+	input *bufio.Reader
 	// delay is set once the connection has carried a delayed commit.
 	delay *Delay
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
-	if c.delay != nil {
+	if c.delay != nil && c.input.Buffered() == 0 {
 		// The end of the connection would cancel the commit.
 		c.delay.waitForEvent(c.delay.decided)
 	}
-	byteCount, err := c.Conn.Read(buffer)
+	byteCount, err := c.input.Read(buffer)
 	isRequired := c.listener.RequiredText != "" && bytes.Contains(buffer[:byteCount], []byte(c.listener.RequiredText))
 	if text := c.listener.ExemptText; text != "" && !isRequired && bytes.Contains(buffer[:byteCount], []byte(text)) {
 		return byteCount, err

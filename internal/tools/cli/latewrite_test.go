@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/commitdelay"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func startNodeWithListener(t *testing.T, listener *commitdelay.Listener) quire.Config {
@@ -96,4 +98,38 @@ func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
 	if outcome, err := delay.DeliverCommit(client); exitCode != exitSuccess || err != nil || outcome.Committed {
 		t.Errorf("after an import without changes, with exit code %d, the late commit has outcome %v and error %v, expected an abort", exitCode, outcome, err)
 	}
+}
+
+// checkLateTxnAborts interrupts a txn with writes on a store with 1,001 objects under "large/", and then puts "target/key".
+func checkLateTxnAborts(t *testing.T, writes string) {
+	listener := &commitdelay.Listener{RequiredText: "target/"}
+	client, err := quire.Connect(t.Context(), startNodeWithListener(t, listener))
+	requireNoError(t, err)
+	defer client.Close()
+	_, err = client.Transact(t.Context(), func(tx *quire.Tx) error {
+		for index := range 1000 {
+			tx.Put(fmt.Sprint("large/", index), nil)
+		}
+		tx.Put("large/key", nil)
+		return nil
+	})
+	requireNoError(t, err)
+	requestPath := filepath.Join(t.TempDir(), "request.json")
+	requireNoError(t, os.WriteFile(requestPath, []byte(`{"writes": [`+writes+`]}`), 0o666))
+	delay, _ := interruptAtCommit(t, listener, "txn", requestPath)
+	_, err = client.Put(t.Context(), "target/key", []byte("new"))
+	requireNoError(t, err)
+	if outcome, err := delay.DeliverCommit(client); err != nil || outcome.Committed {
+		t.Errorf("the late commit of %s has outcome %v and error %v, expected an abort", writes, outcome, err)
+	}
+}
+
+func TestLateTxnWithSeveralWritesUndoesNoNewerWrite(t *testing.T) {
+	checkLateTxnAborts(t, `{"op": "copy", "from": "large", "to": "copy", "recursive": true}, {"op": "put", "key": "target/key", "text": ""}`)
+	checkLateTxnAborts(t, `{"op": "put", "key": "staging/key", "text": ""}, {"op": "move", "from": "staging", "to": "target", "recursive": true, "overwrite": true}`)
+}
+
+func TestKnownIssueLateLargeCopyUndoesANewerWrite(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected an abort")
+	checkLateTxnAborts(t, `{"op": "copy", "from": "large", "to": "target", "recursive": true, "overwrite": true}`)
 }

@@ -52,7 +52,7 @@ goes to the same relative path under TO, all in one transaction.`,
 			options = append(options, quire.Overwrite())
 		}
 		result, err := client.Transact(ctx, func(tx *quire.Tx) (err error) {
-			_, err = txnrequest.DependOnDestinations(ctx, client, tx, txnrequest.Write{From: from, To: to, IsRecursive: *isRecursive}, 0)
+			err = txnrequest.DependOnDestinations(ctx, client, tx, txnrequest.Write{From: from, To: to, IsRecursive: *isRecursive})
 			transfer(tx, from, to, options...)
 			return err
 		}, quire.LimitRetriesToTimeout())

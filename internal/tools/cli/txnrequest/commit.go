@@ -1,7 +1,6 @@
 package txnrequest
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -17,8 +16,6 @@ import (
 
 const (
 	maxParallelUploads = 8
-	// maxWriteDependencyCount keeps the record small. A repeated command writes those keys too.
-	maxWriteDependencyCount = 1000
 )
 
 // Commit uploads the files that the request names, relative to the working directory, and then
@@ -46,16 +43,11 @@ func (r *Request) Commit(ctx context.Context, client *quire.Client) (quire.Resul
 	if r.ID == "" && r.Snapshot == 0 && len(r.Reads) == 0 && len(r.Writes) > 0 {
 		// An interrupted command leaves no id to resolve, so its late request must conflict with a newer write.
 		return client.Transact(ctx, func(tx *quire.Tx) error {
-			dependencyCount := 0
+			err := DependOnDestinations(ctx, client, tx, r.Writes...)
 			for index, write := range r.Writes {
-				addedCount, err := DependOnDestinations(ctx, client, tx, write, dependencyCount)
-				if err != nil {
-					return err
-				}
-				dependencyCount += addedCount
 				write.addTo(tx, uploads[index])
 			}
-			return nil
+			return err
 		}, quire.LimitRetriesToTimeout())
 	}
 	var options []quire.TxOption
@@ -159,25 +151,4 @@ func (w Write) addTransferTo(transferKey, transferPrefix func(from, to string, o
 // getPrefixes returns those of a recursive move or copy.
 func (w Write) getPrefixes() (from, to string) {
 	return filetree.NormalizePrefix(w.From), filetree.NormalizePrefix(w.To)
-}
-
-// DependOnDestinations keeps a request that arrives after its command has failed from undoing newer writes.
-// earlierCount is the sum of the results of the earlier calls for tx.
-func DependOnDestinations(ctx context.Context, client *quire.Client, tx *quire.Tx, write Write, earlierCount int) (addedCount int, err error) {
-	switch {
-	case earlierCount >= maxWriteDependencyCount, write.IsRecursive && write.Operation == OperationDelete: // A recursive delete reads its prefix.
-		return 0, nil
-	case !write.IsRecursive:
-		tx.DependOnDestination(cmp.Or(write.To, write.Key))
-		return 1, nil
-	}
-	from, to := write.getPrefixes()
-	sources, err := client.List(ctx, from, quire.Recursive(), quire.WithLimit(maxWriteDependencyCount-earlierCount))
-	if err != nil {
-		return 0, err
-	}
-	for _, source := range sources.Entries {
-		tx.DependOnDestination(to + source.Key[len(from):])
-	}
-	return len(sources.Entries), nil
 }
