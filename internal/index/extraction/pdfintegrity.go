@@ -82,8 +82,9 @@ func cutAtStreamKeyword(body []byte) (before, after []byte, isFound bool) {
 			return body, nil, false
 		}
 		hasLineEnd := len(after) > 0 && (after[0] == '\r' || after[0] == '\n')
-		isInString := !hasLineEnd && bytes.Count(before, []byte("(")) > bytes.Count(before, []byte(")"))
-		if !isInString && bytes.HasSuffix(bytes.TrimSpace(before), []byte(">>")) {
+		// Some writers omit the line end. The text of a bookmark has no length in its object.
+		hasLength := bytes.Contains(before[max(0, bytes.LastIndex(before, []byte(" obj"))):], []byte("/Length"))
+		if (hasLineEnd || hasLength) && bytes.HasSuffix(bytes.TrimSpace(before), []byte(">>")) {
 			return body[:len(body)-len(after)-len(keyword)], after, true
 		}
 	}

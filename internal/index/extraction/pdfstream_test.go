@@ -119,7 +119,7 @@ func TestLostObjectOfAnEncryptedObjectStreamIsPartial(t *testing.T) {
 }
 
 func TestSyntaxInAPDFStringIsNoDamage(t *testing.T) {
-	for _, title := range []string{"Tyre 205 55 R 16", `Home \(a\) >> streaming`} {
+	for _, title := range []string{"Tyre 205 55 R 16", `Home \(a\) >> streaming`, `1\) Upstream >> streaming`} {
 		font := strings.Replace(fontDictionary, "<<", "<</Title("+title+")", 1)
 		expectTerms(t, []byte(buildPDFWithEncryptedObjectStream(font)), Variant{}, "first second")
 	}
