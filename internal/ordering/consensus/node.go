@@ -180,6 +180,9 @@ func Open(config Config) (*Node, error) {
 		config.Logger.Error("the Raft log is damaged and will be repaired from other voters",
 			"error", store.Damage, "intact_through_index", store.Log.GetLastIndex())
 	}
+	if store.RepairedDamage != nil {
+		config.Logger.Error("a file of the Raft log is damaged, and its local copy replaces it", "error", store.RepairedDamage)
+	}
 	n := &Node{
 		config: config, metrics: newMetrics(config.Metrics), files: store.Files, holes: store.Holes, log: store.Log, group: lifetime.NewGroup(),
 		machineLock: make(chan struct{}, 1), storedCommit: store.Commit,

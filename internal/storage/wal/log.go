@@ -77,6 +77,11 @@ type Options struct {
 	AcceptDamagedRecord func(position Position, payload []byte, expectedChecksum uint32) bool
 	// OnSkippedRecord, if set, is called by Open for each damaged range that Salvage skips, before OnDamage.
 	OnSkippedRecord func(SkippedRecord)
+	// HeaderCopyPath, if set, names a file with copies of the segment headers. Open replays a segment with a damaged
+	// header through its copy, and then calls OnHeaderReplaced. The copy for the last segment has no synced length, so
+	// the caller must detect a loss of its last records, and remove the segment before it relies on later records.
+	HeaderCopyPath   string
+	OnHeaderReplaced func(err error)
 	// ShouldPace, if set, is called for each append. While it returns true, the append reaches the
 	// device in small writes, one at a time, so that the syncs of other files wait for little of it.
 	ShouldPace func() bool

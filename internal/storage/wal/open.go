@@ -32,9 +32,13 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 		return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
 	}
 	l.options.SegmentBytes = disk.LimitSegmentBytes(options.FS, options.Directory, min(options.SegmentBytes, maxSegmentBytes))
+	headerCopies, err := l.readHeaderCopies()
+	if err != nil {
+		return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
+	}
 	nextNumber := max(options.ReplayFrom, 1)
 	for index, number := range numbers {
-		if err := l.recoverSegment(number, index == len(numbers)-1, replay); err != nil {
+		if err := l.recoverSegment(number, index == len(numbers)-1, headerCopies[number], replay); err != nil {
 			return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
 		}
 		nextNumber = max(nextNumber, number+1)
@@ -76,13 +80,13 @@ func (l *Log) listFiles() ([]uint64, error) {
 	return numbers, nil
 }
 
-func (l *Log) recoverSegment(number uint64, isLast bool, replay func(Position, []byte) error) error {
+func (l *Log) recoverSegment(number uint64, isLast bool, headerCopy *segmentHeader, replay func(Position, []byte) error) error {
 	file, err := l.options.FS.OpenReadWrite(l.getPath(number, segmentSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	recovered, err := loadSegment(file, number, isLast)
+	recovered, err := loadSegment(file, number, isLast, headerCopy)
 	if err != nil {
 		return err
 	}
@@ -97,6 +101,9 @@ func (l *Log) recoverSegment(number uint64, isLast bool, replay func(Position, [
 		if damage, err = scanner.visitRecords(l.options.Salvage && l.options.OnDamage != nil, replay); err != nil {
 			return err
 		}
+	}
+	if recovered.replacedHeaderErr != nil {
+		l.options.OnHeaderReplaced(recovered.replacedHeaderErr)
 	}
 	recovered.hasDamagedRecord = damage != nil
 	if damage != nil && l.options.OnDamage != nil {
@@ -115,14 +122,23 @@ func readSegmentHeader(file vfs.File, number uint64) (segmentHeader, error) {
 	return decodeSegmentHeader(encoded[:byteCount], number)
 }
 
-// loadSegment reads the header of a segment. It closes the segment if a crash left it open.
-func loadSegment(file vfs.File, number uint64, isLast bool) (*segment, error) {
+// loadSegment reads the header of a segment. It closes the segment if a crash left it open. headerCopy may be nil.
+func loadSegment(file vfs.File, number uint64, isLast bool, headerCopy *segmentHeader) (*segment, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
 	fileLength := uint32(min(info.Size(), math.MaxInt32))
 	header, err := readSegmentHeader(file, number)
+	if errors.Is(err, ErrCorrupt) && headerCopy != nil {
+		// The stored header is not overwritten, because the damage may be transient.
+		loaded := &segment{header: *headerCopy, seed: headerCopy.getChecksumSeed(), replacedHeaderErr: err, length: headerCopy.length, isTruncated: fileLength < headerCopy.length}
+		if headerCopy.state == stateClosed {
+			return loaded, nil
+		}
+		loaded.length, _, err = syncTail(file, *headerCopy, fileLength)
+		return loaded, err
+	}
 	if errors.Is(err, ErrCorrupt) {
 		return &segment{header: segmentHeader{number: number}, headerErr: err, length: fileLength, needsRecovery: errors.Is(err, syscall.EIO)}, nil
 	}
@@ -155,7 +171,7 @@ func (l *Log) repeatRecovery(target *segment) error {
 		return err
 	}
 	defer file.Close()
-	loaded, err := loadSegment(file, target.header.number, false)
+	loaded, err := loadSegment(file, target.header.number, false, nil)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ type segment struct {
 	// header is as first read or written; its state and length are not kept current.
 	header segmentHeader
 	seed   uint32
+	// replacedHeaderErr is the damage of the stored header, if header is its copy.
+	replacedHeaderErr error
 	// headerErr is set if the header is damaged, which makes every record unreadable.
 	headerErr   error
 	isTruncated bool
@@ -53,6 +55,9 @@ func (l *Log) startSegment(number uint64) error {
 	var salt [4]byte
 	rand.Read(salt[:])
 	header := segmentHeader{number: number, salt: binary.LittleEndian.Uint32(salt[:])}
+	if err := l.writeHeaderCopies(header); err != nil {
+		return l.fail(err)
+	}
 	sparePath := l.getPath(number, spareSuffix)
 	l.mutex.Lock()
 	if count := len(l.sparePaths); count > 0 {
@@ -220,7 +225,7 @@ func (l *Log) removeSegments(start, end uint64) error {
 		target := l.segments[index]
 		target.isRemoved = true
 		l.segments = slices.Delete(l.segments, index, index+1)
-		isRecycled := l.options.Recycle && target.headerErr == nil && !target.hasDamagedRecord &&
+		isRecycled := l.options.Recycle && target.headerErr == nil && target.replacedHeaderErr == nil && !target.hasDamagedRecord &&
 			len(l.sparePaths) < maxSpareCount && int(target.length) <= 2*l.options.SegmentBytes
 		files := l.detachIdleFiles()
 		l.mutex.Unlock()

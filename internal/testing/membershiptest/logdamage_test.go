@@ -201,8 +201,29 @@ func TestMissingVoterDirectoryCountsAsDamage(t *testing.T) {
 	})
 }
 
+func TestLongestLogWithIntactRecordsNeedsNoForcedRecovery(t *testing.T) {
+	t.Parallel()
+	t.Run("metadata", func(t *testing.T) {
+		checkRestartWithDamagedLongestLog(t, func(f *fixture, leader int) { f.removeRaftFiles(leader, "metadata") })
+	})
+	t.Run("header", func(t *testing.T) {
+		checkRestartWithDamagedLongestLog(t, func(f *fixture, leader int) { f.flipRaftLogBit(leader, "QWAL") })
+	})
+}
+
 func TestKnownIssueDamagedVoterWithTheLongestLogLeavesNoLeader(t *testing.T) {
 	knownissue.ExpectFailure(t, "may have had entries that no other voter has")
+	checkRestartWithDamagedLongestLog(t, func(f *fixture, leader int) { f.removeRaftFiles(leader, "metadata", "metadata.copy") })
+}
+
+func (f *fixture) removeRaftFiles(index int, names ...string) {
+	for _, name := range names {
+		f.requireNoError(f.GetFS(index).Remove(path.Join(testcluster.DataDirectory, "voter/log", name)))
+	}
+}
+
+// checkRestartWithDamagedLongestLog calls damageFiles while all voters are stopped, and only the leader has its last entry.
+func checkRestartWithDamagedLongestLog(t *testing.T, damageFiles func(f *fixture, leader int)) {
 	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
 		leader, client := f.FindLeader(), f.Connect(3)
 		f.requireCommit(client)
@@ -212,7 +233,7 @@ func TestKnownIssueDamagedVoterWithTheLongestLogLeavesNoLeader(t *testing.T) {
 		_, _ = client.Put(ctx, "unacknowledged", nil) // Only the leader appends it.
 		f.CutPower(0, 1, 2)
 		f.Heal()
-		f.requireNoError(f.GetFS(leader).Remove(path.Join(testcluster.DataDirectory, "voter/log/metadata")))
+		damageFiles(f, leader)
 		f.restartNodes(0, 1, 2)
 		f.requireCommit(client)
 	})

@@ -11,5 +11,6 @@
 //     prefix of the records is a state that the node once had.
 //   - The metadata file is replaced before any segment that it no longer needs is removed.
 //   - A tail marker beside the directory covers every entry that is reported as synced.
+//   - The metadata and the segment headers are stored twice, so damage to one file loses no intact record.
 //   - A damaged log stays on the disk until the first write, because the damage may be transient.
 package logstore

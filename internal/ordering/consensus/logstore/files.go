@@ -9,15 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
-	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/storage/wal"
-)
-
-// Version 2 has the layout of version 1. It keeps release 0.1.0 from opening a log with proposals that
-// its state machine would reject.
-const (
-	oldestMetadataFormatVersion = 1
-	metadataFormatVersion       = 2
 )
 
 // Write is one change to the stored log.
@@ -161,14 +153,6 @@ func (f *Files) updateMetadata(update func(*consensuspb.LogMetadata)) error {
 	}
 	f.retainedDamage.Store(nil)
 	return f.wal.RemoveSegmentsBefore(f.metadata.StartSegment)
-}
-
-func (f *Files) writeMetadata() error {
-	encoded, err := f.metadata.MarshalVT()
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(f.fs, f.metadataPath, metadataFormatVersion, encoded)
 }
 
 // ReadData returns the data of the entry at position. The error wraps wal.ErrSegmentRemoved if the

@@ -86,7 +86,7 @@ func (c *storeChecker) requireNoError(err error) {
 	}
 }
 
-func (c *storeChecker) reopenStore() {
+func (c *storeChecker) openWithCrashImages() {
 	var err error
 	// The log and its tail marker are synced concurrently.
 	var mutex sync.Mutex
@@ -99,6 +99,10 @@ func (c *storeChecker) reopenStore() {
 		return nil
 	})), c.getModel().baseIndex)
 	c.requireNoError(err)
+}
+
+func (c *storeChecker) reopenStore() {
+	c.openWithCrashImages()
 	c.batch, c.models = Batch{}, []logModel{c.checkStore(c.store)}
 	c.images = nil
 }

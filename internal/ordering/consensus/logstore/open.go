@@ -49,6 +49,8 @@ type Store struct {
 	Files *Files
 	// Damage describes the damage that this Open found, or is nil. Log then holds the intact prefix.
 	Damage error
+	// RepairedDamage describes the damage that this Open repaired from local copies, or is nil.
+	RepairedDamage error
 	// Holes are the parts of Damage that a patch can repair.
 	Holes []Hole
 	// RepairPeers is not empty from the detection of damage until Files.MarkRepaired.
@@ -64,6 +66,8 @@ type replayer struct {
 	metadata *consensuspb.LogMetadata
 	// damage is the first damage found. Later records contribute only their term and their voters.
 	damage error
+	// repairedDamage is Store.RepairedDamage.
+	repairedDamage error
 	// lastPosition is that of the last entry in any intact record, or nil if damage may hide a later one.
 	lastPosition *consensuspb.Position
 	// lastRecord locates the last intact record with an entry, or else the start of the log.
@@ -78,6 +82,8 @@ type replayer struct {
 	isMetadataCurrent bool
 	// isMetadataIntact is false if the metadata file is missing or damaged.
 	isMetadataIntact bool
+	// hasReplacedHeader is set if a segment was replayed through the copy of its header.
+	hasReplacedHeader bool
 	// unusedCopySegment is 0, or the start of a copy from copyLog to which the metadata never switched.
 	unusedCopySegment uint64
 }
@@ -104,7 +110,7 @@ func Open(options Options) (*Store, error) {
 	files.wal, err = wal.Open(wal.Options{
 		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, "log"), SegmentBytes: options.SegmentBytes,
 		Recycle: true, ReplayFrom: r.metadata.StartSegment, OnDamage: r.noteSegmentDamage, Salvage: true, OnSkippedRecord: r.noteSkippedRecord,
-		IsSoleCopy: files.isSoleCopy.Load,
+		IsSoleCopy: files.isSoleCopy.Load, HeaderCopyPath: options.FS.PathJoin(options.Directory, "headers"), OnHeaderReplaced: r.noteReplacedHeader,
 	}, func(position wal.Position, payload []byte) error {
 		if isNew {
 			r.noteDamage(fmt.Errorf("%s is missing", files.metadataPath))
@@ -121,7 +127,10 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(err, files.Close())
 	}
 	files.observeConfiguration(r.log.GetConfiguration(r.log.lastIndex))
-	return &Store{Log: r.log, Files: files, Damage: r.damage, Holes: r.holes, RepairPeers: files.metadata.RepairPeers, Commit: r.findCommitPosition(options.CheckpointIndex)}, nil
+	return &Store{
+		Log: r.log, Files: files, Damage: r.damage, RepairedDamage: r.repairedDamage, Holes: r.holes,
+		RepairPeers: files.metadata.RepairPeers, Commit: r.findCommitPosition(options.CheckpointIndex),
+	}, nil
 }
 
 func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool, err error) {
@@ -134,7 +143,7 @@ func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool,
 		newestVoters: initial.Voters,
 		holeTracker:  holeTracker{patches: options.Patches, patchedData: map[uint64][]byte{}},
 	}
-	encoded, version, err := durable.ReadFileSince(options.FS, metadataPath, oldestMetadataFormatVersion, metadataFormatVersion)
+	encoded, version, err := r.readMetadata(options.FS, metadataPath)
 	r.isMetadataCurrent = version == metadataFormatVersion
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -167,6 +176,16 @@ func (r *replayer) noteDamage(err error) {
 	if r.damage == nil && r.unusedCopySegment == 0 {
 		r.damage = err
 	}
+}
+
+// noteReplacedHeader requires a tail marker, since nothing else shows whether the segment has all of its records.
+func (r *replayer) noteReplacedHeader(err error) {
+	if r.tailMarker == nil {
+		r.noteDamage(err)
+		r.lastPosition = nil
+		return
+	}
+	r.repairedDamage, r.hasReplacedHeader = errors.Join(r.repairedDamage, err), true
 }
 
 func (r *replayer) mergeVote(state HardState) {
@@ -248,7 +267,7 @@ func (r *replayer) finishOpen(options Options, files *Files) error {
 	if isSoleVoter && options.CheckpointIndex > r.log.lastIndex {
 		r.noteDamage(fmt.Errorf("the log ends at index %d, but the checkpoint is at index %d", r.log.lastIndex, options.CheckpointIndex))
 	}
-	if r.damage == nil && r.recordDamage != nil {
+	if r.damage == nil && (r.recordDamage != nil || r.hasReplacedHeader) {
 		// Every damaged record is patched or compacted.
 		if err := copyLog(r.log, files, r.patchedData); err != nil {
 			return err

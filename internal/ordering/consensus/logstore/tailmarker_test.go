@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -15,12 +14,10 @@ import (
 func TestLossOfTheLastSyncedEntryIsRepairedOrReported(t *testing.T) {
 	for name, damageLog := range map[string]func(disk vfs.FS, segmentPath string, position wal.Position) error{
 		"zeroed record": func(disk vfs.FS, segmentPath string, position wal.Position) error {
-			file, err := disk.OpenReadWrite(segmentPath, vfs.WriteCategoryUnspecified)
-			if err != nil {
-				return err
-			}
-			_, err = file.WriteAt(make([]byte, wal.RecordOverheadBytes+position.Length), int64(position.Offset))
-			return errors.Join(err, file.Sync(), file.Close())
+			return zeroRange(disk, segmentPath, position.Offset, wal.RecordOverheadBytes+position.Length)
+		},
+		"zeroed segment": func(disk vfs.FS, segmentPath string, position wal.Position) error {
+			return zeroRange(disk, segmentPath, 0, position.Offset+wal.RecordOverheadBytes+position.Length)
 		},
 		"missing segment":   func(disk vfs.FS, segmentPath string, _ wal.Position) error { return disk.Remove(segmentPath) },
 		"missing directory": func(disk vfs.FS, _ string, _ wal.Position) error { return disk.RemoveAll("/log") },
