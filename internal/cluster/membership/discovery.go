@@ -153,7 +153,6 @@ func (d *Discovery) probeAddress(ctx context.Context, address string) {
 	defer cancel()
 	startTime := time.Now()
 	response, err := d.member.describeNode(ctx, address)
-	d.saveUnusedSeed(address)
 	own := d.member.describeLineage()
 	if err == nil && areComparable(own, response.Lineage) {
 		d.member.saveSeedAddress(address, response.Node.GetAddress())
@@ -162,6 +161,7 @@ func (d *Discovery) probeAddress(ctx context.Context, address string) {
 			response, err = d.member.describeNode(ctx, memberAddress)
 		}
 	}
+	d.saveUnusedSeed(address)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	probe := probeState{completedAt: startTime, answeredAt: d.probes[address].answeredAt}

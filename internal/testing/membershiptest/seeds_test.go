@@ -39,6 +39,29 @@ func TestSeedAliasesCountAsMembers(t *testing.T) {
 	})
 }
 
+func TestSeedAliasesDoNotBlockGrowthWhileANodeIsDown(t *testing.T) {
+	hasAliases := false
+	configureNode := func(index int, config *node.Config) {
+		if hasAliases {
+			config.Seeds = []string{"127.0.0.1:7401", "127.0.0.1:7402"}
+			useSeedAliases(index, config)
+		}
+	}
+	runCluster(t, testcluster.Options{NodeCount: 3, ConfigureNode: configureNode}, func(_ *testing.T, f *fixture) {
+		hasAliases = true
+		f.AddNode()
+		f.waitUntilSettled(4)
+		// Without a leader, the new node probes its seeds.
+		f.Partition([]int{0}, []int{1, 2})
+		f.Partition([]int{1}, []int{2})
+		time.Sleep(15 * time.Second)
+		f.Heal()
+		f.Kill(0)
+		time.Sleep(10 * time.Second)
+		f.getNodeStatus(f.AddNode())
+	})
+}
+
 func TestStatusNamesASeedThatIsNoMember(t *testing.T) {
 	const unusedSeed = "127.0.0.1:7399"
 	addUnusedSeed := func(_ int, config *node.Config) { config.Seeds = append(config.Seeds, unusedSeed) }
