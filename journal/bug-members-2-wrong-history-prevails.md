@@ -10,14 +10,16 @@ In both cases, 20 of 20 acknowledged puts got 404 from a healthy cluster.
 
 ## Fix
 
-One rule now precedes every adoption of a confirmed set. A node follows no recovery of a voter that its map has retired, and gives up a recovery that took effect only for a later one.
+One rule now precedes every adoption of a confirmed set. A node follows no recovery of a voter that its map has retired, and never gives up a recovery that took effect.
 A node that the other history has removed stops, and keeps its files.
 
 A first fix ordered removals and recoveries by wall clocks. A simulation then showed that a later recovery from images of removed nodes still rewound the cluster.
+A second one kept the clocks for two histories with a recovery each, and so discarded one of them. Nothing proves which of those the operator meant to keep, so they now stay apart, and the status of each names the other.
 
 ## Evidence and cost
 
 `TestRemovedNodesDoNotImposeTheirRecovery`, `TestAbandonedVotersThatStartFirstDoNotUndoARecovery` and `TestRecoveryOfRemovedNodesDoesNotRewindTheirFormerCluster`. The reproduction scripts
 `removed-nodes-rewind-the-cluster` and `abandoned-voters-undo-a-recovery` pass.
 
-If a recovery uses the disk of a removed voter, the nodes that saw the removal never rejoin with their data. Wall clocks still order two recoveries of which each history has one.
+If a recovery uses the disk of a removed voter, the nodes that saw the removal never rejoin with their data. Nor do nodes that saw a recovery which a second one, from older images, omits: the operator must empty them
+(`TestHistoriesWithTheirOwnRecoveriesStayApartUntilOneIsEmptied`, `TestNodeWithoutALeaderKeepsItsOwnRecovery`).

@@ -3,9 +3,11 @@ package controller
 import (
 	"context"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -52,7 +54,13 @@ func (c *Client) AdmitNode(ctx context.Context, node *topologypb.Node) (*topolog
 
 // GetClusterStatus returns the leader's view of the cluster.
 func (c *Client) GetClusterStatus(ctx context.Context, request *quirev1.GetClusterStatusRequest) (*quirev1.GetClusterStatusResponse, error) {
-	return callLeader(ctx, c, false, getStatusMethod.Call, request)
+	response, err := callLeader(ctx, c, false, getStatusMethod.Call, request)
+	if addresses := c.fence.ListFencedAddresses(); len(addresses) > 0 && errcode.Has(err, errcode.Unavailable) {
+		refusal := *errcode.From(err)
+		refusal.Message += "; " + placement.DescribeOtherHistory(addresses)
+		return nil, &refusal
+	}
+	return response, err
 }
 
 // ConfigureCluster changes the fault tolerance and the settings.

@@ -71,9 +71,11 @@ func (m *Member) observeLineage(peer *membershippb.Lineage) error {
 				next.seenAt = previous.seenAt
 			}
 			m.fencedPeer.Store(next)
+			m.fencedContacts.recordContact(peer.Address, true)
 		}
 		return nil
 	}
+	m.fencedContacts.recordContact(peer.Address, false)
 	switch order := topology.CompareLineages(own.Map, peer.Map); {
 	case order < 0:
 		return m.stopDivergedNode(peer)

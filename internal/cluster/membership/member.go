@@ -61,7 +61,8 @@ type Member struct {
 	updateSlot  chan struct{}
 	hasDiverged atomic.Bool
 	// fencedPeer is the latest one, or nil.
-	fencedPeer atomic.Pointer[fencedPeer]
+	fencedPeer     atomic.Pointer[fencedPeer]
+	fencedContacts fencedContacts
 
 	mutex    sync.Mutex
 	identity *membershippb.Identity
@@ -79,6 +80,7 @@ func Open(config Config) (*Member, error) {
 		return nil, err
 	}
 	m := &Member{config: config, IsFirstStart: identity == nil, adopted: make(chan struct{}), updateSlot: make(chan struct{}, 1)}
+	m.fencedContacts.contacts = map[string]fencedContact{}
 	if m.config.Node = config.Node.CloneVT(); identity == nil {
 		m.config.Node.DiskId = rand.Text()
 	} else {

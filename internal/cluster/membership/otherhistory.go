@@ -40,7 +40,7 @@ func (f *Fence) pollFencedPeer(ctx context.Context) {
 	if err != nil || !answer.IsConfirmed {
 		return
 	}
-	if f.compareRecoveries(offer, answer) < 0 || f.isRemovedIn(answer.Map) {
+	if hasExclusiveRecovery(answer.Map, answer, offer) || f.isRemovedIn(answer.Map) {
 		_ = f.adoptRecoveries(ctx, answer, offer) // The next contact retries.
 	}
 }
@@ -57,20 +57,11 @@ func (f *Fence) CheckNotFencedBy(ctx context.Context, id topology.NodeID) error 
 	return nil
 }
 
-// compareRecoveries is positive if own has the last recovery that took effect in only one of the two histories, negative if
-// the confirmed answer has it, and 0 if there is none. Both sides compute the same order.
-func (f *Fence) compareRecoveries(own, answer *membershippb.Recoveries) int {
-	return slices.Compare(rankLastGap(f.member.getIdentity().Map, own, answer), rankLastGap(answer.Map, answer, own))
-}
-
-// rankLastGap returns the time and id of the last version gap of clusterMap whose recovery is in set and not in other, or nil.
-func rankLastGap(clusterMap *topologypb.ClusterMap, set, other *membershippb.Recoveries) (rank []uint64) {
-	for _, gap := range clusterMap.GetVersionGaps() {
-		if hasRecovery(set, gap.Id) && !hasRecovery(other, gap.Id) {
-			rank = []uint64{gap.TimeMs, gap.Id}
-		}
-	}
-	return rank
+// hasExclusiveRecovery reports whether a recovery of set that other lacks has taken effect in clusterMap, which may be nil.
+func hasExclusiveRecovery(clusterMap *topologypb.ClusterMap, set, other *membershippb.Recoveries) bool {
+	return slices.ContainsFunc(subtractRecoveries(set, other), func(recovery *membershippb.Recovery) bool {
+		return topology.HasVersionGap(clusterMap, recovery.Id)
+	})
 }
 
 // mayFollowHistory reports whether the node may give up the history of own for that of the confirmed answer. It requires adoptionSlot.
@@ -82,12 +73,15 @@ func (f *Fence) mayFollowHistory(own, answer *membershippb.Recoveries) bool {
 	hasRetiredVoter := func(recovery *membershippb.Recovery) bool {
 		return slices.ContainsFunc(recovery.VoterIds, func(id topology.NodeID) bool { return id < clusterMap.NextNodeId && clusterMap.FindNode(id) == nil })
 	}
-	if f.compareRecoveries(own, answer) <= 0 && !slices.ContainsFunc(subtractRecoveries(answer, own), hasRetiredVoter) {
+	// Nothing proves that the other history supersedes a recovery which it lacks. The stored map may lag behind the others.
+	ownMaps := []*topologypb.ClusterMap{clusterMap.ClusterMap, f.env.View.GetState().Map.ClusterMap, f.member.config.GetAppliedMap()}
+	hasOwnRecovery := slices.ContainsFunc(ownMaps, func(ownMap *topologypb.ClusterMap) bool { return hasExclusiveRecovery(ownMap, own, answer) })
+	if !hasOwnRecovery && !slices.ContainsFunc(subtractRecoveries(answer, own), hasRetiredVoter) {
 		return true
 	}
 	if !f.hasLoggedOtherHistory {
 		f.hasLoggedOtherHistory = true
-		f.env.Logger.Error("abandoned or removed voters lead another history of this cluster, which this node does not follow; stop them, or empty this node to join them",
+		f.env.Logger.Error("other voters lead another history of this cluster, which this node does not follow; stop them, or empty this node to join them",
 			"voters", topology.NewMap(answer.Map).GetVoterIDs())
 	}
 	return false

@@ -52,6 +52,7 @@ func AssessRedundancy(input Input) Assessment {
 	if !p.Health.HasMajority() {
 		a.addProblem("only %d of %d nodes are up, so commits are refused and nothing is repaired; start nodes, or replace or remove dead ones", upCount, len(p.members))
 	}
+	p.assessOtherHistory(&a)
 	p.assessNodes(&a)
 	if expected := GetDesiredVoters(p.Map); !slices.Equal(expected, p.RaftVoters) {
 		a.addProblem("the voters are changing from %v to %v; keep all of them running until that ends", p.RaftVoters, expected)
@@ -59,6 +60,22 @@ func AssessRedundancy(input Input) Assessment {
 	a.Shards, a.Groups = p.assessSets(&a, p.shards, "shards"), p.assessSets(&a, p.groups, "blob groups")
 	p.assessTolerance(&a)
 	return a
+}
+
+func (p *planner) assessOtherHistory(a *Assessment) {
+	var addresses []string
+	for _, m := range filterItems(p.members, (*member).isUp) {
+		addresses = append(addresses, m.Report.GetFencedAddresses()...)
+	}
+	if slices.Sort(addresses); len(addresses) > 0 {
+		a.Problems = append(a.Problems, DescribeOtherHistory(slices.Compact(addresses)))
+	}
+}
+
+// DescribeOtherHistory returns the problem for a NodeReport.FencedAddresses that is not empty.
+func DescribeOtherHistory(addresses []string) string {
+	return fmt.Sprintf("%d nodes, such as %v, run another history of this cluster since a `quire cluster recover`, and are refused; "+
+		"if this lasts, choose one history, back up what you need of the other, and stop or empty its nodes", len(addresses), addresses[:min(len(addresses), maxListedNodes)])
 }
 
 // AddUnreadyVoters records that the voters unreadyIDs, which are up, cannot vote yet.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,6 +119,89 @@ func TestRemovedNodesDoNotImposeTheirRecovery(t *testing.T) {
 		}
 		f.waitUntilSettled(3)
 		f.requireObjects()
+	})
+}
+
+// runWithTwoRecoveredHistories gives each of two sides its own forced recovery, and then connects them.
+// versions identify the histories.
+func runWithTwoRecoveredHistories(t *testing.T, test func(f *fixture, sides [2][]int, versions [2]uint64)) {
+	runRecoveryBesideLaterVoters(t, true, func(f *fixture, others []int) {
+		sides := [2][]int{f.listOtherIndexes(others), others[:2]}
+		f.restartNodes(sides[1]...)
+		f.forceRecovery(sides[1]...)
+		var versions [2]uint64
+		for index, side := range sides {
+			versions[index] = f.getStatusThrough(side...).Version
+		}
+		f.Heal()
+		time.Sleep(30 * time.Second)
+		test(f, sides, versions)
+	})
+}
+
+func (f *fixture) getStatusThrough(indexes ...int) (status *quire.ClusterStatus) {
+	f.t.Helper()
+	client := f.Connect(indexes...)
+	f.retryUntilSuccess(func() (err error) {
+		status, err = client.GetClusterStatus(f.t.Context())
+		return err
+	})
+	return status
+}
+
+func TestHistoriesWithTheirOwnRecoveriesStayApartUntilOneIsEmptied(t *testing.T) {
+	runWithTwoRecoveredHistories(t, func(f *fixture, sides [2][]int, versions [2]uint64) {
+		for index, side := range sides {
+			status := f.getStatusThrough(side...)
+			if status.Version != versions[index] {
+				f.t.Fatalf("side %d is at version %d, expected %d", index, status.Version, versions[index])
+			}
+			if !slices.ContainsFunc(status.Problems, func(problem string) bool {
+				return strings.Contains(problem, "another history") && strings.Contains(problem, f.GetAddress(sides[1-index][0]))
+			}) {
+				f.t.Errorf("side %d has the problems %q, expected one that names the other history", index, status.Problems)
+			}
+		}
+		for _, index := range sides[0] {
+			f.WipeDisk(index)
+		}
+		f.restartNodes(f.listOtherIndexes(sides[1])...)
+		f.waitUntilSettled(5)
+		f.requireObjects()
+	})
+}
+
+func TestNodeWithoutALeaderKeepsItsOwnRecovery(t *testing.T) {
+	runWithTwoRecoveredHistories(t, func(f *fixture, sides [2][]int, versions [2]uint64) {
+		client := f.Connect(sides[0][0])
+		// The third voter becomes dormant, so the other two can restart without it.
+		time.Sleep(time.Minute)
+		f.CutPower(sides[0]...)
+		f.Restart(sides[0][0])
+		time.Sleep(30 * time.Second)
+		if _, err := client.GetClusterStatus(f.t.Context()); !errors.Is(err, quire.ErrUnavailable) || !strings.Contains(err.Error(), "another history") {
+			f.t.Errorf("GetClusterStatus returned the error %v, expected unavailable with the other history", err)
+		}
+		f.Restart(sides[0][1])
+		if version := f.getStatusThrough(sides[0][0]).Version; version != versions[0] {
+			f.t.Errorf("the node is at version %d, expected %d", version, versions[0])
+		}
+	})
+}
+
+// `cluster recover` prints the version of its first status.
+func TestFirstStatusAfterARecoveryHasTheVersionAfterTheGap(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		for range 5 {
+			previousVersion := f.waitUntilSettled(3).Version
+			f.CutPower(0, 1, 2)
+			f.restartNodes(0, 1)
+			f.forceRecovery(0)
+			if version := f.getStatusThrough(0).Version; version <= previousVersion {
+				t.Fatalf("the status has version %d, expected one above %d", version, previousVersion)
+			}
+			f.Restart(2)
+		}
 	})
 }
 

@@ -1914,9 +1914,11 @@ type NodeReport struct {
 	// The advertised addresses of the nodes in --join. Only a node with needs_seed reports them.
 	Seeds []string `protobuf:"bytes,97,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	// The advertised addresses for Identity.unused_seeds. An old image of the node may not wait for them.
-	UnusedSeeds   []string `protobuf:"bytes,110,rep,name=unused_seeds,json=unusedSeeds,proto3" json:"unused_seeds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnusedSeeds []string `protobuf:"bytes,110,rep,name=unused_seeds,json=unusedSeeds,proto3" json:"unused_seeds,omitempty"`
+	// The addresses of running nodes of this cluster that keep showing other forced recoveries.
+	FencedAddresses []string `protobuf:"bytes,112,rep,name=fenced_addresses,json=fencedAddresses,proto3" json:"fenced_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -2190,6 +2192,13 @@ func (x *NodeReport) GetSeeds() []string {
 func (x *NodeReport) GetUnusedSeeds() []string {
 	if x != nil {
 		return x.UnusedSeeds
+	}
+	return nil
+}
+
+func (x *NodeReport) GetFencedAddresses() []string {
+	if x != nil {
+		return x.FencedAddresses
 	}
 	return nil
 }
@@ -2775,7 +2784,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x99\r\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xc4\r\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2816,7 +2825,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x10is_replica_stuck\x18_ \x01(\bR\x0eisReplicaStuck\x12%\n" +
 	"\x0esurplus_groups\x18` \x03(\x04R\rsurplusGroups\x12\x14\n" +
 	"\x05seeds\x18a \x03(\tR\x05seeds\x12!\n" +
-	"\funused_seeds\x18n \x03(\tR\vunusedSeeds\"\xfa\x01\n" +
+	"\funused_seeds\x18n \x03(\tR\vunusedSeeds\x12)\n" +
+	"\x10fenced_addresses\x18p \x03(\tR\x0ffencedAddresses\"\xfa\x01\n" +
 	"\vNodeSignals\x12C\n" +
 	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
 	"roundTrips\x12&\n" +

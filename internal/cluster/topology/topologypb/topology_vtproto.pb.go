@@ -687,6 +687,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		copy(tmpContainer, rhs)
 		r.UnusedSeeds = tmpContainer
 	}
+	if rhs := m.FencedAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FencedAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2588,6 +2593,17 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.FencedAddresses) > 0 {
+		for iNdEx := len(m.FencedAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FencedAddresses[iNdEx])
+			copy(dAtA[i:], m.FencedAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FencedAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.AuditedGroups) > 0 {
 		for iNdEx := len(m.AuditedGroups) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.AuditedGroups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4115,6 +4131,12 @@ func (m *NodeReport) SizeVT() (n int) {
 	if len(m.AuditedGroups) > 0 {
 		for _, e := range m.AuditedGroups {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.FencedAddresses) > 0 {
+		for _, s := range m.FencedAddresses {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -9999,6 +10021,38 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			if err := m.AuditedGroups[len(m.AuditedGroups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 112:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FencedAddresses = append(m.FencedAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
@@ -16578,6 +16632,42 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.AuditedGroups[len(m.AuditedGroups)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 112:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FencedAddresses = append(m.FencedAddresses, stringValue)
 			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
