@@ -279,10 +279,16 @@ func getMiddleSegment(disk vfs.FS) string {
 }
 
 var damageKinds = map[string]func(*testing.T, vfs.FS){
-	"segment bit":        func(t *testing.T, disk vfs.FS) { flipBit(t, disk, getMiddleSegment(disk)) },
-	"metadata bit":       func(t *testing.T, disk vfs.FS) { flipBit(t, disk, logDirectory+"/metadata") },
-	"missing segment":    func(_ *testing.T, disk vfs.FS) { _ = disk.Remove(getMiddleSegment(disk)) },
-	"missing metadata":   func(_ *testing.T, disk vfs.FS) { _ = disk.Remove(logDirectory + "/metadata") },
+	"segment bit": func(t *testing.T, disk vfs.FS) { flipBit(t, disk, getMiddleSegment(disk)) },
+	"metadata bit": func(t *testing.T, disk vfs.FS) {
+		flipBit(t, disk, logDirectory+"/metadata")
+		flipBit(t, disk, logDirectory+"/metadata.copy")
+	},
+	"missing segment": func(_ *testing.T, disk vfs.FS) { _ = disk.Remove(getMiddleSegment(disk)) },
+	"missing metadata": func(_ *testing.T, disk vfs.FS) {
+		_ = disk.Remove(logDirectory + "/metadata")
+		_ = disk.Remove(logDirectory + "/metadata.copy")
+	},
 	"missing log":        func(_ *testing.T, disk vfs.FS) { _ = disk.RemoveAll(logDirectory) },
 	"missing checkpoint": func(_ *testing.T, disk vfs.FS) { _ = disk.Remove(checkpointPath) },
 }
