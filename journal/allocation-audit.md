@@ -24,7 +24,6 @@ These were found by reading. No run exceeded a limit through them.
 | The marks of a collection | Stored chunks: 16 bytes each |
 | The replay of the journal on a full disk | The commits since the last checkpoint, which were in memory before the restart |
 | Unwritten feed pages, and queued requests to other nodes | The number of nodes: a page for each poll, and 128 MiB for each connection |
-| Prefix locks and barriers | The number of principals: 2 MiB each |
 
 ## Fixed bounds
 
@@ -37,6 +36,7 @@ These were found by reading. No run exceeded a limit through them.
 | Snippets | 32 readers, with a chunk and a head each |
 | Writes skipped beside damaged pages | 64 MiB |
 | The blob index, the batch cache, large history blocks, collector hints | 32, 16, 32 and 16 MiB |
+| Prefix locks and barriers | [32 MiB](bug-locks-1-shares-of-principals.md) |
 | Pins | 500,000, then 1,024 for each token |
 
 The bounds add up to more than 512 MiB. No combination of these loads was run.

@@ -166,7 +166,7 @@ func (g *Gateway) finishRegistration(ctx context.Context, attempt *commitAttempt
 			return nil
 		}
 		r.joinCall(nil)
-		r.call.request.MayWait = true
+		r.call.request.MayWait, r.call.request.Principal = true, getPrincipalName(ctx)
 		r.call.sendRequest(g.config.Peers, maxHolderWait+homeTimeout)
 	}
 }
@@ -184,12 +184,12 @@ func selectKeys(keys []string, mask uint64) []string {
 func (g *Gateway) handleBeginWrites(ctx context.Context, request *gatewaypb.BeginWritesRequest) (response *gatewaypb.BeginWritesResponse, err error) {
 	response = &gatewaypb.BeginWritesResponse{Results: make([]*gatewaypb.BeginWriteResponse, len(request.Writes))}
 	for index := 0; index < len(request.Writes) && err == nil; index++ {
-		response.Results[index], err = g.beginWrite(ctx, request.Writes[index], request.MayWait)
+		response.Results[index], err = g.beginWrite(ctx, request.Principal, request.Writes[index], request.MayWait)
 	}
 	return response, err
 }
 
-func (g *Gateway) beginWrite(ctx context.Context, request *gatewaypb.BeginWriteRequest, mayWait bool) (*gatewaypb.BeginWriteResponse, error) {
+func (g *Gateway) beginWrite(ctx context.Context, principal string, request *gatewaypb.BeginWriteRequest, mayWait bool) (*gatewaypb.BeginWriteResponse, error) {
 	keys := make([]string, len(request.Names))
 	for index, name := range request.Names {
 		keys[index] = request.Folder + name
@@ -197,7 +197,7 @@ func (g *Gateway) beginWrite(ctx context.Context, request *gatewaypb.BeginWriteR
 	result := turn.Registration{}
 	// A replica that lags would not see the commit in time.
 	if len(keys) > 0 && g.config.Shards.IsLocalCurrent(request.Folder) {
-		result = g.registerAtHome(ctx, turn.Write{
+		result = g.registerAtHome(ctx, principal, turn.Write{
 			Keys: keys, IsNonblocking: !mayWait, Ticket: turn.Ticket(request.Ticket), MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond,
 		})
 	}
@@ -218,9 +218,9 @@ func (g *Gateway) beginWrite(ctx context.Context, request *gatewaypb.BeginWriteR
 }
 
 // registerAtHome lets the commit proceed at once if g.turnCalls has no room for its wait.
-func (g *Gateway) registerAtHome(ctx context.Context, write turn.Write) turn.Registration {
+func (g *Gateway) registerAtHome(ctx context.Context, principal string, write turn.Write) turn.Registration {
 	if !write.IsNonblocking {
-		reservation, err := g.turnCalls.TryAdmit(admission.NewFlow("", write.Keys[0]), turnCallBytes)
+		reservation, err := g.turnCalls.TryAdmit(admission.NewFlow(principal, write.Keys[0]), turnCallBytes)
 		if err != nil {
 			return turn.Registration{IsContended: true}
 		}

@@ -149,3 +149,42 @@ func TestWritersBeyondTheMemoryOfTheHomeDoNotWaitForATurn(t *testing.T) {
 		}
 	})
 }
+
+func TestTurnCallsOfOnePrincipalLeaveRoomForAnother(t *testing.T) {
+	takeTurn := func(ctx context.Context, peer *transport.Peer, folder string, _ int) {
+		_, _ = api.TakeTurn.Call(ctx, peer, &quirev1.TakeTurnRequest{Name: folder, HoldMs: 2000})
+	}
+	for name, sendCall := range map[string]func(ctx context.Context, peer *transport.Peer, folder string, index int){
+		"TakeTurn": takeTurn,
+		"Commit": func(ctx context.Context, peer *transport.Peer, folder string, index int) {
+			_, _ = api.Commit.Call(ctx, peer, newRequest(newPut(fmt.Sprint(folder, index), "")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const folderCount, callsPerFolder = 40, 32
+			options := testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = 128 << 20 }}
+			runWithOptions(t, options, func(f *fixture) {
+				header := http.Header{"Authorization": {"Bearer " + f.createTenantSecret("beta/")}}
+				pool := transport.NewPool(transport.PoolConfig{Dial: f.cluster.GetClientConfig().Dial, Path: transport.ClientPath, Header: header})
+				defer pool.Close()
+				neighbor := pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(0)})
+				var calls sync.WaitGroup
+				defer calls.Wait()
+				// Each top-level folder is a flow of its own.
+				for folderIndex := range folderCount {
+					folder := fmt.Sprint(folderIndex, "/")
+					takeTurn(f.Context(), f.peers[0], folder, 0)
+					for index := range callsPerFolder {
+						calls.Go(func() { takeTurn(f.Context(), f.peers[0], folder, index) })
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+				takeTurn(f.Context(), neighbor, "beta/", 0)
+				startTime := time.Now()
+				if sendCall(f.Context(), neighbor, "beta/", 0); time.Since(startTime) < time.Second {
+					f.Errorf("the call of another principal returned after %v of simulated time, expected a wait for the turn", time.Since(startTime))
+				}
+			})
+		})
+	}
+}

@@ -35,7 +35,7 @@ const (
 // A node forwards these to the home of their folder, which serves them whether or not it agrees.
 var (
 	readAtHomeMethod = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse]("gateway.ReadAtHome", transport.LaneRead).AsLongPoll()
-	takeTurnMethod   = transport.NewMethod[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse]("gateway.TakeTurn", transport.LaneRead).AsLongPoll()
+	takeTurnMethod   = transport.NewMethod[gatewaypb.TakeTurnAtHomeRequest, quirev1.TakeTurnResponse]("gateway.TakeTurn", transport.LaneRead).AsLongPoll()
 )
 
 // findHome returns the replica that holds the turns of folder, or this node if none is reachable.
@@ -180,7 +180,9 @@ func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest
 	response = &quirev1.TakeTurnResponse{}
 	if request.Name != "" || len(request.Prefixes) == 0 {
 		home := g.findHome(g.config.View.GetState(), keyspace.GetFolder(request.Name))
-		response, err = takeTurnMethod.Call(ctx, g.config.Peers.GetPeer(home), &quirev1.TakeTurnRequest{Name: request.Name, HoldMs: request.HoldMs})
+		response, err = takeTurnMethod.Call(ctx, g.config.Peers.GetPeer(home), &gatewaypb.TakeTurnAtHomeRequest{
+			Name: request.Name, HoldMs: request.HoldMs, Principal: getPrincipalName(ctx),
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -198,8 +200,8 @@ func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest
 }
 
 // takeTurnAtHome returns ticket 0 at once if g.turnCalls or the table is full. The transaction then runs without a turn.
-func (g *Gateway) takeTurnAtHome(ctx context.Context, request *quirev1.TakeTurnRequest) (*quirev1.TakeTurnResponse, error) {
-	reservation, err := g.turnCalls.TryAdmit(admission.NewFlow("", request.Name), turnCallBytes)
+func (g *Gateway) takeTurnAtHome(ctx context.Context, request *gatewaypb.TakeTurnAtHomeRequest) (*quirev1.TakeTurnResponse, error) {
+	reservation, err := g.turnCalls.TryAdmit(admission.NewFlow(request.Principal, request.Name), turnCallBytes)
 	if errcode.Has(err, errcode.Overloaded) {
 		return &quirev1.TakeTurnResponse{}, nil
 	} else if err != nil {

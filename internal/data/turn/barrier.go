@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
 // maxBarrierPrefixCount bounds the result of SummarizeKeys.
@@ -24,6 +25,7 @@ type barrier struct {
 	// memberCount counts the members until the end of their cooldown, and heldCount until their release.
 	memberCount, heldCount int
 	ended                  chan struct{}
+	reservation            admission.Ticket
 }
 
 func (b *barrier) addMember(lock *prefixLock) {
@@ -32,7 +34,8 @@ func (b *barrier) addMember(lock *prefixLock) {
 }
 
 // AddBarrier records a waiter of principal for sortedPrefixes. It ignores one that overlaps no lock, one that a single lock
-// or barrier covers, and one that would give the barriers of principal over MaxLockedPrefixCount prefixes.
+// or barrier covers, and one that would give the barriers of principal over MaxLockedPrefixCount prefixes
+// or exceed its share of maxLockTableBytes.
 func (t *LockTable) AddBarrier(principal string, sortedPrefixes []string) (isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -57,7 +60,13 @@ func (t *LockTable) AddBarrier(principal string, sortedPrefixes []string) (isAdd
 	if len(members) == 0 || prefixCount > MaxLockedPrefixCount {
 		return false
 	}
-	added := &barrier{principal: principal, prefixes: sortedPrefixes, startTime: time.Now(), memberPrincipals: map[string]bool{}, ended: make(chan struct{})}
+	prefixes, reservation, err := t.reserveMemory(principal, sortedPrefixes, len(members))
+	if err != nil {
+		return false
+	}
+	added := &barrier{
+		principal: principal, prefixes: prefixes, startTime: time.Now(), memberPrincipals: map[string]bool{}, ended: make(chan struct{}), reservation: reservation,
+	}
 	for _, lock := range members {
 		added.addMember(lock)
 	}
@@ -80,6 +89,7 @@ func (t *LockTable) leaveBarriers(lock *prefixLock) {
 	for _, b := range lock.barriers {
 		if b.memberCount--; b.memberCount == 0 {
 			delete(t.barriers, b)
+			t.memory.Release(b.reservation)
 			close(b.ended)
 		}
 	}

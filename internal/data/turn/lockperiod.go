@@ -61,6 +61,7 @@ func (t *LockTable) findPeriodStart(request LockRequest, now time.Time) time.Tim
 func (t *LockTable) startCooldown(lock *prefixLock) {
 	endCooldown := func() {
 		delete(t.periodMembers, lock)
+		t.memory.Release(lock.reservation)
 		close(lock.cooldownEnded)
 		t.leaveBarriers(lock)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
 const (
@@ -58,6 +59,7 @@ type prefixLock struct {
 	// maxDeadline is MaxLockHold after the start of its period, or of the oldest of barriers.
 	maxDeadline time.Time
 	barriers    []*barrier
+	reservation admission.Ticket
 }
 
 // LockTable orders the commits of one gateway with the prefix locks of the whole cluster. A commit waits only for
@@ -70,6 +72,7 @@ type LockTable struct {
 	periodMembers map[*prefixLock]struct{}
 	barriers      map[*barrier]struct{}
 	maxSequence   uint64
+	memory        *admission.Queue
 }
 
 // Proposal is a commit from just before its record is proposed until its outcome is known.
@@ -94,7 +97,8 @@ func (s WaitSet) WaitForEnd(ctx context.Context) {
 }
 
 // AddLock blocks later commits under the prefixes, and returns the earlier ones. It ignores a known ticket,
-// a request that would exceed MaxLockedPrefixCount, and one whose period or barrier has lasted for MaxLockHold.
+// a request that would exceed MaxLockedPrefixCount or its principal's share of maxLockTableBytes,
+// and one whose period or barrier has lasted for MaxLockHold.
 func (t *LockTable) AddLock(request LockRequest) (earlierProposals WaitSet, isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -119,10 +123,16 @@ func (t *LockTable) AddLock(request LockRequest) (earlierProposals WaitSet, isAd
 	}
 	if t.locks == nil {
 		t.locks, t.periodMembers, t.barriers = map[Ticket]*prefixLock{}, map[*prefixLock]struct{}{}, map[*barrier]struct{}{}
+		t.memory = &admission.Queue{Name: "lock bytes", Capacity: maxLockTableBytes}
 	}
+	prefixes, reservation, err := t.reserveMemory(request.Principal, request.Prefixes, len(barriers))
+	if err != nil {
+		return nil, false
+	}
+	request.Prefixes = prefixes
 	lock := &prefixLock{
 		LockRequest: request, periodStartTime: periodStartTime, deadline: now.Add(lease), released: make(chan struct{}), cooldownEnded: make(chan struct{}),
-		expiryTimer: time.AfterFunc(lease, func() { t.ReleaseLock(request.Ticket) }), maxDeadline: now.Add(maxLease),
+		expiryTimer: time.AfterFunc(lease, func() { t.ReleaseLock(request.Ticket) }), maxDeadline: now.Add(maxLease), reservation: reservation,
 	}
 	for _, b := range barriers {
 		b.addMember(lock)

@@ -284,7 +284,9 @@ type BeginWritesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Writes []*BeginWriteRequest   `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
 	// Otherwise a write that must wait is answered with is_blocked at once.
-	MayWait       bool `protobuf:"varint,2,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
+	MayWait bool `protobuf:"varint,2,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
+	// The principal that is charged for the wait.
+	Principal     string `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *BeginWritesRequest) GetMayWait() bool {
 		return x.MayWait
 	}
 	return false
+}
+
+func (x *BeginWritesRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
 }
 
 type BeginWritesResponse struct {
@@ -485,6 +494,68 @@ func (*EndCommitResponse) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{6}
 }
 
+// TakeTurnAtHomeRequest is a forwarded quire.v1.TakeTurnRequest without its prefixes.
+type TakeTurnAtHomeRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	HoldMs uint32                 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// The principal that is charged for the wait.
+	Principal     string `protobuf:"bytes,5,opt,name=principal,proto3" json:"principal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeTurnAtHomeRequest) Reset() {
+	*x = TakeTurnAtHomeRequest{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeTurnAtHomeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeTurnAtHomeRequest) ProtoMessage() {}
+
+func (x *TakeTurnAtHomeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeTurnAtHomeRequest.ProtoReflect.Descriptor instead.
+func (*TakeTurnAtHomeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TakeTurnAtHomeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TakeTurnAtHomeRequest) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+func (x *TakeTurnAtHomeRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
 // AcquireLockRequest has the fields of turn.LockRequest.
 type AcquireLockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +570,7 @@ type AcquireLockRequest struct {
 
 func (x *AcquireLockRequest) Reset() {
 	*x = AcquireLockRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +582,7 @@ func (x *AcquireLockRequest) String() string {
 func (*AcquireLockRequest) ProtoMessage() {}
 
 func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +595,7 @@ func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLockRequest.ProtoReflect.Descriptor instead.
 func (*AcquireLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{7}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AcquireLockRequest) GetTicket() uint64 {
@@ -573,7 +644,7 @@ type UpdateLockRequest struct {
 
 func (x *UpdateLockRequest) Reset() {
 	*x = UpdateLockRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +656,7 @@ func (x *UpdateLockRequest) String() string {
 func (*UpdateLockRequest) ProtoMessage() {}
 
 func (x *UpdateLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +669,7 @@ func (x *UpdateLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLockRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{8}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateLockRequest) GetTicket() uint64 {
@@ -626,7 +697,7 @@ type AddBarrierRequest struct {
 
 func (x *AddBarrierRequest) Reset() {
 	*x = AddBarrierRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +709,7 @@ func (x *AddBarrierRequest) String() string {
 func (*AddBarrierRequest) ProtoMessage() {}
 
 func (x *AddBarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +722,7 @@ func (x *AddBarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddBarrierRequest.ProtoReflect.Descriptor instead.
 func (*AddBarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{9}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddBarrierRequest) GetPrincipal() string {
@@ -676,7 +747,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +759,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +772,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{10}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
@@ -731,10 +802,11 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\n" +
 	"is_blocked\x18\x01 \x01(\bR\tisBlocked\x12!\n" +
 	"\fis_contended\x18\x02 \x01(\bR\visContended\x12!\n" +
-	"\foccupied_key\x18\x03 \x01(\tR\voccupiedKey\"r\n" +
+	"\foccupied_key\x18\x03 \x01(\tR\voccupiedKey\"\x90\x01\n" +
 	"\x12BeginWritesRequest\x12A\n" +
 	"\x06writes\x18\x01 \x03(\v2).quire.internal.gateway.BeginWriteRequestR\x06writes\x12\x19\n" +
-	"\bmay_wait\x18\x02 \x01(\bR\amayWait\"[\n" +
+	"\bmay_wait\x18\x02 \x01(\bR\amayWait\x12\x1c\n" +
+	"\tprincipal\x18\x03 \x01(\tR\tprincipal\"[\n" +
 	"\x13BeginWritesResponse\x12D\n" +
 	"\aresults\x18\x01 \x03(\v2*.quire.internal.gateway.BeginWriteResponseR\aresults\"u\n" +
 	"\x10EndCommitRequest\x12\x16\n" +
@@ -742,7 +814,11 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\tis_reader\x18\x02 \x01(\bR\bisReader\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"\x13\n" +
-	"\x11EndCommitResponse\"\x9b\x01\n" +
+	"\x11EndCommitResponse\"b\n" +
+	"\x15TakeTurnAtHomeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1c\n" +
+	"\tprincipal\x18\x05 \x01(\tR\tprincipal\"\x9b\x01\n" +
 	"\x12AcquireLockRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x1a\n" +
@@ -770,19 +846,20 @@ func file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
-	(*UploadToken)(nil),         // 0: quire.internal.gateway.UploadToken
-	(*BeginWriteRequest)(nil),   // 1: quire.internal.gateway.BeginWriteRequest
-	(*BeginWriteResponse)(nil),  // 2: quire.internal.gateway.BeginWriteResponse
-	(*BeginWritesRequest)(nil),  // 3: quire.internal.gateway.BeginWritesRequest
-	(*BeginWritesResponse)(nil), // 4: quire.internal.gateway.BeginWritesResponse
-	(*EndCommitRequest)(nil),    // 5: quire.internal.gateway.EndCommitRequest
-	(*EndCommitResponse)(nil),   // 6: quire.internal.gateway.EndCommitResponse
-	(*AcquireLockRequest)(nil),  // 7: quire.internal.gateway.AcquireLockRequest
-	(*UpdateLockRequest)(nil),   // 8: quire.internal.gateway.UpdateLockRequest
-	(*AddBarrierRequest)(nil),   // 9: quire.internal.gateway.AddBarrierRequest
-	(*LockResponse)(nil),        // 10: quire.internal.gateway.LockResponse
+	(*UploadToken)(nil),           // 0: quire.internal.gateway.UploadToken
+	(*BeginWriteRequest)(nil),     // 1: quire.internal.gateway.BeginWriteRequest
+	(*BeginWriteResponse)(nil),    // 2: quire.internal.gateway.BeginWriteResponse
+	(*BeginWritesRequest)(nil),    // 3: quire.internal.gateway.BeginWritesRequest
+	(*BeginWritesResponse)(nil),   // 4: quire.internal.gateway.BeginWritesResponse
+	(*EndCommitRequest)(nil),      // 5: quire.internal.gateway.EndCommitRequest
+	(*EndCommitResponse)(nil),     // 6: quire.internal.gateway.EndCommitResponse
+	(*TakeTurnAtHomeRequest)(nil), // 7: quire.internal.gateway.TakeTurnAtHomeRequest
+	(*AcquireLockRequest)(nil),    // 8: quire.internal.gateway.AcquireLockRequest
+	(*UpdateLockRequest)(nil),     // 9: quire.internal.gateway.UpdateLockRequest
+	(*AddBarrierRequest)(nil),     // 10: quire.internal.gateway.AddBarrierRequest
+	(*LockResponse)(nil),          // 11: quire.internal.gateway.LockResponse
 }
 var file_internal_gateway_gatewaypb_gateway_proto_depIdxs = []int32{
 	1, // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
@@ -805,7 +882,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_gatewaypb_gateway_proto_rawDesc), len(file_internal_gateway_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
