@@ -2,6 +2,8 @@ package quire
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -13,19 +15,24 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// lockEscalationAttemptCount is the number of attempts after which a lock covers every listing and the conflicting key.
-const lockEscalationAttemptCount = 8
+const (
+	// lockEscalationAttemptCount is the number of attempts after which a lock covers every listing and the conflicting key.
+	lockEscalationAttemptCount = 8
+	// maxQueuedAttemptCount is the number of attempts after which waits for other locks count toward the retry timeout.
+	maxQueuedAttemptCount = 16
+)
 
 // lockPlan is the prefix lock that the next attempt of Transact requests with its turn.
 type lockPlan struct {
 	prefixes []string
 	hold     time.Duration
+	planTime time.Time
 }
 
 // planPrefixLock updates t.lock after a conflict of tx. A turn alone blocks only the writers of one folder or key.
 func (t *transaction) planPrefixLock(tx *Tx, functionDuration time.Duration) {
 	// t.attemptDuration also includes the commit's wait for other locks.
-	if min(functionDuration+tx.transferTime, t.attemptDuration) > turn.MaxLockHold {
+	if t.workDuration = min(functionDuration+tx.transferTime, t.attemptDuration); t.workDuration > turn.MaxLockHold {
 		// The lock would delay the other writers, and expire before the commit.
 		t.lock = lockPlan{}
 		return
@@ -42,15 +49,36 @@ func (t *transaction) planPrefixLock(tx *Tx, functionDuration time.Duration) {
 	}
 	if len(prefixes) > 0 {
 		slices.Sort(prefixes)
-		// A longer hold has priority over the locks of other transactions, so it grows by the time lost under a lock.
+		// A longer hold has priority over the locks of other transactions, so it grows by the time spent waiting for a lock and under it.
 		hold := max(min(2*t.attemptDuration, turn.MaxLockHold), t.lock.hold, turn.LockLease) + defaultTurnHold
 		if t.lock.hold > 0 {
-			hold += t.attemptDuration
+			hold += time.Since(t.lock.planTime)
 			// The gateway of the lost lock may have no link to that of a writer.
 			t.gateway = t.client.router.PickOtherCommitGateway(t.gateway)
 		}
-		t.lock = lockPlan{prefixes: slices.Compact(prefixes), hold: hold}
+		t.lock = lockPlan{prefixes: slices.Compact(prefixes), hold: hold, planTime: time.Now()}
 	}
+}
+
+// isQueuedForLock reports whether the last conflict counts as progress. An attempt with a lock loses to
+// one with a higher priority, and each loss raises its own.
+func (t *transaction) isQueuedForLock() bool {
+	return t.hasConflict && len(t.lock.prefixes) > 0 && t.attemptCount < maxQueuedAttemptCount
+}
+
+// explainMissingLock extends the error that ends the retries, if the last conflicting attempt was too slow for a lock.
+func (t *transaction) explainMissingLock(ctx context.Context, err error) error {
+	if err == nil || t.workDuration <= turn.MaxLockHold || !errors.Is(err, ErrConflict) && !errors.Is(err, ctx.Err()) {
+		return err
+	}
+	explanation := fmt.Sprintf("an attempt of %v conflicted with another writer, and a prefix lock lasts at most %v; shorten the function or pause the writers",
+		t.workDuration.Round(time.Millisecond), turn.MaxLockHold)
+	if failure, isOwn := err.(*Error); isOwn { //nolint:errorlint // A wrapper of the function must stay in the chain.
+		extended := *failure
+		extended.Message = fmt.Sprintf("%s (%s)", failure.Message, explanation)
+		return &extended
+	}
+	return fmt.Errorf("%w (%s)", err, explanation)
 }
 
 // appendConflictKey extends prefixes so that they block the writers of key, and if isDestination is set, the

@@ -49,7 +49,7 @@ func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options
 	return c.runTransaction(ctx, &transaction{client: c, function: function}, options)
 }
 
-func (c *Client) runTransaction(ctx context.Context, run *transaction, options []TransactOption) (Result, error) {
+func (c *Client) runTransaction(ctx context.Context, run *transaction, options []TransactOption) (_ Result, err error) {
 	ticket, err := c.transactions.WaitForAdmission(ctx, admission.Flow{}, 1)
 	if err != nil {
 		return Result{}, newContextError(ctx)
@@ -57,6 +57,7 @@ func (c *Client) runTransaction(ctx context.Context, run *transaction, options [
 	defer c.transactions.Release(ticket)
 	defer run.releaseRetrySlot()
 	defer func() { run.bodies.releaseUploads() }()
+	defer func() { err = run.explainMissingLock(ctx, err) }()
 	settings := applyOptions(options)
 	if settings.limitsRetries {
 		run.retryTimeout = c.timeout
@@ -84,7 +85,10 @@ type transaction struct {
 	contention      *quirev1.Contention
 	attemptDuration time.Duration
 	lock            lockPlan
+	// workDuration is the time of the function and of the transfer in the last attempt that had a conflict.
+	workDuration time.Duration
 	// retryTimeout, unless it is 0, ends the retries that long after the first one began.
+	// While isQueuedForLock, only their workDuration counts.
 	retryTimeout time.Duration
 	// retrySlot is a ticket of Client.retries, or the zero value.
 	retrySlot admission.Ticket
@@ -99,6 +103,7 @@ type transaction struct {
 func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 	backoff := minConflictBackoff
 	var firstRetryTime time.Time
+	var retryWorkDuration time.Duration
 	for {
 		result, isRetryable, err := t.runAttempt(ctx)
 		if isRetryable && isOverloadError(err) {
@@ -116,7 +121,12 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			failure.Message = fmt.Sprintf("%s (%d commit requests arrived too late over a slow link; use smaller transactions)", failure.Message, t.transitExpiryCount)
 			return Result{}, failure
 		}
-		if t.attemptCount > 1 && t.retryTimeout > 0 && time.Since(firstRetryTime) > t.retryTimeout {
+		retryDuration := time.Since(firstRetryTime)
+		if t.attemptCount > 1 && t.isQueuedForLock() {
+			retryWorkDuration += t.workDuration
+			retryDuration = retryWorkDuration
+		}
+		if t.attemptCount > 1 && t.retryTimeout > 0 && retryDuration > t.retryTimeout {
 			failure := convertError(err)
 			failure.Message = fmt.Sprintf("%s (none of %d attempts committed within the timeout of %v)", failure.Message, t.attemptCount, t.retryTimeout)
 			return Result{}, failure
@@ -199,7 +209,8 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
 	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)
 	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
-	t.hasConflict = t.contention != nil || getConflictKey(tx.decision) != ""
+	// The response to a resent commit names no key. The transaction keeps its lock and its priority.
+	t.hasConflict = t.contention != nil || getConflictKey(tx.decision) != "" || len(t.lock.prefixes) > 0 && errors.Is(err, ErrConflict)
 	if t.hasConflict {
 		t.planPrefixLock(tx, functionEndTime.Sub(startTime))
 	}

@@ -33,7 +33,7 @@ and slow recursive writes or direct calls of `TakeTurn` still caused the starvat
 | Strict arrival order of writers and locks | A writer could wait for two locks in sequence, which exceeds its default timeout |
 
 **Cost.** Writers again wait for slow functions, up to about 8 s. A lock request can wait 9.5 s, and a barrier can shorten another principal's lock. A barrier takes one message to every node.
-A function of over 8 s still gets no lock, since the writers would time out. Transactions that have lost more time go first, so beside functions of 6 s a move can still exhaust a `--timeout` of 10 s: one did in 50 simulated runs.
+A function of over 8 s still gets no lock, since the writers would time out. Transactions that have lost more time go first, so beside functions of 6 s a move exhausted a `--timeout` of 10 s in one of 50 simulated runs, which is [since fixed](bug-H8-lock-waits-and-order.md).
 
 **Tests.** `TestPartialNameDeleteCommitsBesideDisjointLocks`, `TestMoveOfTheirParentCommitsBesideDisjointLocks` and `TestPutsCommitBesideSlowTransactionsWithoutRecursiveWrites` were expected failures.
 See also `TestSpanningWritesAndSlowTransactionsAllCommit`, `TestSlowReadersOfSubfoldersDelayNoWriteThatSpansThem` and `TestBarrierBoundsLaterLocksAndDelaysNoOtherPrincipal`.
