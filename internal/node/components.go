@@ -140,7 +140,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	if err != nil {
 		return err
 	}
-	reportRewind := n.newRewindReporter()
+	reportRewind := n.newRewindReporter(env.View)
 	heartbeats := heartbeat.StartSender(env, func(report *topologypb.NodeReport) {
 		holder.FillReport(report)
 		replica.FillReport(report)

@@ -53,7 +53,7 @@ func (m *Member) rejoinCluster(ctx context.Context, answer *membershippb.Recover
 		return admitted, nil
 	}
 	err := m.updateIdentity(func(next *membershippb.Identity) {
-		next.Rewind = &membershippb.Rewind{Version: next.Rewind.Version, Answer: admitted}
+		next.Rewind = &membershippb.Rewind{Version: next.Rewind.Version, Answer: admitted, IsUnverified: true}
 		for _, recovery := range slices.Concat(subtractRecoveries(admitted, answer), subtractRecoveries(answer, admitted)) {
 			next.Rewind.Version = min(next.Rewind.Version, recovery.Retained.GetVersion())
 		}

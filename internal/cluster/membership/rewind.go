@@ -25,7 +25,8 @@ func (f *Fence) requestRewind(ctx context.Context, answer *membershippb.Recoveri
 		return // The next poll retries.
 	}
 	identity := f.member.getIdentity()
-	termEnds := slices.Concat(identity.TermEnds, topology.ListTermEnds(f.env.View.GetState().Watermarks))
+	currentEnds := topology.ListTermEnds(f.env.View.GetState().Watermarks)
+	termEnds := slices.Concat(identity.TermEnds, currentEnds)
 	rewind := &membershippb.Rewind{Version: math.MaxUint64, Answer: answer.CloneVT()}
 	for _, recovery := range disputed {
 		if recovery.NeedsVersionGap && hasRecovery(answer, recovery.Id) && !topology.HasVersionGap(answer.Map, recovery.Id) {
@@ -33,6 +34,10 @@ func (f *Fence) requestRewind(ctx context.Context, answer *membershippb.Recoveri
 		}
 		rewind.Version = min(rewind.Version, findSharedVersion(seen, termEnds, recovery, answer.Map))
 	}
+	rewind.IsUnverified = slices.ContainsFunc(answer.Map.GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
+		return gap.HasUnconfirmedCommits && rewind.Version < min(seen.Version, gap.LastAssigned) &&
+			!hasDivergedBy(identity.TermEnds, gap, rewind.Version) && !hasDivergedBy(currentEnds, gap, rewind.Version)
+	})
 	if f.isRemovedIn(answer.Map) {
 		f.env.OnFatal(fmt.Errorf("%w; it is no longer a member, so empty %s to join as a new one, "+
 			"once `quire cluster status` reports no unavailable data", cause, f.member.config.Directory))
@@ -62,14 +67,20 @@ func findSharedVersion(seen SeenState, termEnds []*topologypb.TermEnd, recovery 
 	return version
 }
 
-// saveTermEnds stores the terms of the node's history after an election, and once the stored ones do not cover
+// hasDivergedBy reports whether the consecutive termEnds prove that their history has none of the commits of gap above version.
+func hasDivergedBy(termEnds []*topologypb.TermEnd, gap *topologypb.VersionGap, version uint64) bool {
+	sharedVersion := topology.FindSharedVersion(termEnds, gap.TermEnds)
+	return sharedVersion != 0 && sharedVersion <= version && termEnds[len(termEnds)-1].Version > sharedVersion
+}
+
+// saveTermEnds stores the terms of the node's history after an election, after the first commit of a term, and once the stored ones do not cover
 // the bundles that may be reclaimed.
 func (f *Fence) saveTermEnds(context.Context) {
 	marks := f.env.View.GetState().Watermarks
 	ends := topology.ListTermEnds(marks)
 	requiredVersion := marks.ConflictFloor
 	if count := len(marks.TermEnds); count > 0 {
-		requiredVersion = max(requiredVersion, marks.TermEnds[count-1].Version)
+		requiredVersion = max(requiredVersion, min(marks.TermEnds[count-1].Version+1, marks.Version))
 	}
 	if len(ends) == 0 || topology.FindSharedVersion(f.member.getIdentity().TermEnds, ends) >= requiredVersion {
 		return

@@ -14,9 +14,5 @@ func (m *Machine) SetEntryTerm(term uint64) {
 		return
 	}
 	ends := topology.ListTermEnds(marks)
-	// No replica can return to a version below the read floor.
-	for len(ends) > maxTermEndCount || len(ends) > 0 && ends[0].Version < marks.ReadFloor {
-		ends = ends[1:]
-	}
-	marks.EntryTerm, marks.TermEnds = term, ends
+	marks.EntryTerm, marks.TermEnds = term, ends[max(0, len(ends)-maxTermEndCount):]
 }

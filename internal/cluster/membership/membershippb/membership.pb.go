@@ -189,7 +189,9 @@ type Rewind struct {
 	// The newest version that both histories are known to share.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The confirmed answer of a node of the new history.
-	Answer        *Recoveries `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	Answer *Recoveries `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	// The node may have applied retained commits above version.
+	IsUnverified  bool `protobuf:"varint,3,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *Rewind) GetAnswer() *Recoveries {
 		return x.Answer
 	}
 	return nil
+}
+
+func (x *Rewind) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
 }
 
 // Recovery is one run of a forced recovery, which may have been interrupted.
@@ -751,10 +760,11 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"hasRaftLog\x1a@\n" +
 	"\x12SeedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x01\n" +
 	"\x06Rewind\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12=\n" +
-	"\x06answer\x18\x02 \x01(\v2%.quire.internal.membership.RecoveriesR\x06answer\"\xa8\x01\n" +
+	"\x06answer\x18\x02 \x01(\v2%.quire.internal.membership.RecoveriesR\x06answer\x12#\n" +
+	"\ris_unverified\x18\x03 \x01(\bR\fisUnverified\"\xa8\x01\n" +
 	"\bRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12C\n" +
 	"\bretained\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12*\n" +
