@@ -21,5 +21,5 @@ A second one kept the clocks for two histories with a recovery each, and so disc
 `TestRemovedNodesDoNotImposeTheirRecovery`, `TestAbandonedVotersThatStartFirstDoNotUndoARecovery` and `TestRecoveryOfRemovedNodesDoesNotRewindTheirFormerCluster`. The reproduction scripts
 `removed-nodes-rewind-the-cluster` and `abandoned-voters-undo-a-recovery` pass.
 
-If a recovery uses the disk of a removed voter, the nodes that saw the removal never rejoin with their data. Nor do nodes that saw a recovery which a second one, from older images, omits: the operator must empty them
+Such histories stay apart until the operator [replaces the voters of one](bug-third-1-recovery-strands-storage-nodes.md)
 (`TestHistoriesWithTheirOwnRecoveriesStayApartUntilOneIsEmptied`, `TestNodeWithoutALeaderKeepsItsOwnRecovery`).

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -72,9 +73,8 @@ type Fence struct {
 	// adoptionSlot admits one adoption at a time.
 	adoptionSlot chan struct{}
 	// polledPeer belongs to pollFencedPeer.
-	polledPeer *fencedPeer
-	// hasLoggedOtherHistory belongs to mayFollowHistory.
-	hasLoggedOtherHistory bool
+	polledPeer            *fencedPeer
+	hasLoggedOtherHistory atomic.Bool
 }
 
 // NewFence gives pool and the node's server their identity. The Member must have one.
@@ -177,13 +177,20 @@ func (f *Fence) getRecoveries() *membershippb.Recoveries {
 // adoptRecoveries replaces the node's set by a confirmed offer, and merges it with any other. request is
 // nil, or what offer answers: the confirmation says nothing about a recovery that was adopted since.
 func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershippb.Recoveries) error {
+	// Old images without a recovery of their own show no decision of the operator.
+	isOwnHistoryEnded := offer.IsConfirmed && offer.ClusterId == request.GetClusterId() && hasExclusiveRecovery(offer.Map, offer, request) &&
+		!f.mayFollowHistory(request, offer) && f.areVotersReplaced(ctx, offer)
 	f.adoptionSlot <- struct{}{}
 	defer func() { <-f.adoptionSlot }()
 	own := f.getRecoveries()
 	if offer.ClusterId != own.ClusterId || offer.IsConfirmed && (request == nil || sumRecoveryIDs(request) != sumRecoveryIDs(own)) {
 		return nil
 	}
-	if offer.IsConfirmed && !f.mayFollowHistory(own, offer) {
+	if offer.IsConfirmed && !isOwnHistoryEnded && !f.mayFollowHistory(own, offer) {
+		if !f.hasLoggedOtherHistory.Swap(true) {
+			f.env.Logger.Error("other voters lead another history of this cluster, which this node does not follow; stop them, or empty this node's voters to join them",
+				"voters", topology.NewMap(offer.Map).GetVoterIDs())
+		}
 		return nil
 	}
 	// A later recovery may have put a discarded one into effect before its voters learned of that. Only a confirmed offer has a map.

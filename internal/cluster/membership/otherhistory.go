@@ -3,6 +3,8 @@ package membership
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -64,7 +66,7 @@ func hasExclusiveRecovery(clusterMap *topologypb.ClusterMap, set, other *members
 	})
 }
 
-// mayFollowHistory reports whether the node may give up the history of own for that of the confirmed answer. It requires adoptionSlot.
+// mayFollowHistory reports whether the node may give up the history of own for that of the confirmed answer.
 func (f *Fence) mayFollowHistory(own, answer *membershippb.Recoveries) bool {
 	if f.isRemovedIn(answer.Map) {
 		return true // The node then stops, and keeps its files.
@@ -76,15 +78,31 @@ func (f *Fence) mayFollowHistory(own, answer *membershippb.Recoveries) bool {
 	// Nothing proves that the other history supersedes a recovery which it lacks. The stored map may lag behind the others.
 	ownMaps := []*topologypb.ClusterMap{clusterMap.ClusterMap, f.env.View.GetState().Map.ClusterMap, f.member.config.GetAppliedMap()}
 	hasOwnRecovery := slices.ContainsFunc(ownMaps, func(ownMap *topologypb.ClusterMap) bool { return hasExclusiveRecovery(ownMap, own, answer) })
-	if !hasOwnRecovery && !slices.ContainsFunc(subtractRecoveries(answer, own), hasRetiredVoter) {
-		return true
+	return !hasOwnRecovery && !slices.ContainsFunc(subtractRecoveries(answer, own), hasRetiredVoter)
+}
+
+// areVotersReplaced reports whether nodes with the recoveries of answer serve the addresses of a majority of the node's voters.
+// The operator has then emptied or reverted those, and the node's own history can have no leader.
+func (f *Fence) areVotersReplaced(ctx context.Context, answer *membershippb.Recoveries) bool {
+	if f.observer.HasHeardLeader() {
+		return false
 	}
-	if !f.hasLoggedOtherHistory {
-		f.hasLoggedOtherHistory = true
-		f.env.Logger.Error("other voters lead another history of this cluster, which this node does not follow; stop them, or empty this node to join them",
-			"voters", topology.NewMap(answer.Map).GetVoterIDs())
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	clusterMap := f.env.View.GetState().Map
+	replacement := &membershippb.Lineage{Map: answer.Map, RecoveryDigest: sumRecoveryIDs(answer)}
+	var replacedCount atomic.Int64
+	var calls sync.WaitGroup
+	for _, id := range clusterMap.GetVoterIDs() {
+		calls.Go(func() {
+			address := clusterMap.FindNode(id).Address
+			if response, err := f.member.describeNode(ctx, address); err == nil && response.Node.GetAddress() == address && areComparable(replacement, response.Lineage) {
+				replacedCount.Add(1)
+			}
+		})
 	}
-	return false
+	calls.Wait()
+	return 2*int(replacedCount.Load()) > len(clusterMap.GetVoterIDs())
 }
 
 // isRemovedIn reports whether the node was a member in the history of clusterMap, and is none now.

@@ -22,9 +22,12 @@ func TestOnlyTheOperatorDiscardsACommitThatARewoundReplicaMayHaveApplied(t *test
 		client := f.Connect(3)
 		f.requireNoError(commitWithID(t.Context(), client, "retained"))
 		image := f.CopyDisk(revertedIndex)
-		time.Sleep(time.Second)
+		// A write quorum of other nodes has stored the bundle.
+		f.requireNoError(image.RemoveAll(path.Join(testcluster.DataDirectory, "blob/batches")))
+		// The stopped voter becomes dormant, so another one can restart.
+		time.Sleep(70 * time.Second)
 		// A start begins a new segment of the bundle log, so the previous one can be reclaimed.
-		f.restartNodes(3, 4, 5)
+		f.restartNodes(holderIndex, 3, 4, 5)
 		for range 36 {
 			f.Partition([]int{holderIndex}, []int{revertedIndex})
 			time.Sleep(5 * time.Second)

@@ -252,6 +252,42 @@ func runRecoveryOfRemovedNodes(t *testing.T, healDelay time.Duration) {
 	})
 }
 
+func TestStorageNodesFollowAMajorityOfTheirVotersIntoAnotherHistory(t *testing.T) {
+	t.Parallel()
+	for name, changeHistory := range map[string]func(*fixture){
+		"replaced voter": func(f *fixture) {
+			f.WipeDisk(0)
+			f.Restart(0)
+		},
+		"earlier recovery": func(f *fixture) {
+			f.CutPower(0, 1, 2)
+			f.restartNodes(0, 1)
+			f.forceRecovery(0)
+			f.Restart(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, newSeparatedOptions(6), func(_ *testing.T, f *fixture) {
+				time.Sleep(2 * time.Second)
+				images := []*vfs.MemFS{f.CopyDisk(0), f.CopyDisk(1)}
+				changeHistory(f)
+				time.Sleep(10 * time.Second)
+				f.waitUntilSettled(6)
+				f.CutPower(0, 1, 2, 3, 4, 5)
+				for index, image := range images {
+					f.ReplaceDisk(index, image)
+					f.Restart(index)
+				}
+				f.forceRecovery(0)
+				f.restartNodes(2, 3, 4, 5)
+				time.Sleep(20 * time.Second)
+				f.requireObjects()
+				f.waitUntilSettled(6)
+			})
+		})
+	}
+}
+
 func TestFencedNodeDoesNotPlanARecovery(t *testing.T) {
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		indexes := f.listLeaderFirst()

@@ -1,0 +1,17 @@
+# No storage node rejoined after a recovery from the image of a replaced voter
+
+Found by a model-made test of [the rule against recoveries of removed voters](bug-members-2-wrong-history-prevails.md). Two voters were imaged, one was replaced, and `cluster recover` continued from both images.
+Every object stayed unavailable, and the only advice was to empty the storage nodes.
+
+## Cause
+
+A node followed no recovery of a voter that it knew as removed, even if its own history had no voters left.
+
+## Fix
+
+A node without a leader probes the addresses of its voters. If a majority of them runs a recovered history, the operator has emptied or reverted them, and the node follows.
+Refusing only a recovery all of whose voters were removed was rejected on paper: it would rewind a running cluster that had removed one of them.
+
+## Evidence
+
+`TestStorageNodesFollowAMajorityOfTheirVotersIntoAnotherHistory`. The reproduction script `recovery-strands-storage-nodes` passes.
