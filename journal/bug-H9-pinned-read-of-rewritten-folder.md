@@ -24,3 +24,8 @@ listing after 250 ms, and the router asks for the rest, so that a long scan does
 `TestSingleWritesBesideAHotKeyKeepItsShortcuts` needed 24,594 file reads before, and now under 2,000. `TestSlowPinnedListingIsDividedIntoCalls` failed before too.
 The reproduction script `pinned-listing-times-out` passes, with a listing of 0.3 s. The cost is about 180 bytes of memory for each run, and 32 for each page.
 The first read after a restart still visits the whole chain.
+
+## Many later keys
+
+A model-made review noticed that the 250 ms were checked only after a visible entry. With reads of 20 ms, a folder that gained 1,000 pages after the pin then failed every remote listing
+(`TestPinnedListingPassesManyLaterKeysOnASlowDisk`). The store now checks the deadline after each page, and a replica's part may be empty. On real processes, with files in the kernel's cache, 130 MB of later keys did not show it.

@@ -28,7 +28,7 @@ type listingBuilder struct {
 	// packer receives the entries if options.IsPacked. Otherwise they are copied to block.
 	packer *object.ListingPacker
 	block  []byte
-	// deadline, unless it is zero, ends the page after the next item.
+	// deadline, unless it is zero, ends the page early, possibly without an item.
 	deadline time.Time
 }
 
@@ -42,6 +42,18 @@ func newListingBuilder(options ListOptions, end string) listingBuilder {
 		builder.page.Tails = make([]byte, 0, typicalTailsBytes)
 	}
 	return builder
+}
+
+func (b *listingBuilder) scanRange(source store.Reader, version keyspace.Version, keyRange keyspace.Range) error {
+	scanner, supportsDeadline := source.(store.DeadlineScanner)
+	if !supportsDeadline {
+		return source.Scan(version, keyRange, b.addEntry)
+	}
+	nextStart, err := scanner.ScanUntil(version, keyRange, b.deadline, b.addEntry)
+	if nextStart != "" {
+		b.page.NextStart = nextStart
+	}
+	return err
 }
 
 // addEntry is a store.Visitor.

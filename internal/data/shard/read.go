@@ -153,7 +153,7 @@ func (r *Replica) listEntries(version keyspace.Version, options ListOptions) (Pa
 			if version < r.env.View.GetState().Watermarks.ReadFloor {
 				builder.deadline = time.Now().Add(maxPinnedScanDuration)
 			}
-			return errors.Join(r.store.Scan(version, scanned, builder.addEntry), builder.finishPage())
+			return errors.Join(builder.scanRange(r.store, version, scanned), builder.finishPage())
 		})
 	if builder.page.NextStart >= options.Range.End {
 		builder.page.NextStart = ""

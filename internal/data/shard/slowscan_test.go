@@ -2,14 +2,20 @@ package shard
 
 import (
 	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
 )
 
 // slowScanStore takes 100 ms for each entry of a scan.
@@ -40,6 +46,43 @@ func TestSlowPinnedListingIsDividedIntoCalls(t *testing.T) {
 		page, err := c.routers[2].List(t.Context(), version-1, ListOptions{Range: keyspace.FullRange})
 		if err != nil || len(page.Entries) != keyCount || page.NextStart != "" {
 			t.Errorf("List returned %d entries, NextStart %q and error %v, expected all %d", len(page.Entries), page.NextStart, err, keyCount)
+		}
+	})
+}
+
+func TestPinnedListingPassesManyLaterKeysOnASlowDisk(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		var isSlow atomic.Bool
+		c.options.OpenStore = func(config store.Config) (store.Store, error) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isSlow.Load() && operation.Kind == errorfs.OpFileReadAt {
+					time.Sleep(20 * time.Millisecond)
+				}
+				return nil
+			}))
+			return pagestore.Options{CacheBytes: 1, PageBytes: 128}.Open(config)
+		}
+		c.startNode(1, c.stopNode(1))
+		expectedKeys := []string{"a", "file-0500", "manifest"}
+		for _, key := range expectedKeys {
+			c.put(key, "old")
+		}
+		pinnedVersion := c.log.getVersion()
+		for index := range 1000 {
+			c.put(fmt.Sprintf("file-%04d", index), strings.Repeat("d", 100))
+		}
+		c.waitUntilConverged()
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) {
+			watermarks.ReadFloor, watermarks.Pins = c.log.getVersion(), []*topologypb.Pin{{Version: pinnedVersion, Range: topology.EncodeRange(keyspace.FullRange)}}
+		})
+		isSlow.Store(true)
+		defer isSlow.Store(false)
+		page, err := c.routers[2].List(t.Context(), pinnedVersion, ListOptions{Range: keyspace.FullRange})
+		isExpected := func(entry object.Entry, key string) bool {
+			return entry.Key == key && string(entry.Descriptor) == "old"
+		}
+		if err != nil || !slices.EqualFunc(page.Entries, expectedKeys, isExpected) || page.NextStart != "" {
+			t.Errorf("List returned %+v and error %v, expected the old values of %q", page, err, expectedKeys)
 		}
 	})
 }

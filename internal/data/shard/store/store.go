@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -65,6 +66,13 @@ type Reader interface {
 	// EstimateRange returns the approximate size of keyRange, and a key above keyRange.Start that
 	// divides it about evenly, or "" if there is none.
 	EstimateRange(keyRange keyspace.Range) (byteCount uint64, splitKey string, err error)
+}
+
+// DeadlineScanner is a Reader whose scan can also end among keys that do not exist at its version.
+type DeadlineScanner interface {
+	// ScanUntil is Scan that stops soon after deadline, unless that is zero. nextStart is then the start of
+	// the rest of keyRange, above keyRange.Start. It is "" if the scan ended otherwise.
+	ScanUntil(version keyspace.Version, keyRange keyspace.Range, deadline time.Time, visit Visitor) (nextStart string, err error)
 }
 
 // Writer is the part of a Store whose calls the caller serializes.

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -170,6 +171,12 @@ func (r *reader) getFromHistory(s *Store, version keyspace.Version, entries []ob
 
 // Scan implements store.Reader.
 func (s *Store) Scan(version keyspace.Version, keyRange keyspace.Range, visit store.Visitor) error {
+	_, err := s.ScanUntil(version, keyRange, time.Time{}, visit)
+	return err
+}
+
+// ScanUntil implements store.DeadlineScanner.
+func (s *Store) ScanUntil(version keyspace.Version, keyRange keyspace.Range, deadline time.Time, visit store.Visitor) (nextStart string, err error) {
 	r := acquireReader()
 	defer r.release()
 	if keyRange = keyRange.Intersect(keyspace.FullRange); !keyRange.IsEmpty() {
@@ -178,7 +185,7 @@ func (s *Store) Scan(version keyspace.Version, keyRange keyspace.Range, visit st
 	}
 	for !keyRange.IsEmpty() {
 		if err := s.copyPage(&r.copy, keyRange.Start, true); err != nil {
-			return err
+			return "", err
 		}
 		isChanged := false
 		err := r.readHistory(s, version, version, keyRange, func(value oldValue) {
@@ -187,14 +194,17 @@ func (s *Store) Scan(version keyspace.Version, keyRange keyspace.Range, visit st
 			}
 		})
 		if err != nil {
-			return err
+			return "", err
 		}
 		if isChanged {
 			r.sortPending()
 		}
 		keyRange.Start = r.scanPage(version, keyRange, visit)
+		if !deadline.IsZero() && !keyRange.IsEmpty() && time.Now().After(deadline) {
+			return keyRange.Start, nil
+		}
 	}
-	return nil
+	return "", nil
 }
 
 // scanPage visits the part of keyRange in the copied page, and returns the bound at which to continue.
