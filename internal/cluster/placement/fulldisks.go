@@ -16,5 +16,9 @@ func (set *replicaSet) cannotComplete(m *member) bool {
 
 // isBlockedByFullMember reports whether set needs a node with free space instead of its member m.
 func (set *replicaSet) isBlockedByFullMember(m *member) bool {
+	if set.shard != nil && m.IsUp && !set.isServedBy(m) && (m.isFull || m.Report.IsDiskStalled) {
+		// m has no copy, and its disk cannot take one.
+		return true
+	}
 	return m.isFull && (set.cannotComplete(m) || set.shard != nil && slices.Contains(listExcessFullMembers(set.members, set.pool.copyCount), m))
 }
