@@ -49,6 +49,7 @@ func (s *search) collectOrderedPage(ctx context.Context) ([]*querypb.Hit, error)
 // collectRankedPage returns a page in descending order of score. Scores depend on the statistics of
 // the whole scope, so a first page over several partitions sums those first.
 func (s *search) collectRankedPage(ctx context.Context) ([]*querypb.Hit, error) {
+	s.ranking.hits = nil
 	if s.state.Statistics == nil && len(s.parts) > 1 {
 		if err := s.runStep(ctx, querypb.Step_STEP_STATISTICS); err != nil {
 			return nil, err
@@ -65,7 +66,7 @@ func (s *search) collectRankedPage(ctx context.Context) ([]*querypb.Hit, error) 
 		s.sumTotals()
 		s.sumStatistics()
 	}
-	var hits []*querypb.Hit
+	hits := s.ranking.hits
 	var total uint64
 	for _, current := range s.parts {
 		hits, total = append(hits, current.response.Hits...), total+current.response.Total

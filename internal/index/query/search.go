@@ -34,6 +34,8 @@ type search struct {
 	parts []*part
 	// state has the version, the totals and the statistics of the answer, once they are known.
 	state *querypb.PageToken
+	// ranking has the hits of a text search's large responses.
+	ranking hitRanking
 	// hasLostVersion is set if a partition dropped the version that it had offered for a first page.
 	hasLostVersion atomic.Bool
 	// hasPredecessorFailed is set if a predecessor was unavailable.
@@ -243,11 +245,17 @@ func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if target.response, err = partitionMethod.Call(ctx, s.env.Peers.GetPeer(target.builder), request); err == nil {
-		// The search retains the hits of each partition until the slowest one has answered.
-		if byteCount := target.response.SizeVT() + len(target.response.Hits)*decodedHitBytes; byteCount > maxUnreservedHitBytes {
-			return admission.ReserveAllocatedMemory(ctx, int64(byteCount))
+		byteCount := measureHits(target.response.Hits)
+		if byteCount <= maxUnreservedHitBytes {
+			return nil
 		}
-		return nil
+		if s.plan.textQuery != nil && len(s.parts) > 1 && request.Version != 0 {
+			byteCount = s.ranking.mergeHits(target.response, s.plan.limit)
+		}
+		if byteCount == 0 {
+			return nil
+		}
+		return admission.ReserveAllocatedMemory(ctx, byteCount)
 	}
 	switch cause := errcode.From(err); {
 	case cause.Code == errcode.InvalidArgument || cause.Code == errcode.TooLarge:
